@@ -1,1 +1,40 @@
-//! Sans-IO state machines of the Tercet protocol.
+//! Sans-IO state machines of the Tercet protocol. Applications use the `tercet` crate instead.
+//!
+//! An [`Endpoint`] is one node. It owns no socket, clock or source of randomness: a driver feeds it
+//! time and packets, and polls it for events and packets. It has two layers:
+//!
+//! - `transport` turns datagrams and TCP connections into authenticated sessions with reliable,
+//!   ordered channels.
+//! - `rpc` turns those channels into references, calls, handoffs and streams.
+
+#![forbid(unsafe_code)]
+#![allow(dead_code)]
+
+mod address;
+mod config;
+mod crypto;
+mod error;
+mod identity;
+mod rpc;
+mod statistics;
+mod text;
+mod time;
+mod transport;
+mod uri;
+mod wire;
+
+pub use address::Address;
+pub use config::{Config, ConfigError, Paths};
+pub use error::{CallError, Limit, LimitError, ReferenceError, RejectReason, SessionError, StreamError, UnknownReason};
+pub use identity::{NodeId, NodeKey, ObjectId};
+pub use rpc::certificate::Certificate;
+pub use rpc::event::{
+    Event, Gift, IncomingMessage, MethodName, OutgoingCall, OutgoingMessage, Request, RequestError, TraceContext,
+};
+pub use rpc::grant::Grant;
+pub use rpc::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId};
+pub use statistics::{Counters, PeerStatistics, Statistics};
+pub use text::ParseError;
+pub use time::Time;
+pub use transport::io::{ConnectionId, IoEvent, SessionId, Transmit};
+pub use uri::Uri;

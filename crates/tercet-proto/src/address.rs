@@ -1,0 +1,98 @@
+//! Addresses at which a node can be dialled.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use crate::text::{ParseError, serde_as_text};
+use crate::wire::{Malformed, Wire};
+
+/// The most addresses in a URI or certificate, and the most that one handshake tries.
+pub(crate) const MAX_ADDRESSES: usize = 8;
+/// The encoded addresses of a node must leave room for a certificate in one datagram.
+pub(crate) const MAX_ADDRESS_BYTES: usize = 300;
+
+/// An IP address or a host name, with a port: `192.0.2.1:7400`, `[::1]:7400` or `shard.example:7400`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Address {
+    /// An IP address and port.
+    Ip(SocketAddr),
+    /// A host name, which is resolved for each new session.
+    Name {
+        /// The DNS name.
+        host: String,
+        /// The UDP and TCP port.
+        port: u16,
+    },
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self::Ip(address)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ip(address) => address.fmt(formatter),
+            Self::Name { host, port } => write!(formatter, "{host}:{port}"),
+        }
+    }
+}
+
+impl FromStr for Address {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let text = text.trim();
+        if let Ok(address) = text.parse() {
+            return Ok(Self::Ip(address));
+        }
+        text.rsplit_once(':')
+            .and_then(|(host, port)| parse_name(host, port.parse().ok()?))
+            .ok_or_else(|| ParseError::new("address", format!("expected HOST:PORT, found {text:?}")))
+    }
+}
+
+serde_as_text!(Address, ToString::to_string);
+
+impl Wire<'_> for Address {
+    fn encode(&self, output: &mut Vec<u8>) {
+        let (tag, host, port): (u8, &[u8], u16) = match self {
+            Self::Name { host, port } => (0, host.as_bytes(), *port),
+            Self::Ip(SocketAddr::V4(address)) => (4, &address.ip().octets(), address.port()),
+            Self::Ip(SocketAddr::V6(address)) => (6, &address.ip().octets(), address.port()),
+        };
+        tag.encode(output);
+        host.encode(output);
+        port.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (tag, host, port) = (u8::decode(input)?, <&[u8]>::decode(input)?, u16::decode(input)?);
+        let ip: IpAddr = match tag {
+            0 => return str::from_utf8(host).ok().and_then(|host| parse_name(host, port)).ok_or(Malformed),
+            4 => <[u8; 4]>::decode_exact(host)?.into(),
+            6 => <[u8; 16]>::decode_exact(host)?.into(),
+            _ => return Err(Malformed),
+        };
+        Ok(Self::Ip(SocketAddr::new(ip, port)))
+    }
+}
+
+pub(crate) fn is_within_limits(addresses: &Vec<Address>) -> bool {
+    addresses.len() <= MAX_ADDRESSES && addresses.encode_to_vec().len() <= MAX_ADDRESS_BYTES
+}
+
+/// Converts an IPv4-mapped IPv6 address, as a dual-stack socket reports it, to IPv4.
+pub(crate) fn canonicalize(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+fn parse_name(host: &str, port: u16) -> Option<Address> {
+    let is_valid = (1..=253).contains(&host.len())
+        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    is_valid.then(|| Address::Name { host: host.to_owned(), port })
+}

@@ -1,0 +1,235 @@
+//! Settings of a node.
+
+use std::fmt::Debug;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const KIB: usize = 1 << 10;
+pub(crate) const MIB: usize = 1 << 20;
+const YEAR: Duration = Duration::from_hours(365 * 24);
+
+/// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Time within which a handoff or a URI lookup succeeds or fails. Default: 10 s.
+    #[serde(with = "humantime_serde")]
+    pub handoff_timeout: Duration,
+    /// Time for which a certificate can be redeemed. The lower of the giver's and the host's value
+    /// applies. An abandoned gift keeps its object alive this long. Default: 30 s.
+    #[serde(with = "humantime_serde")]
+    pub certificate_ttl: Duration,
+    /// Longest pause or partition that a session survives. The lower of the two peers' values
+    /// applies. A dead peer is detected within 7/6 of it. Default: 60 s.
+    #[serde(with = "humantime_serde")]
+    pub lease_duration: Duration,
+    /// Time without progress after which a call or stream fails. Default: 30 s.
+    #[serde(with = "humantime_serde")]
+    pub call_timeout: Duration,
+    /// Lifetime of a certificate's reference if its grant names none. Default: 24 h.
+    #[serde(with = "humantime_serde")]
+    pub gift_lifetime: Duration,
+    /// Time for which a session without references or calls is kept for reuse; at most half of
+    /// the lease. Default: 10 s.
+    #[serde(with = "humantime_serde")]
+    pub session_linger: Duration,
+    /// Time for which a graceful shutdown waits for calls and streams. Default: 10 s.
+    #[serde(with = "humantime_serde")]
+    pub shutdown_timeout: Duration,
+    /// Most TCP connections, dialled and accepted. Sessions take turns beyond it. Default: 64.
+    pub max_connections: usize,
+    /// Largest encoded argument list or result. Default: 16 MiB.
+    pub max_message_bytes: usize,
+    /// Most references that a peer holds through one session. Default: 65,536.
+    pub max_references_per_peer: usize,
+    /// Most references that all peers hold, at about 500 bytes each. Default: 2,097,152.
+    pub max_references: usize,
+    /// Most bytes of unanswered calls from one session, and the amount of unacknowledged replies
+    /// at which its calls stop starting. Default: 32 MiB.
+    pub max_buffered_bytes_per_peer: usize,
+    /// Most bytes of calls, replies and stream windows for all peers. Default: 1 GiB.
+    pub max_buffered_bytes: usize,
+    /// Most handlers that run at once for one session; further calls wait. Default: 4,096.
+    pub max_concurrent_calls_per_peer: usize,
+    /// Most sessions. Default: 65,536.
+    pub max_sessions: usize,
+    /// Most sessions that one node ID opens. Default: 64.
+    pub max_sessions_per_peer: usize,
+    /// Most handshakes that wait for the CPU; further ones get a retry delay. Default: 8,192.
+    pub max_queued_handshakes: usize,
+    /// Largest receive window of a stream, which bounds its bytes per round trip. Default: 16 MiB.
+    pub max_stream_window_bytes: usize,
+    /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
+    /// Default: 1,024.
+    pub max_wormhole_bytes: usize,
+    /// Largest UDP payload. Default: 1,400.
+    pub max_datagram_bytes: usize,
+    /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
+    pub socket_buffer_bytes: usize,
+    /// Network paths that sessions use. Default: [`Paths::Auto`].
+    pub paths: Paths,
+    /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
+    /// address that is not link-local, multicast, broadcast or unspecified.
+    pub allowed_networks: Vec<IpNet>,
+}
+
+/// The network paths that a node uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Paths {
+    /// UDP for handshakes and small messages; TCP for bulk data and where UDP is blocked.
+    #[default]
+    Auto,
+    /// TCP alone. It saves the fallback delay where UDP is known to be blocked, but costs a round
+    /// trip and a connection for each active peer (`journal/tcp-or-datagrams.md`).
+    TcpOnly,
+}
+
+/// An invalid configuration.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ConfigError {
+    /// A value is outside its range.
+    #[error("invalid `{key}`: {value} is not {expected}")]
+    InvalidValue {
+        /// The name of the setting.
+        key: &'static str,
+        /// The configured value.
+        value: String,
+        /// The valid values.
+        expected: String,
+    },
+    /// The text is not TOML, or has an unknown key or a value of the wrong type.
+    #[error("invalid configuration: {0}")]
+    Syntax(String),
+    /// The file could not be read.
+    #[error("cannot read {path:?}: {cause}")]
+    Read {
+        /// The configuration file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: std::io::Error,
+    },
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            handoff_timeout: Duration::from_secs(10),
+            certificate_ttl: Duration::from_secs(30),
+            lease_duration: Duration::from_secs(60),
+            call_timeout: Duration::from_secs(30),
+            gift_lifetime: Duration::from_hours(24),
+            session_linger: Duration::from_secs(10),
+            shutdown_timeout: Duration::from_secs(10),
+            max_connections: 64,
+            max_message_bytes: 16 * MIB,
+            max_references_per_peer: 65_536,
+            max_references: 2_097_152,
+            max_buffered_bytes_per_peer: 32 * MIB,
+            max_buffered_bytes: 1024 * MIB,
+            max_concurrent_calls_per_peer: 4096,
+            max_sessions: 65_536,
+            max_sessions_per_peer: 64,
+            max_queued_handshakes: 8192,
+            max_stream_window_bytes: 16 * MIB,
+            max_wormhole_bytes: KIB,
+            max_datagram_bytes: 1400,
+            socket_buffer_bytes: 4 * MIB,
+            paths: Paths::Auto,
+            allowed_networks: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads and validates a TOML file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        Self::from_toml(&std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?)
+    }
+
+    /// Parses and validates TOML text. Absent keys have their defaults.
+    pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
+        let config: Self = toml::from_str(text).map_err(|error| ConfigError::Syntax(error.to_string()))?;
+        config.validate().map(|()| config)
+    }
+
+    /// Checks that each value is in its range.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        macro_rules! check {
+            ($($key:ident),+ in $range:expr) => { $(check_range(stringify!($key), self.$key, $range)?;)+ };
+        }
+        let max_size = usize::MAX / 1024;
+        check!(handoff_timeout, certificate_ttl, call_timeout in Duration::from_millis(1)..=YEAR);
+        check!(lease_duration in Duration::from_millis(100)..=YEAR);
+        check!(gift_lifetime in Duration::from_millis(1)..=100 * YEAR);
+        check!(session_linger, shutdown_timeout in Duration::ZERO..=YEAR);
+        check!(max_connections, max_sessions, max_sessions_per_peer, max_queued_handshakes in 1..=max_size);
+        check!(max_references, max_references_per_peer, max_concurrent_calls_per_peer in 1..=max_size);
+        check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
+        check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
+        check!(max_wormhole_bytes in 0..=64 * KIB);
+        check!(max_datagram_bytes in 1232..=8952);
+        Ok(())
+    }
+
+    pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {
+        let ip = address.ip().to_canonical();
+        if !self.allowed_networks.is_empty() {
+            return self.allowed_networks.iter().any(|network| network.contains(&ip));
+        }
+        let is_local_link = match ip {
+            IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
+            IpAddr::V6(ip) => ip.is_unicast_link_local(),
+        };
+        !(is_local_link || ip.is_multicast() || ip.is_unspecified() || address.port() == 0)
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    key: &'static str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), ConfigError> {
+    let expected = match &value {
+        value if value < range.start() => format!("at least {:?}", range.start()),
+        value if value > range.end() => format!("at most {:?}", range.end()),
+        _ => return Ok(()),
+    };
+    Err(ConfigError::InvalidValue { key, value: format!("{value:?}"), expected })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_the_invalid_key() {
+        for (text, key) in [
+            ("max_connections = 0", "max_connections"),
+            ("max_conections = 5", "max_conections"),
+            ("lease_duration = 5", "lease_duration"),
+        ] {
+            let message = Config::from_toml(text).unwrap_err().to_string();
+            assert!(message.contains(key), "{message}");
+        }
+    }
+
+    #[test]
+    fn apply_the_dialing_policy() {
+        let allows = |config: &Config, address: &str| config.allows_dialing(address.parse().unwrap());
+        let config = Config::default();
+        for address in ["169.254.1.1:80", "[::ffff:169.254.1.1]:80", "[fe80::1]:1", "224.0.0.1:1", "0.0.0.0:1"] {
+            assert!(!allows(&config, address), "{address}");
+        }
+        assert!(allows(&config, "127.0.0.1:1"));
+        let config = Config::from_toml("allowed_networks = ['192.0.2.0/24']").unwrap();
+        assert!(allows(&config, "192.0.2.7:1") && !allows(&config, "127.0.0.1:1"));
+    }
+}

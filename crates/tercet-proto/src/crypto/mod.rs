@@ -1,0 +1,68 @@
+//! Thin wrappers of the primitives: X25519 and AES-256-GCM from aws-lc-rs, and keyed BLAKE3.
+
+pub(crate) mod noise;
+
+use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use subtle::ConstantTimeEq;
+
+pub(crate) const TAG_BYTES: usize = 16;
+
+pub(crate) type Secret = [u8; 32];
+pub(crate) type Tag = [u8; TAG_BYTES];
+
+/// The protocol's one pseudorandom function, for key derivation and MACs. `label` separates the uses.
+pub(crate) fn derive_secret(key: &Secret, label: &str, input: &[u8]) -> Secret {
+    blake3::Hasher::new_keyed(key).update(label.as_bytes()).update(&[0]).update(input).finalize().into()
+}
+
+pub(crate) fn compute_tag(key: &Secret, label: &str, input: &[u8]) -> Tag {
+    let secret = derive_secret(key, label, input);
+    std::array::from_fn(|index| secret[index])
+}
+
+/// Compares in constant time.
+pub(crate) fn is_equal(left: &[u8], right: &[u8]) -> bool {
+    left.ct_eq(right).into()
+}
+
+pub(crate) fn create_aead_key(secret: &Secret) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, secret).expect("an AES-256 key has 32 bytes"))
+}
+
+/// Builds the nonce as Noise does: four zero bytes and the big-endian `counter`.
+pub(crate) fn create_nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// An X25519 key pair.
+pub(crate) struct KeyPair {
+    private_key: PrivateKey,
+    pub public_key: [u8; 32],
+}
+
+impl KeyPair {
+    pub fn new(secret: &Secret) -> Self {
+        let private_key = PrivateKey::from_private_key(&X25519, secret).expect("any 32 bytes are an X25519 key");
+        let public_key = private_key.compute_public_key().expect("an X25519 key has a public key");
+        Self { public_key: public_key.as_ref().try_into().expect("an X25519 public key has 32 bytes"), private_key }
+    }
+
+    /// Returns the shared secret. aws-lc-rs rejects an all-zero result.
+    pub fn agree(&self, public_key: &[u8]) -> Option<Secret> {
+        let public_key = UnparsedPublicKey::new(&X25519, public_key);
+        agreement::agree(&self.private_key, public_key, (), |secret| secret.try_into().map_err(drop)).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reject_all_zero_agreement() {
+        assert_eq!(KeyPair::new(&[7; 32]).agree(&[0; 32]), None);
+    }
+}

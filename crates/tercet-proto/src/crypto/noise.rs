@@ -1,0 +1,166 @@
+//! Runs `snow` on the aws-lc-rs primitives, whose X25519 takes half the time of its default.
+
+use aws_lc_rs::aead::{Aad, LessSafeKey};
+use aws_lc_rs::digest;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::CryptoResolver;
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{Builder, Error};
+
+use super::{KeyPair, Secret, TAG_BYTES, create_aead_key, create_nonce};
+
+const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+/// The bytes that Noise adds to a handshake payload: an ephemeral key and a tag.
+pub(crate) const OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
+
+/// Configures one side of a handshake. `ephemeral_key` must be random and used once.
+pub(crate) fn create_builder<'a>(
+    prologue: &'a [u8],
+    pre_shared_key: &'a Secret,
+    ephemeral_key: Secret,
+) -> Result<Builder<'a>, Error> {
+    let resolver = Box::new(Resolver { ephemeral_key });
+    Builder::with_resolver(PATTERN.parse()?, resolver).prologue(prologue)?.psk(0, pre_shared_key)
+}
+
+struct Resolver {
+    ephemeral_key: Secret,
+}
+
+impl CryptoResolver for Resolver {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(SingleKeySource(Some(self.ephemeral_key))))
+    }
+
+    fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
+        Some(Box::new(X25519 { secret: Secret::default(), key_pair: None }))
+    }
+
+    fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
+        Some(Box::new(Sha256(Vec::new())))
+    }
+
+    fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        Some(Box::new(AesGcm(Secret::default())))
+    }
+}
+
+/// Yields the one ephemeral key that the pattern needs, so that the endpoint owns all randomness.
+struct SingleKeySource(Option<Secret>);
+
+impl Random for SingleKeySource {
+    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), Error> {
+        let destination: &mut Secret = destination.try_into().map_err(|_| Error::Rng)?;
+        *destination = self.0.take().ok_or(Error::Rng)?;
+        Ok(())
+    }
+}
+
+struct X25519 {
+    secret: Secret,
+    key_pair: Option<KeyPair>,
+}
+
+impl Dh for X25519 {
+    fn name(&self) -> &'static str {
+        "25519"
+    }
+
+    fn pub_len(&self) -> usize {
+        32
+    }
+
+    fn priv_len(&self) -> usize {
+        32
+    }
+
+    fn set(&mut self, private_key: &[u8]) {
+        self.secret.copy_from_slice(private_key);
+        self.key_pair = Some(KeyPair::new(&self.secret));
+    }
+
+    fn generate(&mut self, random: &mut dyn Random) -> Result<(), Error> {
+        let mut secret = Secret::default();
+        random.try_fill_bytes(&mut secret).map(|()| self.set(&secret))
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        self.key_pair.as_ref().map_or(&[], |key_pair| &key_pair.public_key)
+    }
+
+    fn privkey(&self) -> &[u8] {
+        &self.secret
+    }
+
+    /// `snow` passes buffers that are longer than a key.
+    fn dh(&self, public_key: &[u8], output: &mut [u8]) -> Result<(), Error> {
+        let secret = self.key_pair.as_ref().and_then(|key_pair| key_pair.agree(&public_key[..32]));
+        output[..32].copy_from_slice(&secret.ok_or(Error::Dh)?);
+        Ok(())
+    }
+}
+
+/// Buffers its input, which is at most a datagram, for the one-shot digest function.
+struct Sha256(Vec<u8>);
+
+impl Hash for Sha256 {
+    fn name(&self) -> &'static str {
+        "SHA256"
+    }
+
+    fn block_len(&self) -> usize {
+        64
+    }
+
+    fn hash_len(&self) -> usize {
+        32
+    }
+
+    fn reset(&mut self) {
+        self.0.clear();
+    }
+
+    fn input(&mut self, data: &[u8]) {
+        self.0.extend_from_slice(data);
+    }
+
+    fn result(&mut self, output: &mut [u8]) {
+        output[..32].copy_from_slice(digest::digest(&digest::SHA256, &self.0).as_ref());
+    }
+}
+
+/// Expands its key on use, because `snow` sets several keys that the handshake never uses.
+struct AesGcm(Secret);
+
+impl AesGcm {
+    fn expand_key(&self) -> LessSafeKey {
+        create_aead_key(&self.0)
+    }
+}
+
+impl Cipher for AesGcm {
+    fn name(&self) -> &'static str {
+        "AESGCM"
+    }
+
+    fn set(&mut self, key: &Secret) {
+        self.0 = *key;
+    }
+
+    fn encrypt(&self, nonce: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
+        let (body, tag) = output[..plaintext.len() + TAG_BYTES].split_at_mut(plaintext.len());
+        self.expand_key()
+            .seal_out_of_place_scatter(create_nonce(nonce), Aad::from(associated_data), plaintext, body, &[], tag)
+            .expect("the output has the length of the plaintext and the tag");
+        plaintext.len() + TAG_BYTES
+    }
+
+    fn decrypt(&self, nonce: u64, associated_data: &[u8], input: &[u8], output: &mut [u8]) -> Result<usize, Error> {
+        let (body, tag) = input.split_last_chunk::<TAG_BYTES>().ok_or(Error::Decrypt)?;
+        let output = output.get_mut(..body.len()).ok_or(Error::Decrypt)?;
+        self.expand_key()
+            .open_separate_gather(create_nonce(nonce), Aad::from(associated_data), body, tag, output)
+            .map_err(|_| Error::Decrypt)?;
+        Ok(body.len())
+    }
+}

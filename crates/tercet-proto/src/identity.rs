@@ -1,0 +1,153 @@
+//! Node keys, node IDs and object IDs.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::{fmt, fs};
+
+use zeroize::Zeroizing;
+
+use crate::crypto::{self, KeyPair, Secret};
+use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
+use crate::wire::wire_struct;
+
+const KEY_SCHEME: &str = "tercet-key";
+
+/// A node's identity: its X25519 public key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId([u8; 32]);
+
+impl NodeId {
+    /// Wraps an X25519 public key.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns the X25519 public key.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&BASE32.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "NodeId({self:.10})")
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        text::decode_array("node ID", text.trim()).map(Self)
+    }
+}
+
+wire_struct!(NodeId { 0 });
+serde_as_text!(NodeId, ToString::to_string);
+
+/// A node's private key. `Debug` shows only the node ID.
+#[derive(Clone)]
+pub struct NodeKey {
+    secret: Zeroizing<Secret>,
+    key_pair: Arc<KeyPair>,
+}
+
+impl NodeKey {
+    /// Generates a random key.
+    pub fn generate() -> Self {
+        Self::from_bytes(rand::random())
+    }
+
+    /// Uses `bytes`, which must be secret and uniformly random, as the private key.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self { key_pair: Arc::new(KeyPair::new(&bytes)), secret: Zeroizing::new(bytes) }
+    }
+
+    /// Returns the public identity of this key.
+    pub fn id(&self) -> NodeId {
+        NodeId(self.key_pair.public_key)
+    }
+
+    /// Returns the secret text form, which [`FromStr`] parses.
+    pub fn expose(&self) -> String {
+        format!("{KEY_SCHEME}{FORMAT_VERSION}:{}", BASE32.encode(&*self.secret))
+    }
+
+    /// Reads a key file.
+    pub fn load(path: impl AsRef<Path>) -> io::Result<Self> {
+        let text = Zeroizing::new(fs::read_to_string(path)?);
+        text.parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    /// Atomically and durably creates a key file with mode 0600. Fails if `path` exists.
+    pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", *Zeroizing::new(self.expose()))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        if cfg!(unix) { fs::File::open(directory)?.sync_all() } else { Ok(()) }
+    }
+
+    /// Derives a secret that is the same in every incarnation of this node.
+    pub(crate) fn derive_secret(&self, label: &str, input: &[u8]) -> Secret {
+        crypto::derive_secret(&self.secret, label, input)
+    }
+
+    /// Derives the handshake's pre-shared key, or `None` if `peer` is a low-order point.
+    pub(crate) fn derive_pre_shared_key(&self, peer: NodeId) -> Option<Secret> {
+        self.key_pair.agree(&peer.0).map(|agreement| crypto::derive_secret(&agreement, "psk", &[]))
+    }
+}
+
+impl fmt::Debug for NodeKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("NodeKey").field("id", &self.id()).finish_non_exhaustive()
+    }
+}
+
+impl FromStr for NodeKey {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        text::decode_array("node key", text::strip_scheme("node key", KEY_SCHEME, text)?).map(Self::from_bytes)
+    }
+}
+
+/// A random value that distinguishes the process starts of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Incarnation(pub [u8; 8]);
+
+wire_struct!(Incarnation { 0 });
+
+/// The identity of an object. It is equal for all references to the object and is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ObjectId {
+    pub(crate) host: NodeId,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) number: u64,
+}
+
+impl ObjectId {
+    /// Returns the node that hosts the object.
+    pub fn host(&self) -> NodeId {
+        self.host
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}/{}", self.host, BASE32.encode(&self.incarnation.0), self.number)
+    }
+}
+
+wire_struct!(ObjectId { host, incarnation, number });

@@ -1,0 +1,149 @@
+//! Certificates: what a giver computes, without contacting the host, to pass a reference.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::ids::{ReferenceNumber, RevokerId};
+use crate::crypto::{self, Secret};
+use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
+use crate::wire::{Malformed, Wire, wire_struct};
+use crate::{Address, Grant, NodeId, ObjectId, SessionId, Time, address};
+
+const SCHEME: &str = "tercet-certificate";
+const SUBJECT: &str = "certificate";
+
+/// The right of one named node to obtain one reference, once, before an expiry.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Certificate {
+    pub(crate) claims: Claims,
+    /// Authenticates `claims`, and keys the MAC of the recipient's first handshake message.
+    pub(crate) mac: Secret,
+    pub(crate) addresses: Vec<Address>,
+    /// The giver's unacknowledged bytes up to the fence, sealed for the host. May be empty.
+    pub(crate) wormhole: Vec<u8>,
+}
+
+/// The authenticated part of a certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Claims {
+    pub object: ObjectId,
+    /// The host's ID of its session with the giver.
+    pub issuer: SessionId,
+    /// The giver's reference in that session.
+    pub reference: ReferenceNumber,
+    pub recipient: NodeId,
+    /// Unique within the issuing session.
+    pub serial: u64,
+    /// The number of calls that the giver had made on `reference`.
+    pub fence: u64,
+    /// The giver's estimate of the host's clock.
+    pub issued_at: Time,
+    pub ttl: Duration,
+    pub grant: Grant,
+    pub revokers: Vec<RevokerId>,
+}
+
+wire_struct!(Claims { object, issuer, reference, recipient, serial, fence, issued_at, ttl, grant, revokers });
+
+impl Claims {
+    pub fn compute_mac(&self, certificate_key: &Secret) -> Secret {
+        crypto::derive_secret(certificate_key, "mac", &self.encode_to_vec())
+    }
+
+    pub fn expiry(&self) -> Time {
+        self.issued_at + self.ttl
+    }
+}
+
+impl Certificate {
+    /// Returns the object that the certificate claims to name.
+    pub fn object_id(&self) -> ObjectId {
+        self.claims.object
+    }
+
+    /// Returns the only node that can redeem the certificate.
+    pub fn recipient(&self) -> NodeId {
+        self.claims.recipient
+    }
+
+    /// Returns the host's addresses.
+    pub fn addresses(&self) -> &[Address] {
+        &self.addresses
+    }
+
+    /// Returns the number of the giver's calls that run before the recipient's.
+    pub fn fence(&self) -> u64 {
+        self.claims.fence
+    }
+
+    /// Returns the time from its issue for which the certificate can be redeemed.
+    pub fn ttl(&self) -> Duration {
+        self.claims.ttl
+    }
+
+    /// Returns the restrictions that the giver added.
+    pub fn grant(&self) -> &Grant {
+        &self.claims.grant
+    }
+
+    /// Returns whether the giver can revoke the gift.
+    pub fn is_revocable(&self) -> bool {
+        !self.claims.revokers.is_empty()
+    }
+
+    /// Returns the versioned binary form.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![FORMAT_VERSION];
+        self.encode(&mut bytes);
+        bytes
+    }
+
+    /// Parses the output of [`Certificate::to_bytes`]. Only the host can tell whether it is authentic.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
+        let (&version, body) = bytes.split_first().ok_or_else(|| ParseError::new(SUBJECT, "it is empty"))?;
+        text::check_format_version(SUBJECT, version)?;
+        Self::decode_exact(body).map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
+    }
+}
+
+impl Wire<'_> for Certificate {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.claims.encode(output);
+        self.mac.encode(output);
+        self.addresses.encode(output);
+        self.wormhole.as_slice().encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (claims, mac, addresses) = (Claims::decode(input)?, Wire::decode(input)?, Wire::decode(input)?);
+        let wormhole = <&[u8]>::decode(input)?.to_vec();
+        let is_valid = address::is_within_limits(&addresses)
+            && claims.grant.check_size().is_ok()
+            && claims.revokers.len() <= RevokerId::MAX_DEPTH;
+        if is_valid { Ok(Self { claims, mac, addresses, wormhole }) } else { Err(Malformed) }
+    }
+}
+
+impl fmt::Display for Certificate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{SCHEME}{FORMAT_VERSION}:{}", BASE32.encode(&self.to_bytes()))
+    }
+}
+
+impl fmt::Debug for Certificate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Certificate").field("claims", &self.claims).finish_non_exhaustive()
+    }
+}
+
+impl FromStr for Certificate {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let body = text::strip_scheme(SUBJECT, SCHEME, text)?;
+        Self::from_bytes(&BASE32.decode(body.as_bytes()).map_err(|error| ParseError::new(SUBJECT, error))?)
+    }
+}
+
+serde_as_text!(Certificate, ToString::to_string);

@@ -1,0 +1,94 @@
+//! Restrictions that a giver puts on a gift.
+
+use std::time::Duration;
+
+use crate::wire::wire_struct;
+use crate::{Limit, LimitError, MethodName, RejectReason, Time};
+
+/// The method names of a grant must fit the first datagram of a handshake.
+const MAX_GRANT_BYTES: usize = 448;
+
+/// Restrictions on a gift. The host enforces them, also on onward gifts and on the references that
+/// it returns through the gift. A grant never widens the giver's own rights.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[must_use]
+pub struct Grant {
+    lifetime: Option<Duration>,
+    methods: Option<Vec<MethodName>>,
+    forbids_onward_gifts: bool,
+}
+
+impl Grant {
+    /// Creates a grant without restrictions.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Ends the gift `lifetime` after it is made, instead of after the giver's `gift_lifetime`.
+    pub fn lifetime(self, lifetime: Duration) -> Self {
+        Self { lifetime: Some(lifetime), ..self }
+    }
+
+    /// Allows only the named methods. The names may total 448 bytes, counting one more for each.
+    pub fn methods(self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        Self { methods: Some(names.into_iter().map(MethodName::new).collect()), ..self }
+    }
+
+    /// Forbids passing the gift to any node other than its holder and its host.
+    pub fn no_onward_gifts(self) -> Self {
+        Self { forbids_onward_gifts: true, ..self }
+    }
+
+    /// Returns the lifetime, if it is restricted.
+    pub fn max_lifetime(&self) -> Option<Duration> {
+        self.lifetime
+    }
+
+    /// Returns the allowed methods, if they are restricted.
+    pub fn allowed_methods(&self) -> Option<impl Iterator<Item = &str>> {
+        self.methods.as_ref().map(|names| names.iter().map(MethodName::as_str))
+    }
+
+    /// Returns whether the gift can be passed on.
+    pub fn allows_onward_gifts(&self) -> bool {
+        !self.forbids_onward_gifts
+    }
+
+    /// Returns a grant with the restrictions of both `self` and `other`.
+    pub fn intersect(&self, other: &Self) -> Self {
+        let methods = match (&self.methods, &other.methods) {
+            (Some(left), Some(right)) => Some(left.iter().filter(|name| right.contains(name)).cloned().collect()),
+            (left, right) => left.as_ref().or(right.as_ref()).cloned(),
+        };
+        Self {
+            lifetime: self.lifetime.into_iter().chain(other.lifetime).min(),
+            methods,
+            forbids_onward_gifts: self.forbids_onward_gifts || other.forbids_onward_gifts,
+        }
+    }
+
+    /// Checks that the grant allows `method`.
+    pub fn check_method(&self, method: &str) -> Result<(), RejectReason> {
+        match &self.methods {
+            Some(names) if !names.iter().any(|name| name == method) => Err(RejectReason::NotGranted {
+                method: method.to_owned(),
+                granted: names.iter().map(MethodName::to_string).collect(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_size(&self) -> Result<(), LimitError> {
+        Limit::GrantBytes.check(self.methods.iter().flatten().map(|name| name.len() + 1).sum(), MAX_GRANT_BYTES)
+    }
+
+    pub(crate) fn with_default_lifetime(&self, lifetime: Duration) -> Self {
+        self.clone().lifetime(self.lifetime.unwrap_or(lifetime))
+    }
+
+    pub(crate) fn compute_expiry(&self, issued_at: Time) -> Time {
+        self.lifetime.map_or(Time::MAX, |lifetime| issued_at + lifetime)
+    }
+}
+
+wire_struct!(Grant { lifetime, methods, forbids_onward_gifts });

@@ -1,0 +1,106 @@
+//! Table sizes and counters of a node.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, NodeId};
+
+/// A snapshot of a node. Each `_count` and `buffered_bytes` is a gauge that returns to zero when
+/// the node holds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct Statistics {
+    /// Sessions, including those in their handshake.
+    pub session_count: usize,
+    /// Ended sessions whose calls still run or whose certificates can still be redeemed.
+    pub retained_session_count: usize,
+    /// TCP connections.
+    pub connection_count: usize,
+    /// Handshakes that wait for the CPU.
+    pub queued_handshake_count: usize,
+    /// Objects that this node hosts.
+    pub object_count: usize,
+    /// References that this node holds, including local ones.
+    pub held_reference_count: usize,
+    /// References to this node's objects, including local ones and released ones with unredeemed certificates.
+    pub hosted_reference_count: usize,
+    /// Calls that this node made and that have no reply.
+    pub outgoing_call_count: usize,
+    /// Calls that are queued or running on this node.
+    pub incoming_call_count: usize,
+    /// Byte streams and large messages in transfer.
+    pub stream_count: usize,
+    /// Records of redeemed and revoked certificates.
+    pub certificate_record_count: usize,
+    /// Bytes that count against `max_buffered_bytes`.
+    pub buffered_bytes: usize,
+    /// Totals since the node started.
+    pub counters: Counters,
+}
+
+/// Totals since a node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct Counters {
+    /// UDP and TCP payload bytes sent.
+    pub bytes_sent: u64,
+    /// UDP and TCP payload bytes received.
+    pub bytes_received: u64,
+    /// Packets dropped as malformed, oversized or unauthenticated.
+    pub packets_dropped: u64,
+    /// Retransmission timeouts.
+    pub retransmissions: u64,
+    /// Sessions established.
+    pub handshakes_completed: u64,
+    /// Handshakes that were answered with a retry delay.
+    pub handshakes_deferred: u64,
+    /// Connections closed to give another session a turn.
+    pub connections_evicted: u64,
+    /// Sessions ended by their lease.
+    pub leases_expired: u64,
+    /// Handlers started.
+    pub calls_handled: u64,
+    /// Calls of this node that returned a result.
+    pub calls_completed: u64,
+    /// Calls of this node that were not executed.
+    pub calls_not_executed: u64,
+    /// Calls of this node whose outcome is unknown.
+    pub calls_unknown: u64,
+    /// Certificates issued as a giver.
+    pub certificates_issued: u64,
+    /// Certificates accepted as a host.
+    pub certificates_accepted: u64,
+    /// Certificates refused as a host.
+    pub certificates_refused: u64,
+}
+
+/// What one session's peer holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct PeerStatistics {
+    /// The peer's authenticated identity.
+    pub node_id: NodeId,
+    /// The address from which the peer's packets arrive.
+    pub address: Address,
+    /// Whether small messages travel over UDP.
+    pub uses_datagrams: bool,
+    /// Whether the session has a TCP connection.
+    pub has_connection: bool,
+    /// The smoothed round-trip time in microseconds, or 0 before the first sample.
+    pub round_trip_us: u64,
+    /// References that this node holds to the peer's objects.
+    pub held_reference_count: usize,
+    /// References that the peer holds to this node's objects.
+    pub hosted_reference_count: usize,
+    /// The peer's calls that are queued or running on this node.
+    pub incoming_call_count: usize,
+    /// Byte streams and large messages in transfer.
+    pub stream_count: usize,
+    /// Bytes buffered for the peer.
+    pub buffered_bytes: usize,
+    /// Bytes of session packets sent.
+    pub bytes_sent: u64,
+    /// Bytes of session packets received.
+    pub bytes_received: u64,
+}

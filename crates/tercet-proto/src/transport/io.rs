@@ -1,0 +1,69 @@
+//! The values that the transport exchanges with its driver.
+
+use std::net::SocketAddr;
+
+use crate::wire::{Malformed, Wire};
+
+/// One node's random name for a session. Each packet carries the name that its receiver chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub(crate) u64);
+
+impl SessionId {
+    /// The node's session with itself, which carries local calls without packets.
+    pub(crate) const LOOPBACK: Self = Self(0);
+}
+
+impl Wire<'_> for SessionId {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.0.to_be_bytes().encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Wire::decode(input).map(u64::from_be_bytes).map(Self)
+    }
+}
+
+/// A TCP connection. IDs increase and are never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub(crate) u64);
+
+/// Datagrams for one destination that were appended to a buffer.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmit {
+    /// The receiver.
+    pub destination: SocketAddr,
+    /// The number of bytes appended.
+    pub length: usize,
+    /// The size of each datagram; the last one may be shorter.
+    pub segment_size: usize,
+}
+
+/// An operation that the driver must perform.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IoEvent {
+    /// Dial `address`, then call `handle_connected` or `handle_disconnected`.
+    Connect {
+        /// The new connection.
+        connection: ConnectionId,
+        /// The address to dial.
+        address: SocketAddr,
+    },
+    /// Call `poll_record` until it returns `None`.
+    Writable(ConnectionId),
+    /// Write the remaining records, shut down the write half, read until the end of the stream,
+    /// then call `handle_disconnected`.
+    Shutdown(ConnectionId),
+    /// Drop the socket. The endpoint has already forgotten the connection.
+    Abort(ConnectionId),
+    /// Call `accept_connection` again.
+    AcceptReady,
+    /// Resolve a host name, then call `handle_resolved`.
+    Resolve {
+        /// The session that waits for the addresses.
+        session: SessionId,
+        /// The DNS name.
+        host: String,
+        /// The port of the resulting addresses.
+        port: u16,
+    },
+}

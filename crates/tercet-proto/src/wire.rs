@@ -1,0 +1,265 @@
+//! The binary encoding of headers, frames and certificates.
+//!
+//! Integers are LEB128, sequences have a length prefix, and enums have a one-byte tag. The macros
+//! derive both directions from one field list.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+
+use crate::Time;
+
+/// The input is truncated or holds an invalid value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Malformed;
+
+pub(crate) trait Wire<'a>: Sized {
+    fn encode(&self, output: &mut Vec<u8>);
+
+    /// Decodes one value and advances `input` past it.
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed>;
+
+    fn encode_to_vec(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(128);
+        self.encode(&mut output);
+        output
+    }
+
+    /// Decodes a value that fills all of `input`.
+    fn decode_exact(mut input: &'a [u8]) -> Result<Self, Malformed> {
+        let value = Self::decode(&mut input)?;
+        if input.is_empty() { Ok(value) } else { Err(Malformed) }
+    }
+}
+
+macro_rules! wire_struct {
+    ($type:ty { $($field:tt),* $(,)? }) => {
+        impl<'a> $crate::wire::Wire<'a> for $type {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                $($crate::wire::Wire::encode(&self.$field, output);)*
+            }
+
+            #[inline]
+            fn decode(input: &mut &'a [u8]) -> Result<Self, $crate::wire::Malformed> {
+                Ok(Self { $($field: $crate::wire::Wire::decode(input)?),* })
+            }
+        }
+    };
+}
+
+macro_rules! wire_enum {
+    ($type:ty { $($tag:literal => $variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)? }) => {
+        impl<'a> $crate::wire::Wire<'a> for $type {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                match self {
+                    $(Self::$variant $(($value))? $({ $($field),* })? => {
+                        output.push($tag);
+                        $($crate::wire::Wire::encode($value, output);)?
+                        $($($crate::wire::Wire::encode($field, output);)*)?
+                    })*
+                }
+            }
+
+            #[inline]
+            fn decode(input: &mut &'a [u8]) -> Result<Self, $crate::wire::Malformed> {
+                match <u8 as $crate::wire::Wire>::decode(input)? {
+                    $($tag => {
+                        $(let $value = $crate::wire::Wire::decode(input)?;)?
+                        $($(let $field = $crate::wire::Wire::decode(input)?;)*)?
+                        Ok(Self::$variant $(($value))? $({ $($field),* })?)
+                    })*
+                    _ => Err($crate::wire::Malformed),
+                }
+            }
+        }
+    };
+}
+
+pub(crate) use {wire_enum, wire_struct};
+
+impl Wire<'_> for u8 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(*self);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        input.split_off_first().copied().ok_or(Malformed)
+    }
+}
+
+impl Wire<'_> for bool {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(u8::from(*self));
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Self::try_from(u8::decode(input)?).map_err(|_| Malformed)
+    }
+}
+
+impl Wire<'_> for u64 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        let mut value = *self;
+        while value >= 0x80 {
+            output.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        output.push(value as u8);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = u8::decode(input)?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                let is_canonical = shift == 0 || (byte != 0 && value >> shift == u64::from(byte));
+                return if is_canonical { Ok(value) } else { Err(Malformed) };
+            }
+        }
+        Err(Malformed)
+    }
+}
+
+/// Encodes `$type` as `$base`.
+macro_rules! wire_via {
+    ($type:ty, $base:ty, $to_base:expr, $from_base:expr) => {
+        impl Wire<'_> for $type {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                <$base>::encode(&$to_base(self), output);
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+                <$base>::decode(input).ok().and_then($from_base).ok_or(Malformed)
+            }
+        }
+    };
+}
+
+wire_via!(u16, u64, |value: &u16| u64::from(*value), |value| value.try_into().ok());
+wire_via!(usize, u64, |value: &usize| *value as u64, |value| value.try_into().ok());
+wire_via!(Time, Duration, |time: &Time| *time - Time::ZERO, |elapsed| Some(Time::ZERO + elapsed));
+wire_via!(Duration, u64, |duration: &Duration| duration.as_micros().try_into().unwrap_or(u64::MAX), |micros| Some(
+    Duration::from_micros(micros)
+));
+wire_via!(String, &str, String::as_str, |text| Some(text.into()));
+wire_via!(CompactString, &str, CompactString::as_str, |text| Some(text.into()));
+
+impl<const N: usize> Wire<'_> for [u8; N] {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        input.split_off(..N).and_then(|bytes| bytes.try_into().ok()).ok_or(Malformed)
+    }
+}
+
+impl<'a> Wire<'a> for &'a [u8] {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.len().encode(output);
+        output.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let length = usize::decode(input)?;
+        input.split_off(..length).ok_or(Malformed)
+    }
+}
+
+impl<'a> Wire<'a> for &'a str {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.as_bytes().encode(output);
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        str::from_utf8(Wire::decode(input)?).map_err(|_| Malformed)
+    }
+}
+
+impl<'a, T: Wire<'a>> Wire<'a> for Option<T> {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.is_some().encode(output);
+        if let Some(value) = self {
+            value.encode(output);
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        bool::decode(input)?.then(|| T::decode(input)).transpose()
+    }
+}
+
+impl<'a, T: Wire<'a>> Wire<'a> for Box<T> {
+    fn encode(&self, output: &mut Vec<u8>) {
+        T::encode(self, output);
+    }
+
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        T::decode(input).map(Self::new)
+    }
+}
+
+/// The most elements in any encoded list.
+pub(crate) const MAX_LIST_LENGTH: usize = 16_384;
+
+impl<'a, T: Wire<'a>> Wire<'a> for Vec<T> {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.len().encode(output);
+        self.iter().for_each(|element| element.encode(output));
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        match usize::decode(input)? {
+            0 => Ok(Self::new()),
+            length @ ..=MAX_LIST_LENGTH => (0..length).map(|_| T::decode(input)).collect(),
+            _ => Err(Malformed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_integers_at_every_width() {
+        for value in (0..64).flat_map(|shift| [(1u64 << shift) - 1, 1 << shift]).chain([u64::MAX]) {
+            assert_eq!(u64::decode_exact(&value.encode_to_vec()), Ok(value));
+        }
+    }
+
+    #[test]
+    fn reject_overlong_and_overflowing_integers() {
+        assert_eq!(u64::decode_exact(&[0x80, 0]), Err(Malformed));
+        assert_eq!(u64::decode_exact(&[[0xff; 9].as_slice(), &[2]].concat()), Err(Malformed));
+        assert_eq!(u64::decode_exact(&[0xff; 11]), Err(Malformed));
+    }
+
+    #[test]
+    fn reject_false_length_prefixes() {
+        let input = u64::MAX.encode_to_vec();
+        assert_eq!(<&[u8]>::decode_exact(&input), Err(Malformed));
+        assert_eq!(Vec::<u64>::decode_exact(&input), Err(Malformed));
+    }
+}
