@@ -1,0 +1,56 @@
+//! What the launcher records about its machine and its processes.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use crate::plan::NodeIndex;
+
+pub(super) const MACHINE_FILE: &str = "machine.json";
+pub(super) const SAMPLE_FILE: &str = "samples.jsonl";
+
+/// Facts about one machine's part of a run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MachineRecord {
+    /// The number of nodes that the machine started, restarts aside.
+    pub process_count: u32,
+    /// Round trips of plain UDP datagrams before the start: over loopback, or to other machines of a fleet.
+    pub round_trips_us: Vec<u32>,
+    /// The value of `CLOCK_MONOTONIC` at run time 0.
+    pub origin_ns: i64,
+    /// The kernel's boot ID. `origin_ns` is valid only while it stays the same.
+    pub boot_id: String,
+    /// Whether the launcher ran until the end of the drain.
+    pub completed: bool,
+}
+
+/// The operating system's figures for one process at one time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub node: NodeIndex,
+    pub generation: u32,
+    /// Run time.
+    pub time: Duration,
+    /// User and system time since the process started.
+    pub cpu_time: Duration,
+    pub resident_bytes: u64,
+    /// Resident memory without mapped files, such as the executable and the history.
+    pub anonymous_bytes: u64,
+    /// Kernel memory charged to the process's TCP and UDP sockets.
+    pub socket_bytes: u64,
+    pub tcp_connections: u32,
+}
+
+/// Reads the machine record of the run in `directory`.
+pub fn read_machine_record(directory: &Path) -> Result<MachineRecord> {
+    let path = directory.join(MACHINE_FILE);
+    let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}; the run did not start"))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+}
+
+/// Reads the samples of the run in `directory`, in order of time.
+pub fn read_samples(directory: &Path) -> Result<Vec<Sample>> {
+    Log::read_records(&directory.join(SAMPLE_FILE))
+}

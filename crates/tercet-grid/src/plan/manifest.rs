@@ -1,0 +1,39 @@
+//! The inputs of a run. The launcher stores them in the output directory, where nodes and the report read them.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::Machine;
+use crate::workload::{ScaleName, Workload};
+
+/// The name of the manifest in an output directory.
+pub const MANIFEST_FILE: &str = "manifest.json";
+
+/// Everything from which a [`super::Plan`] is derived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub workload: Workload,
+    pub scale_name: ScaleName,
+    /// Replaces the seed of the scale table.
+    pub seed: Option<u64>,
+    pub machines: Vec<Machine>,
+    pub machine_index: usize,
+    /// The Unix time at which a run on several machines starts. `None` for a run on one machine.
+    pub start_at: Option<u64>,
+}
+
+impl Manifest {
+    /// Reads the manifest of the run in `directory`.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(MANIFEST_FILE);
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}; expected the output of a run"))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+    }
+
+    /// Writes the manifest into `directory`.
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        crate::launch::save_json(&directory.join(MANIFEST_FILE), self)
+    }
+}

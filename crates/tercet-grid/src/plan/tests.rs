@@ -1,0 +1,99 @@
+use std::collections::HashSet;
+
+use super::{machine::parse_machines, *};
+use crate::workload::tests::{load_all, load_smoke};
+
+/// Returns the manifest of a run of `workload` on one machine.
+pub fn create_manifest(workload: Workload) -> Manifest {
+    let machines = parse_machines("127.1.0.1").unwrap();
+    Manifest { workload, scale_name: ScaleName::OneMachine, seed: None, machines, machine_index: 0, start_at: None }
+}
+
+/// Returns the plan of the smoke workload with `overrides` applied.
+pub fn plan_smoke(overrides: &[&str]) -> Plan {
+    Plan::new(create_manifest(load_smoke(overrides))).unwrap()
+}
+
+fn plan_fleet(hosts: &str, overrides: &[&str]) -> Result<Plan> {
+    Plan::new(Manifest {
+        machines: parse_machines(hosts)?,
+        start_at: Some(1),
+        ..create_manifest(load_smoke(overrides))
+    })
+}
+
+fn collect_addresses(plan: &Plan, run_time: Duration) -> HashSet<SocketAddr> {
+    (0..plan.get_node_count()).map(|node| plan.get_address(node, run_time)).collect()
+}
+
+#[test]
+fn every_workload_gives_the_same_plan_from_its_stored_manifest() {
+    let directory = tempfile::tempdir().unwrap();
+    for workload in load_all() {
+        let manifest = create_manifest(workload);
+        manifest.save(directory.path()).unwrap();
+        let plan = Plan::new(manifest).unwrap();
+        assert_eq!(format!("{:?}", Plan::load(directory.path()).unwrap()), format!("{plan:?}"));
+        assert_eq!(collect_addresses(&plan, Duration::MAX).len(), plan.get_node_count() as usize);
+    }
+}
+
+#[test]
+fn residents_are_never_recipients() {
+    let plan = plan_smoke(&[
+        "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 20, window_ms = 1, givers = 1, objects = 1, \
+         giver_calls = 0, read_bytes = { fixed = 0 }, hold_s = 1 }]",
+        "fault.0.target=hot",
+    ]);
+    let stampede = &plan.stampedes[0];
+    let workers: HashSet<_> = stampede.residents.iter().chain(&stampede.recipients).collect();
+    assert_eq!(workers.len(), 50 + 20);
+    assert_eq!(plan.faults[0].targets, [stampede.shard]);
+}
+
+#[test]
+fn swapped_nodes_exchange_addresses() {
+    let plan = plan_smoke(&["fault.0.kind=swap_addresses", "fault.0.target=shards", "fault.0.share=0.1"]);
+    let fault = &plan.faults[0];
+    let [first, second] = fault.targets[..] else { panic!("expected two targets") };
+    assert_eq!(plan.get_address(first, fault.end), plan.get_address(second, Duration::ZERO));
+    assert_eq!(plan.get_address(second, fault.end), plan.get_address(first, Duration::ZERO));
+}
+
+#[test]
+fn placement_follows_machine_sizes_and_shard_ranks() {
+    let hosts =
+        "127.0.0.1 role=scheduler\n127.0.0.2 role=shard\n127.0.0.3 role=shard cores=4\n127.0.0.4\n127.0.0.5 cores=3";
+    let plan = plan_fleet(hosts, &[]).unwrap();
+    assert!(plan.schedulers.clone().all(|node| plan.get_machine(node) == 0));
+    assert_eq!(plan.get_machine(plan.rank_shards(0)[0]), 2);
+    let count_workers = |machine| plan.workers.clone().filter(|&node| plan.get_machine(node) == machine).count();
+    assert_eq!([count_workers(3), count_workers(4)], [6, 18]);
+    assert_eq!(collect_addresses(&plan, Duration::ZERO).len(), 30);
+}
+
+#[test]
+fn every_machine_without_a_role_gets_nodes() {
+    for machine_count in 1..=8 {
+        let hosts: String = (1..=machine_count).map(|index| format!("127.0.0.{index} # comment\r\n")).collect();
+        let plan = plan_fleet(&format!("\u{feff}{hosts}"), &[]).unwrap();
+        let machines: HashSet<_> = (0..plan.get_node_count()).map(|node| plan.get_machine(node)).collect();
+        assert_eq!(machines.len(), machine_count);
+    }
+}
+
+#[test]
+fn hosts_file_errors_name_the_cause() {
+    for (hosts, expected) in [
+        ("# empty", "found 0"),
+        ("127.0.0.1\n127.0.0.1:7400", "line 2 repeats the address 127.0.0.1:7400"),
+        ("127.0.0.1 cores=0", "line 1: `cores` is \"0\""),
+        ("127.0.0.1 role=host", "`role` is \"host\""),
+        ("127.0.0.1 4", "unknown option \"4\""),
+        ("127.0.0.1:65530", "has addresses for 2 nodes, but would run 30"),
+        ("127.0.0.1 role=worker\n127.0.0.2 role=shard", "no machine for role=scheduler"),
+    ] {
+        let message = format!("{:#}", plan_fleet(hosts, &[]).unwrap_err());
+        assert!(message.contains(expected), "{hosts:?}: {message}");
+    }
+}
