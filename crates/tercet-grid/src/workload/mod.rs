@@ -40,6 +40,7 @@ pub struct Workload {
     #[serde(default, rename = "stampede")]
     pub stampedes: Vec<Stampede>,
     pub regift: Option<Regift>,
+    pub reissue: Option<Reissue>,
     #[serde(default)]
     pub recipients: Vec<Recipients>,
     #[serde(default, rename = "probe")]
@@ -224,6 +225,14 @@ pub struct NextHolder {
     pub host: f64,
     #[serde(rename = "self")]
     pub same_node: f64,
+}
+
+/// How the application answers a failed job with a new one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reissue {
+    pub attempts: u32,
+    pub backoff_ms: f64,
 }
 
 /// A share of the workers that misbehave in one way.

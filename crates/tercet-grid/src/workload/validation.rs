@@ -40,6 +40,7 @@ impl Workload {
         validate_artifacts(&self.artifacts).context("in [artifacts]")?;
         self.bursts.iter().try_for_each(validate_bursts).context("in [bursts]")?;
         self.regift.iter().try_for_each(validate_regift).context("in [regift]")?;
+        self.reissue.iter().try_for_each(validate_reissue).context("in [reissue]")?;
         validate_each("step", &self.steps, |step| self.validate_step(step))?;
         validate_each("stampede", &self.stampedes, |stampede| self.validate_stampede(stampede))?;
         validate_each("recipients", &self.recipients, validate_recipients)?;
@@ -194,6 +195,12 @@ fn validate_regift(regift: &Regift) -> Result<()> {
     check_distributions!(regift, 0.0, MAX_COUNT, [hops, wait_ms, calls_before]);
     let NextHolder { other_worker, existing_holder, earlier_giver, host, same_node } = regift.next_holder;
     check_weights("next_holder", [other_worker, existing_holder, earlier_giver, host, same_node].into_iter())
+}
+
+fn validate_reissue(reissue: &Reissue) -> Result<()> {
+    check_numbers!(reissue, 0.0, 100.0, [attempts]);
+    check_numbers!(reissue, 0.0, MAX_SECONDS, [backoff_ms]);
+    Ok(())
 }
 
 fn validate_recipients(recipients: &Recipients) -> Result<()> {
