@@ -1,0 +1,155 @@
+//! Derives what each reference inherits from its chain of gifts, in time linear in the number of references.
+
+use super::index::{Index, JoinedReference};
+use crate::report::add_violation;
+use crate::summary::{ExecutedCall, GivenGift, Grant, Origin};
+use crate::{CallId, GiftId, ObjectId, Report};
+
+/// The constraints on a reference. Lost events leave constraints out and never add one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Lineage {
+    /// The object that the reference names.
+    pub object: Option<ObjectId>,
+    /// Of the calls made before a gift in the chain, the one that ran last.
+    pub last_predecessor: Option<ExecutedCall>,
+    /// A call made before a gift in the chain that neither ran nor was refused.
+    pub missing_predecessor: Option<CallId>,
+    /// The first call on this reference that neither ran nor was refused.
+    pub first_missing_call: Option<CallId>,
+    /// The intersection of the grants in the chain.
+    pub grant: Grant,
+    /// A time on the host's clock at which the lifetime of a grant has certainly ended.
+    pub expiry_us: Option<u64>,
+    /// The earliest revocation in the chain, with the time on its giver's clock.
+    pub revocation: Option<(u64, GiftId)>,
+    /// The lowest epoch of a call that a giver in the chain made after its revocation.
+    pub revocation_epoch: Option<u32>,
+    pub defect: Option<Defect>,
+}
+
+/// Why a reference must never work.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Defect {
+    /// This gift in the chain was made under a grant without onward gifts.
+    ForbiddenGift(GiftId),
+    /// The chain starts at the pipelined result of this call, whose handler returned no reference.
+    NoResult(CallId),
+}
+
+/// Returns the lineage of each of `index.references`.
+pub(super) fn trace_lineages(index: &Index<'_>, report: &mut Report) -> Vec<Lineage> {
+    let mut lineages = vec![None; index.references.len()];
+    let mut is_visited = vec![false; index.references.len()];
+    // Chains can be a million gifts long, so the depth-first search has an explicit stack.
+    let mut stack: Vec<usize> = (0..index.references.len()).collect();
+    while let Some(&current) = stack.last() {
+        is_visited[current] = true;
+        let reference = &index.references[current];
+        let parents = find_parents(index, reference.held.origin);
+        let untraced_parent = parents.into_iter().flatten().find(|&parent| lineages[parent].is_none());
+        if let Some(parent) = untraced_parent.filter(|&parent| !is_visited[parent]) {
+            stack.push(parent);
+            continue;
+        }
+        if untraced_parent.is_some() {
+            add_violation!(report, MalformedHistory, "{} derives from itself", reference.held.id);
+        }
+        let [given, callee] = parents.map(|parent| Some((&index.references[parent?], lineages[parent?]?)));
+        lineages[current].get_or_insert_with(|| derive_lineage(index, reference, given, callee.unzip().1));
+        stack.pop();
+    }
+    lineages.into_iter().flatten().collect()
+}
+
+/// Returns the indexes of the reference that was given, and of the one whose call returned it.
+fn find_parents(index: &Index<'_>, origin: Origin) -> [Option<usize>; 2] {
+    let find_given = |gift| index.gifts.get(&gift).map(|given| given.reference);
+    let parents = match origin {
+        Origin::Acquired(_) => [None, None],
+        Origin::Gift(gift) => [find_given(gift), None],
+        Origin::Pipelined(gift, call) => [find_given(gift), Some(call.reference)],
+    };
+    parents.map(|parent| index.reference_indexes.get(&parent?).copied())
+}
+
+fn derive_lineage(
+    index: &Index<'_>,
+    reference: &JoinedReference<'_>,
+    given: Option<(&JoinedReference<'_>, Lineage)>,
+    callee: Option<Lineage>,
+) -> Lineage {
+    let origin = reference.held.origin;
+    let mut lineage = match (origin, given) {
+        (Origin::Acquired(object), _) => Lineage { object: Some(object), ..Lineage::default() },
+        (Origin::Gift(gift) | Origin::Pipelined(gift, _), Some((parent, parent_lineage))) => {
+            parent_lineage.apply_gift(index.gifts[&gift], parent)
+        }
+        (_, None) => Lineage::default(),
+    };
+    if let (Origin::Pipelined(_, call), Some(callee)) = (origin, callee) {
+        let callee_host = index.get_host(callee.object);
+        if given.is_none() {
+            let is_conclusive = callee_host.is_some_and(|host| !host.truncated);
+            lineage.defect = callee.defect.or(is_conclusive.then_some(Defect::NoResult(call)));
+        } else if callee_host.zip(index.get_host(lineage.object)).is_some_and(|(left, right)| left.node == right.node) {
+            lineage.inherit_limits(&callee);
+        }
+    }
+    lineage.apply_own_calls(reference);
+    lineage
+}
+
+impl Lineage {
+    /// Extends the lineage of `parent` by one gift.
+    fn apply_gift(mut self, gift: &GivenGift, parent: &JoinedReference<'_>) -> Self {
+        let predecessor = parent.execution.and_then(|execution| execution.find_call_up_to(gift.fence.checked_sub(1)?));
+        self.last_predecessor = self.last_predecessor.max(predecessor);
+        let missing_call = self.first_missing_call.filter(|call| call.position < gift.fence);
+        self.missing_predecessor = self.missing_predecessor.or(missing_call);
+        if !self.grant.onward_gifts {
+            self.defect.get_or_insert(Defect::ForbiddenGift(gift.id));
+        }
+        self.narrow_grant(gift.grant.unwrap_or_default());
+        if let Some(revocation) = gift.revocation {
+            let marker = parent.execution.and_then(|execution| execution.find_call_from(revocation.next_position));
+            self.revocation_epoch = find_minimum(self.revocation_epoch, marker.map(|call| call.epoch));
+            self.revocation = find_minimum(self.revocation, Some((revocation.time_us, gift.id)));
+        }
+        self
+    }
+
+    /// Applies the limits of the reference through which the same host returned this one.
+    fn inherit_limits(&mut self, callee: &Self) {
+        self.narrow_grant(callee.grant);
+        self.expiry_us = find_minimum(self.expiry_us, callee.expiry_us);
+        self.revocation = find_minimum(self.revocation, callee.revocation);
+        // Epochs of different objects are not comparable.
+        if self.object == callee.object {
+            self.revocation_epoch = find_minimum(self.revocation_epoch, callee.revocation_epoch);
+        }
+    }
+
+    fn apply_own_calls(&mut self, reference: &JoinedReference<'_>) {
+        // A call outside the grant is refused, even if its caller never learns that.
+        let mut granted_calls =
+            reference.held.listed_calls.iter().filter(|call| self.grant.methods & (1 << call.method) != 0);
+        let missing_call = granted_calls.find(|call| !reference.has_run(call.position));
+        self.first_missing_call = missing_call.map(|call| reference.get_call(call.position));
+
+        // A lifetime starts no later than the first call under it.
+        if let (Some(execution), Some(lifetime_ms)) = (reference.execution, self.grant.lifetime_ms) {
+            let expiry_us = execution.first_run_us.saturating_add(u64::from(lifetime_ms) * 1000);
+            self.expiry_us = find_minimum(self.expiry_us, Some(expiry_us));
+        }
+    }
+
+    fn narrow_grant(&mut self, other: Grant) {
+        self.grant.methods &= other.methods;
+        self.grant.onward_gifts &= other.onward_gifts;
+        self.grant.lifetime_ms = find_minimum(self.grant.lifetime_ms, other.lifetime_ms);
+    }
+}
+
+fn find_minimum<T: Ord>(left: Option<T>, right: Option<T>) -> Option<T> {
+    left.into_iter().chain(right).min()
+}

@@ -1,0 +1,37 @@
+//! What the checker may assume about a run.
+
+use std::time::Duration;
+
+/// What the checker may assume about a run. The defaults assume the least.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The nodes' `handoff_timeout`. Default: 10 s.
+    pub handoff_timeout: Duration,
+    /// Added to every time bound, for scheduling delays too short to be recorded as a pause. Default: 3 s.
+    pub slack: Duration,
+    /// All histories use one clock, as on one machine. This tightens the checks of revocations and drops.
+    pub shared_clock: bool,
+    /// No fault broke a reference, so an object must outlive every reference to it.
+    pub fault_free: bool,
+    /// Some histories are known to be absent, so the verdict is at best inconclusive.
+    pub missing_histories: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            handoff_timeout: Duration::from_secs(10),
+            slack: Duration::from_secs(3),
+            shared_clock: false,
+            fault_free: false,
+            missing_histories: false,
+        }
+    }
+}
+
+impl Options {
+    /// Returns whether `elapsed_us` exceeds `bound` by more than the slack.
+    pub(crate) fn exceeds_bound(&self, elapsed_us: u64, bound: Duration) -> bool {
+        Duration::from_micros(elapsed_us) > bound.saturating_add(self.slack)
+    }
+}

@@ -1,0 +1,332 @@
+//! Summarizes a node as a caller, giver and recipient.
+
+use std::collections::hash_map::Entry;
+use std::hash::Hash;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::timing::{Operation, Start, TimingChecker};
+use super::{BlockHash, Summary};
+use crate::report::add_violation;
+use crate::{CallId, Counts, Digest, Event, GiftId, ObjectId, Options, Outcome, Record, ReferenceId, Report};
+
+/// A reference and its calls, as its holder saw them.
+///
+/// A call that is in neither `not_executed` nor `listed_calls` is *ordinary*: it has no stream and returned a result.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HeldReference {
+    pub id: ReferenceId,
+    pub origin: Origin,
+    /// The time of the confirmation or of the first result.
+    pub working_since_us: Option<u64>,
+    /// The time of the release, or of the end of the history.
+    pub held_until_us: u64,
+    pub call_count: u32,
+    /// The bit set of the methods of the ordinary calls.
+    pub methods: u64,
+    /// The hashes of the ordinary calls, for every block of positions.
+    pub blocks: Vec<BlockHash>,
+    /// Sorted positions.
+    pub not_executed: Vec<Range<u32>>,
+    /// Sorted by position.
+    pub listed_calls: Vec<ListedCall>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    Acquired(ObjectId),
+    Gift(GiftId),
+    Pipelined(GiftId, CallId),
+}
+
+/// A call that is streaming, unfinished or of unknown outcome, so that the caller cannot tell what the host recorded.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ListedCall {
+    pub position: u32,
+    pub method: u8,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: Digest,
+    /// Present if the call returned a result.
+    pub reply_digest: Option<Digest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct GivenGift {
+    pub id: GiftId,
+    pub reference: ReferenceId,
+    /// The number of calls that had been made on `reference`.
+    pub fence: u32,
+    pub recipient_identity: u32,
+    pub grant: Option<Grant>,
+    pub revocation: Option<Revocation>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub methods: u64,
+    pub lifetime_ms: Option<u32>,
+    pub onward_gifts: bool,
+}
+
+impl Default for Grant {
+    fn default() -> Self {
+        Self { methods: u64::MAX, lifetime_ms: None, onward_gifts: true }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Revocation {
+    pub time_us: u64,
+    /// The position of the giver's first call after the revocation, on the reference that it gave.
+    pub next_position: u32,
+}
+
+struct ReferenceState {
+    held: HeldReference,
+    pending_count: u32,
+    is_released: bool,
+    has_result: bool,
+}
+
+struct PendingCall {
+    start: Start,
+    method: u8,
+    digest: Digest,
+    /// `None` for a streaming call.
+    deadline: Option<Duration>,
+}
+
+struct Handoff {
+    reference: ReferenceId,
+    /// `None` for a pipelined reference, which may wait for as long as its call.
+    start: Option<Start>,
+    confirmed: Option<bool>,
+}
+
+/// The error is the recording rule that an event breaks.
+type RuleResult<T = ()> = Result<T, &'static str>;
+
+pub(super) struct HolderSummarizer<'a> {
+    block_size: u32,
+    timing: TimingChecker<'a>,
+    references: FxHashMap<ReferenceId, ReferenceState>,
+    pending_calls: FxHashMap<CallId, PendingCall>,
+    handoffs: FxHashMap<GiftId, Handoff>,
+    gifts: FxHashMap<GiftId, GivenGift>,
+    grants: FxHashMap<GiftId, Grant>,
+}
+
+impl<'a> HolderSummarizer<'a> {
+    pub fn new(block_size: u32, options: &'a Options) -> Self {
+        Self {
+            block_size,
+            timing: TimingChecker::new(options),
+            references: FxHashMap::default(),
+            pending_calls: FxHashMap::default(),
+            handoffs: FxHashMap::default(),
+            gifts: FxHashMap::default(),
+            grants: FxHashMap::default(),
+        }
+    }
+
+    pub fn add_record(&mut self, record: Record, report: &mut Report) {
+        self.timing.add_record(record);
+        if let Err(rule) = self.apply_record(record, &mut report.counts) {
+            add_violation!(report, MalformedHistory, "{rule}: {:?}", record.event);
+        }
+    }
+
+    fn apply_record(&mut self, Record { time_us, event }: Record, counts: &mut Counts) -> RuleResult {
+        match event {
+            Event::Send { call, method, digest, deadline_ms, streaming } => {
+                counts.calls += 1;
+                let deadline = (!streaming).then(|| Duration::from_millis(deadline_ms.into()));
+                self.send_call(call, PendingCall { start: self.timing.start_operation(), method, digest, deadline })
+            }
+            Event::End { call, outcome } => self.end_call(call, outcome, time_us, counts),
+            Event::Acquire { reference, object } => self.add_reference(reference, Origin::Acquired(object)),
+            Event::Receive { gift, reference } => {
+                self.add_reference(reference, Origin::Gift(gift))?;
+                let start = Some(self.timing.start_operation());
+                insert_new(&mut self.handoffs, gift, Handoff { reference, start, confirmed: None })
+            }
+            Event::Pipeline { gift, reference, call } => {
+                self.add_reference(reference, Origin::Pipelined(gift, call))?;
+                insert_new(&mut self.handoffs, gift, Handoff { reference, start: None, confirmed: None })
+            }
+            Event::Settle { gift, confirmed } => self.settle_handoff(gift, confirmed, time_us, counts),
+            Event::Give { gift, reference, recipient } => self.add_gift(gift, reference, recipient.identity, counts),
+            Event::Restrict { gift, methods, lifetime_ms, onward_gifts } => {
+                insert_new(&mut self.grants, gift, Grant { methods, lifetime_ms, onward_gifts })
+            }
+            Event::Revoke { gift } => {
+                counts.revocations += 1;
+                let gift = self.gifts.get_mut(&gift).ok_or("this node did not make the gift")?;
+                let next_position = self.references[&gift.reference].held.call_count;
+                gift.revocation.get_or_insert(Revocation { time_us, next_position });
+                Ok(())
+            }
+            Event::Release { reference } => {
+                let held_until_us = self.timing.get_last_active_us();
+                let state = self.get_held_reference(reference)?;
+                (state.is_released, state.held.held_until_us) = (true, held_until_us);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn add_reference(&mut self, id: ReferenceId, origin: Origin) -> RuleResult {
+        let held = HeldReference {
+            id,
+            origin,
+            working_since_us: None,
+            held_until_us: 0,
+            call_count: 0,
+            methods: 0,
+            blocks: Vec::new(),
+            not_executed: Vec::new(),
+            listed_calls: Vec::new(),
+        };
+        let state = ReferenceState { held, pending_count: 0, is_released: false, has_result: false };
+        insert_new(&mut self.references, id, state)
+    }
+
+    fn get_held_reference(&mut self, id: ReferenceId) -> RuleResult<&mut ReferenceState> {
+        self.references.get_mut(&id).filter(|state| !state.is_released).ok_or("this node does not hold the reference")
+    }
+
+    fn send_call(&mut self, call: CallId, pending: PendingCall) -> RuleResult {
+        let starts_block = call.position.is_multiple_of(self.block_size);
+        let state = self.get_held_reference(call.reference)?;
+        if call.position != state.held.call_count {
+            return Err("position is not the number of earlier calls on the reference");
+        }
+        if u32::from(pending.method) >= u64::BITS {
+            return Err("method is not below 64");
+        }
+        state.held.blocks.extend(starts_block.then(BlockHash::default));
+        state.held.call_count += 1;
+        state.pending_count += 1;
+        self.pending_calls.insert(call, pending);
+        Ok(())
+    }
+
+    fn end_call(&mut self, call: CallId, outcome: Outcome, time_us: u64, counts: &mut Counts) -> RuleResult {
+        let PendingCall { start, method, digest, deadline } =
+            self.pending_calls.remove(&call).ok_or("the call is not pending")?;
+        self.timing.end_operation(Operation::Call { call, deadline }, start);
+        let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
+        state.pending_count -= 1;
+        let (held, position) = (&mut state.held, call.position);
+        match outcome {
+            Outcome::Result(reply_digest) => {
+                counts.results += 1;
+                state.has_result = true;
+                held.working_since_us.get_or_insert(time_us);
+                if deadline.is_some() {
+                    held.methods |= 1 << method;
+                    held.blocks[(position / self.block_size) as usize].add_call(position, digest, Some(reply_digest));
+                } else {
+                    held.listed_calls.push(ListedCall { position, method, digest, reply_digest: Some(reply_digest) });
+                }
+            }
+            Outcome::NotExecuted => {
+                counts.not_executed_calls += 1;
+                held.not_executed.push(position..position + 1);
+            }
+            Outcome::Unknown => {
+                counts.unknown_calls += 1;
+                held.listed_calls.push(ListedCall { position, method, digest, reply_digest: None });
+            }
+        }
+        Ok(())
+    }
+
+    fn add_gift(
+        &mut self,
+        id: GiftId,
+        reference: ReferenceId,
+        recipient_identity: u32,
+        counts: &mut Counts,
+    ) -> RuleResult {
+        let state = self.get_held_reference(reference)?;
+        counts.gifts += 1;
+        counts.order_races += u64::from(state.pending_count > 0);
+        let fence = state.held.call_count;
+        let gift = GivenGift { id, reference, fence, recipient_identity, grant: None, revocation: None };
+        insert_new(&mut self.gifts, id, gift)
+    }
+
+    fn settle_handoff(&mut self, gift: GiftId, confirmed: bool, time_us: u64, counts: &mut Counts) -> RuleResult {
+        let handoff = self.handoffs.get_mut(&gift).filter(|handoff| handoff.confirmed.is_none());
+        let handoff = handoff.ok_or("the handoff is not pending")?;
+        handoff.confirmed = Some(confirmed);
+        if let Some(start) = handoff.start.take() {
+            self.timing.end_operation(Operation::Handoff(gift), start);
+        }
+        if confirmed {
+            counts.confirmed_gifts += 1;
+            let state = self.references.get_mut(&handoff.reference).expect("a handoff has a reference");
+            state.held.working_since_us.get_or_insert(time_us);
+        } else {
+            counts.failed_gifts += 1;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, summary: &mut Summary) {
+        self.abandon_operations(&mut summary.report);
+        for ReferenceState { mut held, is_released, .. } in self.references.into_values() {
+            if !is_released {
+                held.held_until_us = self.timing.get_last_active_us();
+            }
+            held.listed_calls.sort_unstable_by_key(|call| call.position);
+            merge_ranges(&mut held.not_executed);
+            summary.references.push(held);
+        }
+        summary.references.sort_unstable_by_key(|held| held.id);
+        let attach_grant = |gift: GivenGift| GivenGift { grant: self.grants.get(&gift.id).copied(), ..gift };
+        summary.gifts = self.gifts.into_values().map(attach_grant).collect();
+        summary.gifts.sort_unstable_by_key(|gift| gift.id);
+        self.timing.finish(&mut summary.report);
+    }
+
+    fn abandon_operations(&mut self, report: &mut Report) {
+        for (call, PendingCall { start, method, digest, deadline }) in self.pending_calls.drain() {
+            report.counts.unfinished_calls += 1;
+            self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
+            let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
+            state.held.listed_calls.push(ListedCall { position: call.position, method, digest, reply_digest: None });
+        }
+        for (gift, Handoff { reference, start, confirmed }) in self.handoffs.drain() {
+            if let Some(start) = start {
+                self.timing.abandon_operation(Operation::Handoff(gift), start, report);
+            }
+            if confirmed == Some(false) && self.references[&reference].has_result {
+                add_violation!(report, ResultAfterFailedHandoff, "{gift} failed, but {reference} returned a result");
+            }
+        }
+    }
+}
+
+fn insert_new<K: Eq + Hash, V>(map: &mut FxHashMap<K, V>, key: K, value: V) -> RuleResult {
+    let Entry::Vacant(entry) = map.entry(key) else { return Err("the ID is already in use") };
+    entry.insert(value);
+    Ok(())
+}
+
+/// Sorts disjoint ranges and joins adjacent ones.
+fn merge_ranges(ranges: &mut Vec<Range<u32>>) {
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = previous.end == next.start;
+        if is_adjacent {
+            previous.end = next.end;
+        }
+        is_adjacent
+    });
+}
