@@ -6,4 +6,76 @@ mod launch;
 mod plan;
 mod workload;
 
-fn main() {}
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use launch::{Launch, NodeArguments, NodeProcess, RunArguments};
+
+const EXIT_BAD_INPUT: u8 = 2;
+const EXIT_VOID: u8 = 3;
+
+/// A build grid on Tercet. Without a command, it runs a short demonstration.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit status: 0 if the promises and limits hold, 1 if not, 2 for bad input, 3 for a void run."
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a workload with one process a node, check its history and write a report
+    Run(RunArguments),
+    #[command(hide = true)]
+    Node(NodeArguments),
+}
+
+fn main() -> ExitCode {
+    let result = run_command(Arguments::parse().command);
+    ExitCode::from(result.unwrap_or_else(|error| report_error(&error, EXIT_BAD_INPUT)))
+}
+
+/// Returns the exit status. An error is the caller's bad input.
+fn run_command(command: Option<Command>) -> Result<u8> {
+    match command {
+        None => todo!("app::run_demonstration"),
+        Some(Command::Run(arguments)) => {
+            let launch = Launch::prepare(&arguments)?;
+            Ok(run_workload(&launch).unwrap_or_else(|error| report_error(&error, EXIT_VOID)))
+        }
+        Some(Command::Node(arguments)) => {
+            let _process = NodeProcess::attach(arguments)?;
+            todo!("node::run(process).map(|()| 0)")
+        }
+    }
+}
+
+fn run_workload(launch: &Launch) -> Result<u8> {
+    let directory = &launch.directory;
+    // node::prepare(&launch.plan, directory)?;
+    if launch.run_nodes(&["node"])? {
+        tercet_check::seal_directory(&directory.join("history"))?;
+    }
+    // report::summarize_machine(directory)?;
+    if launch.plan.is_fleet() {
+        println!("This machine's part is complete. Merge every machine's output with `tercet-grid report`.");
+        return Ok(0);
+    }
+    todo!("report::write_report")
+}
+
+fn report_error(error: &anyhow::Error, exit_status: u8) -> u8 {
+    // A message can quote a line of an input file.
+    let escape = |character: char| match character {
+        '\n' => character.to_string(),
+        _ if character.is_control() => character.escape_default().to_string(),
+        _ => character.to_string(),
+    };
+    eprintln!("error: {}", format!("{error:#}").chars().map(escape).collect::<String>());
+    exit_status
+}

@@ -1,7 +1,13 @@
-//! Fault injection, and the log of what was injected.
+//! Faults of the network and of wall clocks, and the log of all faults. The launcher itself kills and pauses processes.
 
+mod firewall;
+mod forwarder;
 mod log;
+mod namespace;
+mod network;
 mod wall_clock;
 
 pub use log::{Cause, FAULT_FILE, FaultRecord, read_fault_log};
+pub use namespace::enter_namespace;
+pub use network::NetworkFaults;
 pub use wall_clock::schedule_clock_steps;

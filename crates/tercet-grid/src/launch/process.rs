@@ -63,6 +63,7 @@ impl NodeProcess {
     pub fn attach(arguments: NodeArguments) -> Result<Self> {
         // If the launcher has already ended, the first use of the channel ends this process.
         set_parent_process_death_signal(Some(Signal::KILL))?;
+        rustix::thread::set_name(c"tercet-grid")?;
         let NodeArguments { directory, index, generation, address } = arguments;
         let plan = Arc::new(Plan::load(&directory)?);
         ensure!(index < plan.get_node_count(), "the plan has no node {index}");

@@ -1,8 +1,8 @@
 //! What the launcher records about its machine and its processes.
 
-use std::{fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
@@ -24,6 +24,16 @@ pub struct MachineRecord {
     pub boot_id: String,
     /// Whether the launcher ran until the end of the drain.
     pub completed: bool,
+    /// The highest generation that any local node has had.
+    pub max_generation: u32,
+    /// The packets, connections or flows to which each network fault applied, by its index in `Plan::faults`.
+    pub fault_effect_counts: BTreeMap<usize, u64>,
+}
+
+impl MachineRecord {
+    pub(super) fn save(&self, directory: &Path) -> Result<()> {
+        super::save_json(&directory.join(MACHINE_FILE), self)
+    }
 }
 
 /// The operating system's figures for one process at one time.
@@ -41,13 +51,13 @@ pub struct Sample {
     /// Kernel memory charged to the process's TCP and UDP sockets.
     pub socket_bytes: u64,
     pub tcp_connections: u32,
+    /// Datagrams that the kernel has dropped since the process started, because a receive buffer was full.
+    pub dropped_datagrams: u32,
 }
 
 /// Reads the machine record of the run in `directory`.
 pub fn read_machine_record(directory: &Path) -> Result<MachineRecord> {
-    let path = directory.join(MACHINE_FILE);
-    let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}; the run did not start"))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+    super::load_json(&directory.join(MACHINE_FILE))
 }
 
 /// Reads the samples of the run in `directory`, in order of time.

@@ -10,6 +10,12 @@ use std::{
 use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// Reads a file that [`save_json`] wrote.
+pub fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}; expected the output of a run"))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+}
+
 /// Replaces the file at `path` with `value`, atomically and durably.
 pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let temporary_path = path.with_extension("tmp");

@@ -1,8 +1,8 @@
 //! The inputs of a run. The launcher stores them in the output directory, where nodes and the report read them.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
@@ -27,9 +27,7 @@ pub struct Manifest {
 impl Manifest {
     /// Reads the manifest of the run in `directory`.
     pub fn load(directory: &Path) -> Result<Self> {
-        let path = directory.join(MANIFEST_FILE);
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}; expected the output of a run"))?;
-        serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {path:?}"))
+        crate::launch::load_json(&directory.join(MANIFEST_FILE))
     }
 
     /// Writes the manifest into `directory`.

@@ -1,0 +1,93 @@
+//! Network faults on real packets. A node is identified by its own loopback address.
+
+use std::{collections::HashSet, net::IpAddr, sync::Arc};
+
+use anyhow::Result;
+
+use super::{firewall::FaultTable, forwarder::Forwarder};
+use crate::{
+    launch::destroy_connections,
+    plan::{NodeIndex, Plan, PlannedFault},
+    workload::FaultKind,
+};
+
+/// Injects the network faults of a plan, by their index in `Plan::faults`.
+pub struct NetworkFaults {
+    plan: Arc<Plan>,
+    forwarder: Forwarder,
+}
+
+/// The packets to which a fault applies.
+#[derive(Clone)]
+pub(super) struct Link {
+    pub targets: HashSet<IpAddr>,
+    pub peers: HashSet<IpAddr>,
+    pub one_way: bool,
+}
+
+impl Link {
+    fn new(plan: &Plan, fault: &PlannedFault) -> Self {
+        let collect_ips =
+            |nodes: &[NodeIndex]| nodes.iter().map(|&node| plan.get_address(node, fault.start).ip()).collect();
+        Self { targets: collect_ips(&fault.targets), peers: collect_ips(&fault.peers), one_way: fault.spec.one_way }
+    }
+
+    pub fn carries_packet(&self, source: IpAddr, destination: IpAddr) -> bool {
+        let connects = |target, peer| self.targets.contains(&target) && self.peers.contains(&peer);
+        connects(source, destination) || (!self.one_way && connects(destination, source))
+    }
+}
+
+impl NetworkFaults {
+    /// Installs what must exist from the start, and has the kernel validate every later rule, so that a fault
+    /// which cannot be injected is an error now. The process must have called [`super::enter_namespace`].
+    pub fn install(plan: &Arc<Plan>) -> Result<Self> {
+        let network = Self { plan: Arc::clone(plan), forwarder: Forwarder::default() };
+        list_network_faults(plan).try_for_each(|(index, _)| network.get_table(index).prepare_rules())?;
+        if list_network_faults(plan).any(|(_, fault)| matches!(fault.spec.kind, FaultKind::Delay | FaultKind::Lossy)) {
+            network.forwarder.start_threads(plan.create_rng("forwarder", 0))?;
+        }
+        Ok(network)
+    }
+
+    /// Starts a fault, or repeats one that has `every_s`. Returns the number of connections or flows that it ended.
+    pub fn start_fault(&self, index: usize) -> Result<u64> {
+        let table = self.get_table(index);
+        match table.spec.kind {
+            FaultKind::ResetConnections => {
+                destroy_connections(|local, remote| table.link.carries_packet(local, remote))
+            }
+            FaultKind::DropIdleFlows => table.block_idle_flows(),
+            FaultKind::Delay | FaultKind::Lossy => {
+                self.forwarder.add_impairment(index, table.link.clone(), table.spec);
+                table.add_rules().map(|()| 0)
+            }
+            _ => table.add_rules().map(|()| 0),
+        }
+    }
+
+    /// Ends a fault, and returns the number of packets to which it applied.
+    pub fn end_fault(&self, index: usize) -> Result<u64> {
+        let table = self.get_table(index);
+        if matches!(table.spec.kind, FaultKind::ResetConnections | FaultKind::DropIdleFlows) {
+            return Ok(0);
+        }
+        if table.spec.kind == FaultKind::PowerLoss {
+            // The kernel would otherwise deliver the killed processes' unsent data and FIN once packets pass again.
+            destroy_connections(|local, _| table.link.targets.contains(&local))?;
+        }
+        let packet_count = table.remove_rules()?;
+        self.forwarder.remove_impairment(index);
+        Ok(packet_count)
+    }
+
+    fn get_table(&self, index: usize) -> FaultTable<'_> {
+        let fault = &self.plan.faults[index];
+        FaultTable { name: format!("fault_{index}"), spec: &fault.spec, link: Link::new(&self.plan, fault) }
+    }
+}
+
+/// Returns the network faults that the driver injects, with their indexes.
+pub(super) fn list_network_faults(plan: &Plan) -> impl Iterator<Item = (usize, &PlannedFault)> {
+    plan.faults.iter().enumerate().filter(|(_, fault)| fault.spec.kind.needs_namespace() && !fault.spec.external)
+}

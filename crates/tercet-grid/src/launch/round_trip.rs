@@ -1,0 +1,84 @@
+//! Measures the unloaded round trip with plain UDP datagrams between launchers.
+
+use std::{
+    net::{SocketAddr, UdpSocket},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+
+use super::RunClock;
+use crate::plan::Plan;
+
+/// A datagram is one of these tags and a sequence number. A reply is never answered.
+const REQUEST_TAG: u8 = b'?';
+const REPLY_TAG: u8 = b'!';
+const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Long enough for both cores to become idle, as they do between the messages of a node.
+const LOOPBACK_GAP: Duration = Duration::from_millis(1);
+const LOOPBACK_SAMPLE_COUNT: u16 = 500;
+const FLEET_GAP: Duration = Duration::from_millis(10);
+const FLEET_SAMPLE_COUNT: u16 = 100;
+/// How long before the start the machines of a fleet measure.
+const FLEET_LEAD: Duration = Duration::from_secs(2);
+
+/// Answers requests on `address` until the process ends, and returns the bound address.
+///
+/// Without an address it takes the first free `127.N.0.1`, which reserves `127.N.0.0/16` against concurrent runs.
+pub(super) fn start_echo_server(address: Option<SocketAddr>) -> Result<SocketAddr> {
+    let socket = match address {
+        Some(address) => {
+            UdpSocket::bind(address).with_context(|| format!("cannot bind {address}; check --host-index"))?
+        }
+        None => {
+            let blocks = (100..=254).map(|block: u8| SocketAddr::from(([127, block, 0, 1], 7300 + u16::from(block))));
+            UdpSocket::bind(Vec::from_iter(blocks).as_slice())
+                .context("cannot reserve a block of loopback addresses")?
+        }
+    };
+    let address = socket.local_addr()?;
+    thread::Builder::new().name("echo".into()).spawn(move || {
+        let mut datagram = [0; 3];
+        loop {
+            if let (Ok((3, source)), REQUEST_TAG) = (socket.recv_from(&mut datagram), datagram[0]) {
+                datagram[0] = REPLY_TAG;
+                // The requester treats a missing reply as a lost datagram.
+                let _ = socket.send_to(&datagram, source);
+            }
+        }
+    })?;
+    Ok(address)
+}
+
+/// Returns round trips in microseconds to this launcher's own echo server.
+pub(super) fn measure_loopback(plan: &Plan) -> Result<Vec<u32>> {
+    measure_round_trips(plan, plan.machine_index, LOOPBACK_SAMPLE_COUNT, LOOPBACK_GAP)
+}
+
+/// Returns round trips in microseconds to the next machine of the fleet, measured shortly before the start.
+pub(super) fn measure_fleet(plan: &Plan, clock: RunClock) -> Result<Vec<u32>> {
+    thread::sleep(clock.to_instant(Duration::ZERO).duration_since(Instant::now() + FLEET_LEAD));
+    measure_round_trips(plan, (plan.machine_index + 1) % plan.machines.len(), FLEET_SAMPLE_COUNT, FLEET_GAP)
+}
+
+fn measure_round_trips(plan: &Plan, machine: usize, sample_count: u16, gap: Duration) -> Result<Vec<u32>> {
+    let socket = UdpSocket::bind((plan.machines[plan.machine_index].address.ip(), 0))?;
+    socket.connect(plan.machines[machine].address)?;
+    socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
+    let deadline = Instant::now() + FLEET_LEAD;
+    let sequence_numbers = (0..=sample_count).take_while(|_| Instant::now() < deadline);
+    let round_trips = sequence_numbers.filter_map(|sequence_number| {
+        thread::sleep(gap);
+        let [low, high] = sequence_number.to_le_bytes();
+        let send_instant = Instant::now();
+        socket.send(&[REQUEST_TAG, low, high]).ok()?;
+        let mut reply = [0; 3];
+        while reply != [REPLY_TAG, low, high] {
+            socket.recv(&mut reply).ok()?;
+        }
+        Some(send_instant.elapsed().as_micros() as u32)
+    });
+    // The first exchange includes address resolution.
+    Ok(round_trips.skip(1).collect())
+}

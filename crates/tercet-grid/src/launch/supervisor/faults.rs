@@ -1,0 +1,205 @@
+//! Starts and ends each fault at its time. Faults may overlap: a node stays down, or paused, until the last one ends.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rustix::process::Signal;
+
+use super::Supervisor;
+use crate::{
+    fault::{Cause, FaultRecord, read_fault_log},
+    launch::read_samples,
+    plan::NodeIndex,
+    workload::FaultKind,
+};
+
+/// Actions by run time, earliest first.
+pub(super) type Timers = BinaryHeap<Reverse<(Duration, Action)>>;
+
+/// Actions that are due at the same time run in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Action {
+    StartFault(usize),
+    EndNetworkFault(usize),
+    Restart(NodeIndex),
+    Resume(NodeIndex),
+}
+
+/// The state of a node that outlasts its processes.
+#[derive(Default)]
+pub(super) struct NodeState {
+    next_generation: u32,
+    /// Set from a kill until the restart.
+    down_until: Option<Duration>,
+    paused_until: Duration,
+}
+
+impl NodeState {
+    pub fn new(first_generation: u32) -> Self {
+        Self { next_generation: first_generation, ..Self::default() }
+    }
+
+    /// Returns whether `generation` is the process that is meant to be running.
+    pub fn is_current(&self, generation: u32) -> bool {
+        self.down_until.is_none() && generation + 1 == self.next_generation
+    }
+}
+
+impl Supervisor<'_> {
+    /// Logs every planned fault of the whole run, and sets timers for those that this launcher injects.
+    pub(super) fn schedule_faults(&mut self) -> Result<()> {
+        let earlier_records = read_fault_log(self.directory)?;
+        for (index, fault) in self.plan.faults.iter().enumerate() {
+            if !earlier_records.iter().any(|record| record.cause == Cause::Fault(index)) {
+                self.log_fault(Cause::Fault(index), fault.spec.kind, fault.targets.clone(), fault.start..fault.end)?;
+            }
+            let has_passed = self.is_rejoining && fault.end < self.get_time();
+            if !fault.spec.external && !has_passed {
+                self.timers.push(Reverse((fault.start, Action::StartFault(index))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the actions that are due, and returns the time of the next.
+    pub(super) fn run_due_timers(&mut self) -> Result<Option<Instant>> {
+        while let (Some(clock), Some(&Reverse((time, action)))) = (self.clock, self.timers.peek()) {
+            if clock.to_instant(time) > Instant::now() {
+                return Ok(Some(clock.to_instant(time)));
+            }
+            self.timers.pop();
+            match action {
+                Action::StartFault(index) => self.start_fault(index, time)?,
+                Action::EndNetworkFault(index) => self.end_network_fault(index)?,
+                Action::Restart(node) if self.nodes[&node].down_until == Some(time) => self.spawn_node(node, time)?,
+                Action::Resume(node) if self.nodes[&node].paused_until == time => {
+                    self.signal_node(node, Signal::CONT)?
+                }
+                Action::Restart(_) | Action::Resume(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Cancels every timer, and ends the network faults that are still in force.
+    pub(super) fn end_network_faults(&mut self) -> Result<()> {
+        for Reverse((_, action)) in std::mem::take(&mut self.timers) {
+            if let Action::EndNetworkFault(index) = action {
+                self.end_network_fault(index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, index: usize, time: Duration) -> Result<()> {
+        let fault = &self.plan.faults[index];
+        let local_targets: Vec<_> =
+            fault.targets.iter().copied().filter(|node| self.nodes.contains_key(node)).collect();
+        if time == fault.start {
+            let at_s = time.as_secs_f64() - self.plan.workload.warmup_s;
+            eprintln!(
+                "{at_s:7.1} s: {} on {} nodes for {} s",
+                fault.spec.kind,
+                fault.targets.len(),
+                fault.spec.length_s
+            );
+        }
+        if fault.spec.kind.needs_namespace() {
+            *self.record.fault_effect_counts.entry(index).or_default() += self.network.start_fault(index)?;
+            let repeat_time = fault.spec.every_s.map(|every_s| time + Duration::from_secs_f64(every_s));
+            self.timers.push(Reverse(match repeat_time {
+                Some(time) if time < fault.end => (time, Action::StartFault(index)),
+                _ => (fault.end, Action::EndNetworkFault(index)),
+            }));
+        }
+        match fault.spec.kind {
+            FaultKind::KillRestart | FaultKind::PowerLoss | FaultKind::RollingRestart | FaultKind::SwapAddresses => {
+                self.kill_nodes(&local_targets, fault.end)
+            }
+            FaultKind::Pause => local_targets.into_iter().try_for_each(|node| self.pause_node(node, fault.end)),
+            // The targets inject these into themselves.
+            FaultKind::KillGiver | FaultKind::ClockStep => Ok(()),
+            FaultKind::Cut
+            | FaultKind::Delay
+            | FaultKind::Lossy
+            | FaultKind::ResetConnections
+            | FaultKind::DropIdleFlows => Ok(()),
+        }
+    }
+
+    fn end_network_fault(&mut self, index: usize) -> Result<()> {
+        *self.record.fault_effect_counts.entry(index).or_default() += self.network.end_fault(index)?;
+        Ok(())
+    }
+
+    pub(super) fn handle_crash(&mut self, node: NodeIndex, cause: Cause, period: Range<Duration>) -> Result<()> {
+        let kind = if cause == Cause::Behavior { FaultKind::KillRestart } else { FaultKind::KillGiver };
+        self.kill_nodes(&[node], period.end)?;
+        self.log_fault(cause, kind, vec![node], period)
+    }
+
+    pub(super) fn handle_pause_request(&mut self, node: NodeIndex, length: Duration) -> Result<()> {
+        let now = self.get_time();
+        self.pause_node(node, now + length)?;
+        self.log_fault(Cause::Behavior, FaultKind::Pause, vec![node], now..now + length)
+    }
+
+    /// Logs the time since the earlier launcher's last sample as an outage, and restarts every node.
+    pub(super) fn restart_machine(&mut self, now: Duration) -> Result<()> {
+        let nodes = self.plan.get_local_nodes();
+        let last_sample = read_samples(self.directory).ok().and_then(|mut samples| samples.pop());
+        self.kill_nodes(&nodes, now)?;
+        let outage = last_sample.map_or(Duration::ZERO, |sample| sample.time)..now;
+        self.log_fault(Cause::MachineRestart, FaultKind::PowerLoss, nodes, outage)
+    }
+
+    pub(super) fn spawn_node(&mut self, node: NodeIndex, time: Duration) -> Result<()> {
+        let state = self.nodes.entry(node).or_default();
+        let generation = state.next_generation;
+        *state = NodeState::new(generation + 1);
+        if generation > self.record.max_generation {
+            // Saved first, so that no name is used twice even if this process's files are lost.
+            self.record.max_generation = generation;
+            self.record.save(self.directory)?;
+        }
+        self.children.spawn_child(node, generation, self.plan.get_address(node, time))
+    }
+
+    fn kill_nodes(&mut self, nodes: &[NodeIndex], restart_time: Duration) -> Result<()> {
+        for &node in nodes {
+            let state = self.nodes.entry(node).or_default();
+            state.down_until = state.down_until.max(Some(restart_time));
+            // After the scored period a new process would have no work.
+            if restart_time < self.plan.workload.get_scored_range().end {
+                self.timers.push(Reverse((restart_time, Action::Restart(node))));
+            }
+        }
+        self.children.kill_children(nodes)
+    }
+
+    fn pause_node(&mut self, node: NodeIndex, resume_time: Duration) -> Result<()> {
+        let state = self.nodes.entry(node).or_default();
+        state.paused_until = state.paused_until.max(resume_time);
+        self.timers.push(Reverse((resume_time, Action::Resume(node))));
+        self.signal_node(node, Signal::STOP)
+    }
+
+    fn signal_node(&self, node: NodeIndex, signal: Signal) -> Result<()> {
+        Ok(self.children.running.get(&node).map_or(Ok(()), |child| child.send_signal(signal))?)
+    }
+
+    pub(super) fn log_fault(
+        &mut self,
+        cause: Cause,
+        kind: FaultKind,
+        nodes: Vec<NodeIndex>,
+        period: Range<Duration>,
+    ) -> Result<()> {
+        self.fault_log.append_records(&[FaultRecord { cause, kind, nodes, start: period.start, end: period.end }])
+    }
+}
