@@ -3,7 +3,9 @@
 
 mod fault;
 mod launch;
+mod measure;
 mod plan;
+mod report;
 mod workload;
 
 use std::process::ExitCode;

@@ -14,7 +14,7 @@ pub fn plan_smoke(overrides: &[&str]) -> Plan {
     Plan::new(create_manifest(load_smoke(overrides))).unwrap()
 }
 
-fn plan_fleet(hosts: &str, overrides: &[&str]) -> Result<Plan> {
+pub fn plan_fleet(hosts: &str, overrides: &[&str]) -> Result<Plan> {
     Plan::new(Manifest {
         machines: parse_machines(hosts)?,
         start_at: Some(1),

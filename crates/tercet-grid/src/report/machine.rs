@@ -1,0 +1,101 @@
+//! Reduces one machine's logs to the small files that the report needs.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+
+use super::{
+    COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, SUMMARY_DIRECTORY, SUMMARY_FILE, create_check_options,
+    exposure::Exposure,
+    process::score_process,
+    score::Scorer,
+    summary::{Quantity, Scope, Summary},
+};
+use crate::{
+    fault::{Cause, read_fault_log},
+    launch::{read_machine_record, read_samples},
+    measure,
+    plan::{Manifest, Plan},
+};
+
+/// The precision of a fleet's one-second histograms, which dominate the size of a summary: at most 25% too high.
+const FLEET_CHART_BITS: u32 = 3;
+
+/// Writes `summary/` in the output `directory` of this machine, from the logs in that directory.
+pub fn summarize_machine(directory: &Path) -> Result<()> {
+    let plan = Plan::load(directory)?;
+    let mut summary = create_summary(&plan, directory)?;
+    let summary_directory = directory.join(SUMMARY_DIRECTORY);
+    fs::create_dir_all(&summary_directory).with_context(|| format!("cannot create {summary_directory:?}"))?;
+    if plan.is_fleet() {
+        shrink_summary(&plan, &mut summary);
+        let compact_path = summary_directory.join(COMPACT_HISTORY_FILE);
+        tercet_check::compact_directory(
+            &directory.join(HISTORY_DIRECTORY),
+            &compact_path,
+            &create_check_options(&plan)?,
+        )?;
+        if plan.machine_index == 0 {
+            Manifest::load(directory)?.save(&summary_directory)?;
+        }
+    }
+    summary.save(&summary_directory.join(SUMMARY_FILE), &plan)
+}
+
+fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
+    let (machine, faults) = (read_machine_record(directory)?, read_fault_log(directory)?);
+    let mut summary = score_logs(&Exposure::new(plan, &faults)?, directory)?;
+    summary.process_count = machine.process_count;
+    summary.add_samples(plan, &read_samples(directory)?);
+    for &duration_us in &machine.round_trips_us {
+        let round_trip = std::time::Duration::from_micros(duration_us.into());
+        summary.record_latency(Scope::Base, Quantity::RoundTrip, Some(round_trip));
+    }
+    if !machine.completed {
+        summary.void_reasons.push(format!("machine {} stopped before the end of the run", plan.machine_index));
+    }
+    for fault in &faults {
+        if let Cause::UnexpectedExit(description) = &fault.cause {
+            summary.violations.push(format!("unexpected exit of nodes {:?}: {description}", fault.nodes));
+        }
+    }
+    Ok(summary)
+}
+
+fn score_logs(exposure: &Exposure, directory: &Path) -> Result<Summary> {
+    let paths = measure::list_logs(directory)?;
+    let score_log = |path: &Path| {
+        let mut scorer = Scorer::new(exposure);
+        let finished_node = score_process(&mut scorer, measure::read_log(path)?)?;
+        anyhow::Ok((scorer.summary, BTreeSet::from_iter(finished_node)))
+    };
+    let (mut summary, finished_nodes) = paths
+        .par_iter()
+        .map(|path| score_log(path).with_context(|| format!("cannot score {path:?}")))
+        .try_reduce(Default::default, |mut left, mut right| {
+            left.1.append(&mut right.1);
+            Ok((left.0.merge(right.0), left.1))
+        })?;
+    let mut incomplete_nodes = exposure.plan.get_local_nodes();
+    incomplete_nodes.retain(|&node| !finished_nodes.contains(&node) && !exposure.is_down_at_end(node));
+    if let Some(first_node) = incomplete_nodes.first() {
+        let count = incomplete_nodes.len();
+        summary
+            .void_reasons
+            .push(format!("the measurements of {count} nodes, such as node {first_node}, are incomplete"));
+    }
+    Ok(summary)
+}
+
+/// Removes detail that no limit needs.
+fn shrink_summary(plan: &Plan, summary: &mut Summary) {
+    if !plan.workload.pass.contains_key("reclaim_s") {
+        summary.objects.clear();
+    }
+    for ((scope, _), histogram) in &mut summary.histograms {
+        if matches!(scope, Scope::Second(_)) {
+            histogram.reduce_precision(FLEET_CHART_BITS);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Turns the logs of a run into metrics, a verdict and reports.
+//!
+//! Each machine scores its own measurement logs into a [`Summary`] (`machine`, `process`, `score`, `exposure`). The
+//! summaries are then merged, converted to metrics and judged (`metrics`, `verdict`), and presented (`document`,
+//! `terminal`, `html`).
+
+mod chart;
+mod document;
+mod exposure;
+mod histogram;
+mod html;
+mod machine;
+mod metrics;
+mod process;
+mod reclaim;
+mod recovery;
+mod score;
+mod summary;
+mod table;
+mod terminal;
+mod usage;
+mod verdict;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::plan::{MANIFEST_FILE, Plan};
+use document::Report;
+pub use machine::summarize_machine;
+use summary::Summary;
+pub use table::describe_check;
+pub use verdict::Verdict;
+
+/// The subdirectory of an output directory that holds the histories.
+pub const HISTORY_DIRECTORY: &str = "history";
+/// The subdirectory of an output directory that holds all that the report needs from a machine of a fleet.
+const SUMMARY_DIRECTORY: &str = "summary";
+const SUMMARY_FILE: &str = "measurements.bin";
+const COMPACT_HISTORY_FILE: &str = "history.bin";
+
+/// Merges and checks the machines' output `directories`, writes the reports to `output_directory`, and prints a summary.
+pub fn write_report(directories: &[impl AsRef<Path>], output_directory: &Path) -> Result<Verdict> {
+    let directories: Vec<&Path> = directories.iter().map(AsRef::as_ref).collect();
+    for directory in &directories {
+        ensure!(directory.is_dir(), "{directory:?} is not a directory");
+    }
+    let manifest_directory = directories.iter().find_map(|directory| find_directory_of(MANIFEST_FILE, directory));
+    let manifest_directory = manifest_directory
+        .with_context(|| format!("no directory has a {MANIFEST_FILE}; expected the outputs of `tercet-grid run`"))?;
+    let plan = Plan::load(&manifest_directory)?;
+    let (summary, summary_directories) = merge_summaries(&plan, &directories)?;
+    let mut options = create_check_options(&plan)?;
+    options.missing_histories = summary_directories.len() < plan.machines.len();
+    let check = if plan.is_fleet() {
+        let paths: Vec<_> = summary_directories.iter().map(|directory| directory.join(COMPACT_HISTORY_FILE)).collect();
+        tercet_check::check_compacted(&paths, &options)?
+    } else {
+        tercet_check::check_directory(&manifest_directory.join(HISTORY_DIRECTORY), &options)?
+    };
+    let report = Report::new(&plan, &summary, check);
+
+    fs::create_dir_all(output_directory).with_context(|| format!("cannot create {output_directory:?}"))?;
+    let [json_path, html_path] = ["report.json", "report.html"].map(|name| output_directory.join(name));
+    let json = serde_json::to_string_pretty(&report)? + "\n";
+    for (path, text) in [(&json_path, json), (&html_path, html::render_page(&plan, &summary, &report))] {
+        fs::write(path, text).with_context(|| format!("cannot write {path:?}"))?;
+    }
+    writeln!(io::stdout(), "{report}\nReports: {json_path:?} and {html_path:?}")?;
+    Ok(report.verdict)
+}
+
+/// Prints the history of the run in `directory` as JSON Lines.
+pub fn export_history(directory: &Path) -> Result<()> {
+    let output = io::BufWriter::new(io::stdout().lock());
+    Ok(tercet_check::export_directory(&directory.join(HISTORY_DIRECTORY), output)?)
+}
+
+/// Returns the merged summary, and the directory of each summary that it contains.
+fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, Vec<PathBuf>)> {
+    let mut merged = Summary::default();
+    let mut directories_by_machine = BTreeMap::new();
+    for &directory in directories {
+        // A launcher that was killed leaves logs without a summary.
+        if directory.join(HISTORY_DIRECTORY).exists() && find_directory_of(SUMMARY_FILE, directory).is_none() {
+            summarize_machine(directory)?;
+        }
+        let Some(summary_directory) = find_directory_of(SUMMARY_FILE, directory) else { continue };
+        let (machine_index, summary) = Summary::load(&summary_directory.join(SUMMARY_FILE), plan)?;
+        if let Some(other_directory) = directories_by_machine.insert(machine_index, summary_directory) {
+            bail!("{directory:?} and {other_directory:?} are both outputs of machine {machine_index}");
+        }
+        merged = merged.merge(summary);
+    }
+    let missing: Vec<_> =
+        (0..plan.machines.len()).filter(|index| !directories_by_machine.contains_key(index)).collect();
+    if !missing.is_empty() {
+        merged.void_reasons.push(format!("the outputs of machines {missing:?} are missing"));
+    }
+    Ok((merged, directories_by_machine.into_values().collect()))
+}
+
+/// Returns `directory` or its summary subdirectory, whichever contains `file_name`.
+fn find_directory_of(file_name: &str, directory: &Path) -> Option<PathBuf> {
+    [directory.to_owned(), directory.join(SUMMARY_DIRECTORY)].into_iter().find(|path| path.join(file_name).exists())
+}
+
+fn create_check_options(plan: &Plan) -> Result<tercet_check::Options> {
+    Ok(tercet_check::Options {
+        handoff_timeout: plan.workload.override_config(tercet_proto::Config::default())?.handoff_timeout,
+        shared_clock: !plan.is_fleet(),
+        // A fleet can suffer faults that the workload does not declare.
+        fault_free: !plan.is_fleet() && plan.faults.is_empty() && plan.workload.recipients.is_empty(),
+        ..tercet_check::Options::default()
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,99 @@
+//! Assigns each operation to the histograms in which it is scored.
+
+use std::{ops::Range, time::Duration};
+
+use super::{
+    exposure::Exposure,
+    histogram::Latency,
+    recovery::list_overloads,
+    summary::{Counter, Quantity, Scope, Summary},
+};
+use crate::measure::Class;
+
+/// An operation that has ended, or is known never to end.
+#[derive(Clone, Copy)]
+pub struct Operation {
+    pub class: Class,
+    pub scheduled: Duration,
+    pub is_affected: bool,
+}
+
+/// Adds operations to a summary.
+pub struct Scorer<'a> {
+    pub exposure: &'a Exposure<'a>,
+    pub summary: Summary,
+    pub scored_range: Range<Duration>,
+    pub overloads: Vec<Range<Duration>>,
+}
+
+impl<'a> Scorer<'a> {
+    pub fn new(exposure: &'a Exposure<'a>) -> Self {
+        let workload = &exposure.plan.workload;
+        let (scored_range, overloads) = (workload.get_scored_range(), list_overloads(workload));
+        Self { exposure, summary: Summary::default(), scored_range, overloads }
+    }
+
+    /// Records `latency` in every scope to which `operation` belongs.
+    pub fn score_operation(&mut self, operation: Operation, quantity: Quantity, latency: Latency) {
+        let Operation { class, scheduled, .. } = operation;
+        if class == Class::Base && matches!(quantity, Quantity::AllReady | Quantity::Call) {
+            self.summary.record_latency(Scope::Second(scheduled.as_secs()), quantity, latency);
+        }
+        if !self.scored_range.contains(&scheduled) {
+            return;
+        }
+        let plan = self.exposure.plan;
+        let main_scope = self.find_main_scope(operation);
+        let mut record_in = |scope| self.summary.record_latency(scope, quantity, latency);
+        main_scope.into_iter().for_each(&mut record_in);
+        match class {
+            Class::Base => {
+                let steps = &plan.workload.steps;
+                let step = steps.iter().rposition(|step| plan.workload.to_run_time(step.at_s) <= scheduled);
+                step.filter(|_| !operation.is_affected).map(Scope::Step).into_iter().for_each(&mut record_in);
+                let is_active =
+                    |&index: &usize| (plan.faults[index].start..plan.faults[index].end).contains(&scheduled);
+                let mut active_faults = (0..plan.faults.len()).filter(is_active).peekable();
+                if active_faults.peek().is_some() {
+                    record_in(Scope::DuringFaults);
+                }
+                if quantity == Quantity::AllReady {
+                    active_faults.map(Scope::Fault).for_each(record_in);
+                }
+            }
+            Class::Resident(first_index) if !operation.is_affected => {
+                for (index, stampede) in plan.stampedes.iter().enumerate() {
+                    let end = stampede.start + Duration::from_secs_f64(stampede.spec.window_ms / 1e3 + 1.0);
+                    let has_same_shard = stampede.shard == plan.stampedes[first_index as usize].shard;
+                    if has_same_shard && (stampede.start..end).contains(&scheduled) {
+                        record_in(Scope::ResidentsInStampede(index));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds `count` to `counter` if `time` is in the scored period.
+    pub fn add_count(&mut self, time: Duration, counter: Counter, count: u64) {
+        if self.scored_range.contains(&time) {
+            self.summary.add_count(counter, count);
+        }
+    }
+
+    /// Returns `None` during an overload and its recovery time, which are scored only by step.
+    fn find_main_scope(&self, operation: Operation) -> Option<Scope> {
+        let is_during = |overload: &Range<Duration>| {
+            (overload.start..overload.end + self.exposure.recovery_time).contains(&operation.scheduled)
+        };
+        match operation.class {
+            Class::Reissue => Some(Scope::Reissue),
+            _ if operation.is_affected => Some(Scope::Affected),
+            Class::Base if self.overloads.iter().any(is_during) => None,
+            Class::Base => Some(Scope::Base),
+            Class::Stampede(index) => Some(Scope::Stampede(index as usize)),
+            Class::Resident(_) => Some(Scope::Residents),
+            Class::Probe(_) => Some(Scope::Probe),
+        }
+    }
+}
