@@ -134,7 +134,9 @@ impl Lineage {
         let mut granted_calls =
             reference.held.listed_calls.iter().filter(|call| self.grant.methods & (1 << call.method) != 0);
         let missing_call = granted_calls.find(|call| !reference.has_run(call.position));
-        self.first_missing_call = missing_call.map(|call| reference.get_call(call.position));
+        // Lost events could hold the refusal, or the grant that explains it.
+        let is_conclusive = !reference.holder.truncated && self.object.is_some();
+        self.first_missing_call = missing_call.filter(|_| is_conclusive).map(|call| reference.get_call(call.position));
 
         // A lifetime starts no later than the first call under it.
         if let (Some(execution), Some(lifetime_ms)) = (reference.execution, self.grant.lifetime_ms) {
