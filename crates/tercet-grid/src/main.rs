@@ -8,7 +8,7 @@ mod plan;
 mod report;
 mod workload;
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -33,6 +33,21 @@ struct Arguments {
 enum Command {
     /// Run a workload with one process a node, check its history and write a report
     Run(RunArguments),
+    /// Merge and check the outputs of the machines of a run
+    Report {
+        /// Each machine's output directory, or a copy of its `summary` subdirectory
+        #[arg(required = true, value_name = "DIR")]
+        directories: Vec<PathBuf>,
+        /// The directory for report.json and report.html
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Print the history of a run as JSON Lines
+    ExportHistory {
+        /// The output directory of the run
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
     #[command(hide = true)]
     Node(NodeArguments),
 }
@@ -50,6 +65,10 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             let launch = Launch::prepare(&arguments)?;
             Ok(run_workload(&launch).unwrap_or_else(|error| report_error(&error, EXIT_VOID)))
         }
+        Some(Command::Report { directories, output }) => {
+            Ok(report::write_report(&directories, &output)?.get_exit_code())
+        }
+        Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
         Some(Command::Node(arguments)) => {
             let _process = NodeProcess::attach(arguments)?;
             todo!("node::run(process).map(|()| 0)")
@@ -61,14 +80,14 @@ fn run_workload(launch: &Launch) -> Result<u8> {
     let directory = &launch.directory;
     // node::prepare(&launch.plan, directory)?;
     if launch.run_nodes(&["node"])? {
-        tercet_check::seal_directory(&directory.join("history"))?;
+        tercet_check::seal_directory(&directory.join(report::HISTORY_DIRECTORY))?;
     }
-    // report::summarize_machine(directory)?;
+    report::summarize_machine(directory)?;
     if launch.plan.is_fleet() {
         println!("This machine's part is complete. Merge every machine's output with `tercet-grid report`.");
         return Ok(0);
     }
-    todo!("report::write_report")
+    Ok(report::write_report(&[directory], directory)?.get_exit_code())
 }
 
 fn report_error(error: &anyhow::Error, exit_status: u8) -> u8 {

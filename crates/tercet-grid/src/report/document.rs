@@ -8,7 +8,7 @@ use super::{
     histogram::Histogram,
     metrics::Metrics,
     recovery::Disturbance,
-    summary::{Quantity, Scope, Summary},
+    summary::{Counter, Quantity, Scope, Summary},
     verdict::{LimitResult, Verdict, check_limits, check_offered_load},
 };
 use crate::{
@@ -68,6 +68,8 @@ pub struct FaultRow {
     pub length_s: f64,
     pub target_count: usize,
     pub external: bool,
+    /// The packets, connections or flows to which a network fault applied.
+    pub effect_count: Option<u64>,
     /// Of all base jobs that were scheduled during the fault, affected or not.
     pub job_success: Number,
     pub all_ready_p99: Number,
@@ -96,6 +98,7 @@ impl Report {
                 length_s: fault.spec.length_s,
                 target_count: fault.targets.len(),
                 external: fault.spec.external,
+                effect_count: summary.counters.get(&Counter::FaultEffects(index)).copied(),
                 job_success: Number(jobs.get_success_share()),
                 all_ready_p99: Number(jobs.get_quantile_ms(0.99)),
                 recovery_s: Number(metrics.recoveries.get(&Disturbance::Fault(index)).copied()),

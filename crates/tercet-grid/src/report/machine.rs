@@ -10,7 +10,7 @@ use super::{
     exposure::Exposure,
     process::score_process,
     score::Scorer,
-    summary::{Quantity, Scope, Summary},
+    summary::{Counter, Quantity, Scope, Summary},
 };
 use crate::{
     fault::{Cause, read_fault_log},
@@ -51,6 +51,9 @@ fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     for &duration_us in &machine.round_trips_us {
         let round_trip = std::time::Duration::from_micros(duration_us.into());
         summary.record_latency(Scope::Base, Quantity::RoundTrip, Some(round_trip));
+    }
+    for (&index, &count) in &machine.fault_effect_counts {
+        summary.add_count(Counter::FaultEffects(index), count);
     }
     if !machine.completed {
         summary.void_reasons.push(format!("machine {} stopped before the end of the run", plan.machine_index));

@@ -151,10 +151,11 @@ impl<'a> Metrics<'a> {
         };
         for role in Role::ALL {
             let cpu_s = summary.sum_usage(role, &workload.get_scored_range()).cpu_us as f64 / 1e6;
-            let resident_mib = summary.sum_usage(role, &whole_run).max_resident_bytes as f64 / MIB;
+            let total = summary.sum_usage(role, &whole_run);
             self.set_value(format!("{role}_cores"), cpu_s / workload.duration_s);
             self.set_value(format!("{role}_memory_mib"), get_peak_mib(role, &whole_run));
-            self.set_value(format!("{role}_resident_mib"), resident_mib);
+            self.set_value(format!("{role}_resident_mib"), total.max_resident_bytes as f64 / MIB);
+            self.set_value(format!("{role}_dropped_datagrams"), total.dropped_datagrams as f64);
         }
         let measure_growth =
             |role| divide(get_peak_mib(role, &get_quarter(3.0)), get_peak_mib(role, &get_quarter(1.0)));

@@ -72,6 +72,8 @@ pub enum Counter {
     SchedulerBytes,
     /// The handoffs made during the intervals that `SchedulerBytes` covers.
     SchedulerHandoffs,
+    /// The packets, connections or flows to which a network fault applied.
+    FaultEffects(usize),
 }
 
 /// Everything that the report needs to know about a set of processes, apart from their histories.

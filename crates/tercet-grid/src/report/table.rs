@@ -64,9 +64,15 @@ impl Report {
     pub fn create_role_table(&self) -> Table {
         let rows = self.tcp_connections_max.iter().map(|(role, connection_count)| {
             let get_metric = |name| self.metrics.get(&format!("{role}_{name}")).unwrap_or(&Number(None));
-            format_row![role, get_metric("cores"), get_metric("memory_mib"), connection_count]
+            format_row![
+                role,
+                get_metric("cores"),
+                get_metric("memory_mib"),
+                connection_count,
+                get_metric("dropped_datagrams")
+            ]
         });
-        let header = &["role", "cores (all nodes)", "memory MiB (peak node)", "TCP connections (peak node)"];
+        let header = &["role", "cores (sum)", "memory MiB (max)", "TCP connections (max)", "dropped datagrams"];
         Table { title: "Resources", header, label_count: 1, rows: rows.collect() }
     }
 

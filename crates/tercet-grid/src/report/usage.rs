@@ -25,6 +25,8 @@ pub struct Usage {
     pub peer_count: u64,
     /// Sent and received.
     pub traffic_bytes: u64,
+    /// Datagrams that the kernel dropped because a receive buffer was full.
+    pub dropped_datagrams: u64,
 }
 
 impl Usage {
@@ -35,18 +37,19 @@ impl Usage {
         self.max_tcp_connections = self.max_tcp_connections.max(other.max_tcp_connections);
         self.peer_count += other.peer_count;
         self.traffic_bytes += other.traffic_bytes;
+        self.dropped_datagrams += other.dropped_datagrams;
     }
 }
 
 impl Summary {
     /// Adds the operating system's `samples`, which are in order of time.
     pub fn add_samples(&mut self, plan: &Plan, samples: &[Sample]) {
-        let mut cpu_times = HashMap::new();
+        let mut previous_samples = HashMap::new();
         for sample in samples {
-            let previous_cpu_time = cpu_times.insert((sample.node, sample.generation), sample.cpu_time);
-            let cpu_us = sample.cpu_time.saturating_sub(previous_cpu_time.unwrap_or(sample.cpu_time)).as_micros();
+            let previous = previous_samples.insert((sample.node, sample.generation), sample).unwrap_or(sample);
             let usage = self.usage.entry((plan.get_role(sample.node), sample.time.as_secs())).or_default();
-            usage.cpu_us += cpu_us as u64;
+            usage.cpu_us += sample.cpu_time.saturating_sub(previous.cpu_time).as_micros() as u64;
+            usage.dropped_datagrams += u64::from(sample.dropped_datagrams.saturating_sub(previous.dropped_datagrams));
             // A misbehaving worker, such as one that never releases a reference, grows by its own choice.
             if plan.get_behavior(sample.node).is_none() {
                 usage.merge(Usage {
