@@ -1,0 +1,118 @@
+//! The health check, and remote access to a node's statistics.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::node::WeakNode;
+use crate::shared::Phase;
+use crate::{Node, NodeId, PeerStatistics, ReferenceError, Statistics, Uri};
+
+/// Whether a node can take more work, as returned by [`Node::check_health`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Health {
+    /// The node accepts sessions and calls.
+    Serving,
+    /// The node has used at least 90% of a node-wide limit.
+    Overloaded {
+        /// The name of the setting in [`Config`](crate::Config).
+        limit: String,
+        /// The amount in use.
+        used: usize,
+        /// The value of the setting.
+        maximum: usize,
+    },
+    /// The node refuses new work and finishes the calls in progress.
+    ShuttingDown,
+    /// The node has closed its sockets.
+    Stopped,
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Serving => formatter.write_str("serving"),
+            Self::Overloaded { limit, used, maximum } => write!(formatter, "overloaded: {used} of {limit} = {maximum}"),
+            Self::ShuttingDown => formatter.write_str("shutting down"),
+            Self::Stopped => formatter.write_str("stopped"),
+        }
+    }
+}
+
+/// The interface that [`Node::publish_administration`] publishes, and that `tercet top` uses.
+#[crate::interface]
+pub trait Administration {
+    /// Returns the node's table sizes and counters.
+    async fn statistics(&self) -> Statistics;
+    /// Returns what the peer of each session holds.
+    async fn peers(&self) -> Vec<PeerStatistics>;
+    /// Ends the sessions with `node_id`, and returns their number.
+    async fn evict(&self, node_id: NodeId) -> usize;
+    /// Returns whether the node can take more work.
+    async fn health(&self) -> Health;
+}
+
+impl Administration for WeakNode {
+    async fn statistics(&self) -> Statistics {
+        self.upgrade().statistics()
+    }
+
+    async fn peers(&self) -> Vec<PeerStatistics> {
+        self.upgrade().peers()
+    }
+
+    async fn evict(&self, node_id: NodeId) -> usize {
+        self.upgrade().evict(node_id)
+    }
+
+    async fn health(&self) -> Health {
+        self.upgrade().check_health()
+    }
+}
+
+impl Node {
+    /// Returns whether the node can take more work, for a readiness probe.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// assert_eq!(node.check_health(), Health::Serving);
+    /// node.shutdown().await;
+    /// assert_eq!(node.check_health(), Health::Stopped);
+    /// # });
+    /// ```
+    pub fn check_health(&self) -> Health {
+        match self.shared().lock().phase {
+            Phase::Running => {}
+            Phase::Draining { .. } | Phase::Closing => return Health::ShuttingDown,
+            Phase::Stopped => return Health::Stopped,
+        }
+        let (statistics, config) = (self.statistics(), self.config());
+        let usage = [
+            ("max_sessions", statistics.session_count, config.max_sessions),
+            ("max_references", statistics.hosted_reference_count, config.max_references),
+            ("max_buffered_bytes", statistics.buffered_bytes, config.max_buffered_bytes),
+            ("max_queued_handshakes", statistics.queued_handshake_count, config.max_queued_handshakes),
+        ];
+        match usage.into_iter().find(|&(_, used, maximum)| used >= maximum - maximum / 10) {
+            Some((limit, used, maximum)) => Health::Overloaded { limit: limit.into(), used, maximum },
+            None => Health::Serving,
+        }
+    }
+
+    /// Publishes an [`Administration`] object as `name`. Whoever has the URI can list and evict this node's peers.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// let uri = node.publish_administration("administration")?;
+    ///
+    /// let operator = Node::builder().start().await?;
+    /// let administration: AdministrationRef = operator.connect(&uri).await?;
+    /// assert_eq!(administration.peers().await?[0].node_id, operator.id());
+    /// # });
+    /// ```
+    pub fn publish_administration(&self, name: &str) -> Result<Uri, ReferenceError> {
+        self.publish(name, &AdministrationRef::new(self, self.downgrade()))
+    }
+}

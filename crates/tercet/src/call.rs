@@ -1,0 +1,241 @@
+//! Outgoing calls.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::task::{self, Poll, Waker, ready};
+use std::time::Duration;
+
+use crate::pending::{CallId, Endpoint, IncomingMessage, MethodName, OutgoingCall};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use slab::Slab;
+use slotmap::SecondaryMap;
+
+use crate::payload::{Encoded, Received};
+use crate::telemetry::Observation;
+use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
+
+type Outcome = Result<IncomingMessage, CallError>;
+
+/// A call in progress. Await it for the result.
+///
+/// The call took its position in the order of its reference when the method was called. Dropping a `Call` discards the
+/// outcome, but does not retract or cancel the call.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// let first = counter.add(1);
+/// counter.add(10).detach()?;
+/// let third = counter.add(100).timeout(std::time::Duration::from_secs(5));
+/// assert_eq!((third.await?, first.await?), (111, 1));
+/// # });
+/// ```
+#[must_use = "await the call, or use `detach` to learn whether it was refused"]
+pub struct Call<T> {
+    inner: UntypedCall,
+    result_type: PhantomData<fn() -> T>,
+}
+
+impl<T> Call<T> {
+    pub(crate) fn start(
+        target: &Reference,
+        method: MethodName,
+        arguments: &impl Serialize,
+        returns_reference: bool,
+    ) -> Self {
+        Self {
+            inner: UntypedCall::start(target, method, Encoded::new(arguments), returns_reference),
+            result_type: PhantomData,
+        }
+    }
+
+    /// Replaces [`Config::call_timeout`](crate::Config::call_timeout) for this call. For a call with streams, it limits
+    /// the time without progress.
+    ///
+    /// A call that times out ends as [`CallError::OutcomeUnknown`], and may still run.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        self.inner.update_if_pending(|endpoint, id| endpoint.set_call_timeout(id, timeout));
+        self
+    }
+
+    /// Lets the call proceed without waiting for its outcome.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`CallError::NotExecuted`] if the call was refused at once and has no position in the order, for example
+    /// because the reference is broken or its queue is full. See [`Remote::writable`].
+    pub fn detach(mut self) -> Result<(), CallError> {
+        self.inner.refusal.take().map_or(Ok(()), |reason| Err(CallError::NotExecuted(*reason)))
+    }
+
+    /// Signals the handler through its [`Context`](crate::Context), and stops waiting for it.
+    ///
+    /// Unless it has already ended, the call ends as [`CallError::OutcomeUnknown`].
+    pub fn cancel(&self) {
+        self.inner.update_if_pending(Endpoint::cancel_call);
+    }
+
+    pub(crate) fn pipelined_reference(&self) -> Reference {
+        let UntypedCall { node, pipelined, .. } = &self.inner;
+        pipelined.clone().unwrap_or_else(|| Reference::new_broken(node, ReferenceError::PipelineFailed))
+    }
+}
+
+impl<T: Pipeline> Call<T> {
+    /// Returns the reference that this call will return, which can be called and passed on at once.
+    ///
+    /// If the call fails or returns no reference, calls on the pipelined reference end as [`CallError::NotExecuted`].
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// let copy = counter.fork().pipeline();
+    /// assert_eq!(copy.add(5).await?, 5); // One round trip for both calls.
+    /// # });
+    /// ```
+    pub fn pipeline(&self) -> T::Target {
+        T::Target::from_reference(self.pipelined_reference())
+    }
+}
+
+impl<T: DeserializeOwned> Future for Call<T> {
+    type Output = Result<T, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut task::Context<'_>) -> Poll<Self::Output> {
+        let result = ready!(self.inner.poll_reply(context.waker())).and_then(|reply| {
+            reply.decode().map_err(|message| CallError::OutcomeUnknown(UnknownReason::InvalidResult(message)))
+        });
+        if let Some(observation) = self.inner.observation.take() {
+            observation.finish_call(result.as_ref().err());
+        }
+        Poll::Ready(result)
+    }
+}
+
+impl<T> fmt::Debug for Call<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Call").field("refusal", &self.inner.refusal).finish_non_exhaustive()
+    }
+}
+
+/// The part of a [`Call`] that is compiled once for all result types.
+struct UntypedCall {
+    node: Node,
+    /// The index in the [`CallTable`], until the outcome is taken.
+    slot_index: Option<usize>,
+    refusal: Option<Box<RejectReason>>,
+    pipelined: Option<Reference>,
+    observation: Option<Box<Observation>>,
+}
+
+impl UntypedCall {
+    fn start(
+        target: &Reference,
+        method: MethodName,
+        arguments: Result<Encoded, String>,
+        returns_reference: bool,
+    ) -> Self {
+        let node = target.node();
+        let observation = Observation::start_call(node, &method);
+        let trace = observation.as_ref().and_then(|observation| observation.encode_trace_context());
+        let arguments = arguments.and_then(|arguments| arguments.bind_to(node)).map_err(RejectReason::InvalidArguments);
+        let started = arguments.and_then(|mut arguments| {
+            let started = node.shared().update(|state| {
+                let message = arguments.take_message(&mut state.endpoint);
+                let call = OutgoingCall { method, message, timeout: None, returns_reference, trace };
+                let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
+                Ok((state.calls.insert(id), pipelined))
+            });
+            arguments.start_streams(node.shared());
+            started
+        });
+
+        let mut call = Self { node: node.clone(), slot_index: None, refusal: None, pipelined: None, observation };
+        match started {
+            Ok((slot_index, pipelined)) => {
+                call.slot_index = Some(slot_index);
+                call.pipelined = pipelined.map(|id| Reference::new(node, id));
+            }
+            Err(reason) => call.refusal = Some(Box::new(reason)),
+        }
+        call
+    }
+
+    fn poll_reply(&mut self, waker: &Waker) -> Poll<Result<Received, CallError>> {
+        let Some(slot_index) = self.slot_index else {
+            let reason = self.refusal.take().expect("`Call` polled after completion");
+            return Poll::Ready(Err(CallError::NotExecuted(*reason)));
+        };
+        let outcome = ready!(self.node.shared().lock().calls.poll_outcome(slot_index, waker));
+        self.slot_index = None;
+        Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
+    }
+
+    fn update_if_pending(&self, change: impl FnOnce(&mut Endpoint, CallId)) {
+        let Some(slot_index) = self.slot_index else { return };
+        self.node.shared().update(|state| {
+            if let Slot::Pending { id, .. } = state.calls.slots[slot_index] {
+                change(&mut state.endpoint, id);
+            }
+        });
+    }
+}
+
+impl Drop for UntypedCall {
+    fn drop(&mut self) {
+        let Some(slot_index) = self.slot_index else { return };
+        let outcome = self.node.shared().lock().calls.remove(slot_index);
+        if let Some(Ok(message)) = outcome {
+            drop(Received::new(&self.node, message));
+        }
+    }
+}
+
+/// Holds the waker, and then the outcome, of each call that has a [`Call`].
+///
+/// An outcome can outlive its `CallId`, which the endpoint reuses, so slots have indexes of their own.
+#[derive(Default)]
+pub(crate) struct CallTable {
+    slots: Slab<Slot>,
+    slot_indexes: SecondaryMap<CallId, usize>,
+}
+
+enum Slot {
+    Pending { id: CallId, waker: Waker },
+    Ended(Outcome),
+}
+
+impl CallTable {
+    /// Stores the outcome of call `id` and returns its waker, or returns the outcome if the `Call` was dropped.
+    pub(crate) fn complete(&mut self, id: CallId, outcome: Outcome) -> Result<Waker, Outcome> {
+        let Some(slot_index) = self.slot_indexes.remove(id) else { return Err(outcome) };
+        match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome)) {
+            Slot::Pending { waker, .. } => Ok(waker),
+            Slot::Ended(_) => unreachable!("`slot_indexes` contains only pending calls"),
+        }
+    }
+
+    fn insert(&mut self, id: CallId) -> usize {
+        let slot_index = self.slots.insert(Slot::Pending { id, waker: Waker::noop().clone() });
+        self.slot_indexes.insert(id, slot_index);
+        slot_index
+    }
+
+    fn poll_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Poll<Outcome> {
+        if let Slot::Pending { waker, .. } = &mut self.slots[slot_index] {
+            waker.clone_from(new_waker);
+            return Poll::Pending;
+        }
+        self.remove(slot_index).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn remove(&mut self, slot_index: usize) -> Option<Outcome> {
+        match self.slots.remove(slot_index) {
+            Slot::Ended(outcome) => Some(outcome),
+            Slot::Pending { id, .. } => {
+                self.slot_indexes.remove(id);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Delivers the endpoint's events to handlers and waiting tasks.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tercet_proto::{Event, IncomingMessage, Request, RequestId};
+use tokio::runtime::RuntimeFlavor;
+use tokio::sync::{Notify, oneshot};
+
+use super::request::{Reply, start_request};
+use crate::node::WeakNode;
+use crate::object::HostedObject;
+use crate::payload::{Encoded, Received};
+use crate::shared::{Phase, Shared, State};
+use crate::{Node, ReferenceError};
+
+/// How long handlers may run before the driver sends their replies and reads the socket again.
+const TIME_SLICE: Duration = Duration::from_micros(500);
+
+pub(super) struct Dispatcher {
+    shared: Arc<Shared>,
+    node: WeakNode,
+    is_multi_threaded: bool,
+    actions: Vec<Action>,
+    /// Replies of inline handlers. They are submitted with the next acquisition of the lock.
+    replies: Vec<Reply>,
+    /// Submitted results, whose references must be dropped without the lock.
+    submitted: Vec<Encoded>,
+    /// How often to let other tasks run before sending.
+    yield_count: usize,
+}
+
+/// The part of an event's handling that happens without the lock.
+enum Action {
+    Start(Request, Arc<HostedObject>),
+    Cancel(RequestId),
+    Wake(Waker),
+    Notify(Arc<Notify>),
+    ConfirmRevocation(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
+    DiscardReply(IncomingMessage),
+    DropObject(Arc<HostedObject>),
+}
+
+impl Dispatcher {
+    pub(super) fn new(node: &Node) -> Self {
+        Self {
+            shared: node.shared().clone(),
+            node: node.downgrade(),
+            is_multi_threaded: node.shared().runtime.runtime_flavor() != RuntimeFlavor::CurrentThread,
+            actions: Vec::new(),
+            replies: Vec::new(),
+            submitted: Vec::new(),
+            yield_count: 0,
+        }
+    }
+
+    /// Handles pending events, and lets the tasks that they woke run, so that their calls share the next packets.
+    pub(super) async fn dispatch_events(&mut self) {
+        self.run_time_slice();
+        if self.yield_count > 0 {
+            for _ in 0..self.yield_count {
+                reschedule_task().await;
+            }
+            self.run_time_slice();
+            self.yield_count = 0;
+        }
+    }
+
+    /// Schedules another iteration if polling for packets has produced events.
+    pub(super) fn collect_late_events(&mut self, state: &mut State) {
+        collect_actions(state, &mut self.actions, &mut self.yield_count);
+        state.is_dirty |= !self.actions.is_empty();
+    }
+
+    fn run_time_slice(&mut self) {
+        let mut node = None;
+        let mut slice_end = None;
+        let mut is_finished = false;
+        while !is_finished {
+            let (mut state, now) = self.shared.lock_and_set_time();
+            self.submitted.extend(self.replies.drain(..).filter_map(|reply| reply.submit(&mut state)));
+            state.driver_waker = None;
+            state.is_dirty = now > *slice_end.get_or_insert(now + TIME_SLICE);
+            if !state.is_dirty {
+                collect_actions(&mut state, &mut self.actions, &mut self.yield_count);
+            }
+            drop(state);
+
+            is_finished = self.actions.is_empty();
+            self.submitted.drain(..).for_each(|result| result.start_streams(&self.shared));
+            if !is_finished {
+                let node = node.get_or_insert_with(|| self.node.upgrade());
+                self.run_actions(node);
+            }
+        }
+    }
+
+    fn run_actions(&mut self, node: &Node) {
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Start(request, object) => {
+                    self.replies.extend(start_request(node, request, object, self.is_multi_threaded));
+                }
+                Action::Cancel(id) => {
+                    let cancellation = self.shared.lock().cancellations.remove(&id);
+                    cancellation.inspect(|token| token.cancel());
+                }
+                Action::Wake(waker) => waker.wake(),
+                Action::Notify(waiters) => waiters.notify_waiters(),
+                Action::ConfirmRevocation(senders, result) => {
+                    senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
+                }
+                Action::DiscardReply(message) => drop(Received::new(node, message)),
+                Action::DropObject(object) => _ = catch_unwind(AssertUnwindSafe(|| drop(object))),
+            }
+        }
+    }
+}
+
+/// Ends everything that still waits, also when the runtime drops the driver while other threads use the node.
+impl Drop for Dispatcher {
+    fn drop(&mut self) {
+        let mut state = self.shared.lock();
+        let was_open = matches!(state.phase, Phase::Running | Phase::Draining { .. });
+        state.phase = Phase::Stopped;
+        // A panic in the endpoint leaves it inconsistent, and a second one would abort the process.
+        if !std::thread::panicking() {
+            if was_open {
+                state.endpoint.close();
+            }
+            collect_actions(&mut state, &mut self.actions, &mut self.yield_count);
+        }
+        self.actions.retain(|action| !matches!(action, Action::Start(..) | Action::DiscardReply(_)));
+        self.actions.extend(state.cancellations.keys().copied().map(Action::Cancel));
+        self.actions.extend(state.objects.drain().map(|(_, object)| Action::DropObject(object)));
+        state.connections.clear();
+        drop(state);
+        self.run_actions(&self.node.upgrade());
+    }
+}
+
+fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &mut usize) {
+    while let Some(event) = state.endpoint.poll_event() {
+        *yield_count = count_yields(&event).max(*yield_count);
+        actions.extend(convert_event(state, event));
+    }
+}
+
+/// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
+/// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
+fn count_yields(event: &Event) -> usize {
+    match event {
+        Event::Request(Request { message, .. }) | Event::CallEnded { result: Ok(message), .. }
+            if !message.references.is_empty() =>
+        {
+            2
+        }
+        Event::CallEnded { .. } | Event::ReferenceChanged(_) | Event::StreamReady(_) => 1,
+        _ => 0,
+    }
+}
+
+fn convert_event(state: &mut State, event: Event) -> Option<Action> {
+    Some(match event {
+        Event::Request(request) => {
+            let object = state.objects.get(request.object)?.clone();
+            Action::Start(request, object)
+        }
+        Event::RequestCancelled(id) => Action::Cancel(id),
+        Event::CallEnded { call, result } => match state.calls.complete(call, result) {
+            Ok(waker) => Action::Wake(waker),
+            Err(outcome) => Action::DiscardReply(outcome.ok()?),
+        },
+        Event::ReferenceChanged(id) => Action::Notify(state.reference_waiters.remove(&id)?),
+        Event::ObjectReleased(key) => Action::DropObject(state.objects.remove(key)?),
+        Event::StreamReady(id) => Action::Wake(state.stream_wakers.remove(&id)?),
+        Event::Revoked { revoker, result } => Action::ConfirmRevocation(state.revocations.remove(&revoker)?, result),
+    })
+}
+
+/// Moves the task to the end of the run queue. Unlike `yield_now`, this makes no system call.
+async fn reschedule_task() {
+    let mut has_suspended = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_suspended, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

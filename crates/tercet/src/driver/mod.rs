@@ -1,0 +1,212 @@
+//! The task that connects a node's endpoint to sockets, timers and handlers.
+//!
+//! Each iteration receives datagrams, runs handlers, sends datagrams and performs at most one handshake. An idle driver
+//! waits without periodic wake-ups. TCP connections have tasks of their own.
+
+mod connection;
+mod datagram;
+mod dispatch;
+mod listener;
+mod request;
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use crate::pending::{HandshakeJob, IoEvent, SessionId, Time};
+use tokio::task::{JoinHandle, yield_now};
+use tokio::time::Sleep;
+
+use self::connection::Connection;
+pub(crate) use self::connection::ConnectionState;
+use self::datagram::DatagramSocket;
+use self::dispatch::Dispatcher;
+pub(crate) use self::listener::Sockets;
+use crate::Node;
+use crate::shared::{Phase, Shared, State};
+
+/// A timer that fires this late indicates that the process was stalled.
+const STALL_THRESHOLD: Duration = Duration::from_millis(20);
+/// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
+const MAX_BATCHES_AFTER_STALL: usize = 256;
+
+/// Starts the tasks of `node`.
+pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
+    let shared = node.shared().clone();
+    let acceptor =
+        sockets.listener.map(|listener| tokio::spawn(listener::accept_connections(shared.clone(), listener)));
+    let stop_guard = shared.stopped.clone().drop_guard();
+    let driver = Driver {
+        dispatcher: Dispatcher::new(node),
+        socket: sockets.datagram_socket,
+        source_ip: sockets.local_address.map(|address| address.ip()),
+        timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        timer_deadline: None,
+        shared,
+    };
+    tokio::spawn(async move {
+        driver.run().await;
+        stop_task(acceptor).await;
+        drop(stop_guard);
+    });
+}
+
+async fn stop_task(task: Option<JoinHandle<()>>) {
+    if let Some(task) = task {
+        task.abort();
+        _ = task.await;
+    }
+}
+
+struct Driver {
+    shared: Arc<Shared>,
+    dispatcher: Dispatcher,
+    socket: DatagramSocket,
+    /// The source address of outgoing connections.
+    source_ip: Option<IpAddr>,
+    timer: Pin<Box<Sleep>>,
+    /// When `timer` fires, which can be before the endpoint's current deadline.
+    timer_deadline: Option<Time>,
+}
+
+impl Driver {
+    async fn run(mut self) {
+        loop {
+            self.socket.receive_batch(&self.shared);
+            if let Some(deadline) = self.timer_deadline.take_if(|_| self.timer.is_elapsed()) {
+                self.handle_timeout(deadline).await;
+            }
+            self.dispatcher.dispatch_events().await;
+            self.socket.send_batch(&self.shared);
+            let (phase, handshake) = self.finish_iteration();
+            if phase == Phase::Stopped {
+                return;
+            }
+            match handshake {
+                Some(job) => self.run_handshake(job).await,
+                None => self.wait_for_work().await,
+            }
+        }
+    }
+
+    async fn handle_timeout(&mut self, deadline: Time) {
+        // Packets that arrived during a stall must be read first, or their senders would appear silent.
+        if self.shared.now() > deadline + STALL_THRESHOLD {
+            yield_now().await;
+            for _ in 0..MAX_BATCHES_AFTER_STALL {
+                if !self.socket.receive_batch(&self.shared) {
+                    break;
+                }
+            }
+        }
+        self.shared.lock_and_set_time().0.endpoint.handle_timeout();
+    }
+
+    /// Performs the endpoint's I/O requests, advances a shutdown, arms the timer and takes the next handshake.
+    fn finish_iteration(&mut self) -> (Phase, Option<HandshakeJob>) {
+        let mut tasks = Vec::new();
+        let mut state = self.shared.lock();
+        while let Some(event) = state.endpoint.poll_io_event() {
+            tasks.extend(self.handle_io_event(&mut state, event));
+        }
+        let drain_deadline = self.advance_shutdown(&mut state);
+        let handshake = state.endpoint.poll_handshake();
+        let deadline = state.endpoint.poll_timeout().into_iter().chain(drain_deadline).min();
+        self.dispatcher.collect_late_events(&mut state);
+        let phase = state.phase;
+        drop(state);
+
+        for task in tasks {
+            tokio::spawn(task);
+        }
+        // A deadline that moves later, as it does with every call, leaves the timer to fire early once.
+        if let Some(deadline) = deadline.filter(|&deadline| self.timer_deadline.is_none_or(|armed| deadline < armed)) {
+            self.timer.as_mut().reset(self.shared.to_instant(deadline));
+            self.timer_deadline = Some(deadline);
+        }
+        (phase, handshake)
+    }
+
+    /// Returns the task that `event` requires, if any.
+    fn handle_io_event(&self, state: &mut State, event: IoEvent) -> Option<Pin<Box<dyn Future<Output = ()> + Send>>> {
+        match event {
+            IoEvent::Connect { connection, address } => {
+                let connection = Connection::register(&self.shared, state, connection);
+                return Some(Box::pin(connection.run(connection::dial(address, self.source_ip))));
+            }
+            IoEvent::Resolve { session, host, port } => {
+                return Some(Box::pin(resolve_host(self.shared.clone(), session, host, port)));
+            }
+            IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
+            IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
+            IoEvent::Abort(id) => _ = state.connections.remove(&id),
+            IoEvent::AcceptReady => self.shared.accept_ready.notify_one(),
+        }
+        None
+    }
+
+    /// Moves to the next phase of a shutdown if the current one is complete, and otherwise returns its deadline.
+    fn advance_shutdown(&self, state: &mut State) -> Option<Time> {
+        match state.phase {
+            Phase::Draining { deadline } if !state.endpoint.is_drained() && self.shared.now() < deadline => {
+                return Some(deadline);
+            }
+            Phase::Draining { .. } => {
+                state.endpoint.close();
+                state.phase = Phase::Closing;
+                state.is_dirty = true;
+            }
+            Phase::Closing if !state.is_dirty && state.endpoint.is_closed() => state.phase = Phase::Stopped,
+            _ => {}
+        }
+        None
+    }
+
+    async fn run_handshake(&mut self, job: HandshakeJob) {
+        let output = job.run();
+        self.shared.lock_and_set_time().0.endpoint.finish_handshake(output);
+        // This makes the runtime poll the sockets, so established sessions are served before the next handshake.
+        yield_now().await;
+    }
+
+    /// Suspends at least once, so that a busy driver does not starve other tasks.
+    async fn wait_for_work(&mut self) {
+        let mut has_suspended = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut has_suspended, true) {
+                return Poll::Ready(());
+            }
+            if self.poll_work(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if (self.timer_deadline.is_some() && self.timer.as_mut().poll(context).is_ready())
+            || self.socket.poll_ready(context).is_ready()
+        {
+            return Poll::Ready(());
+        }
+        let mut state = self.shared.lock();
+        if state.is_dirty {
+            return Poll::Ready(());
+        }
+        state.driver_waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
+    let result = tokio::net::lookup_host((host.as_str(), port)).await;
+    let addresses = result.map(Iterator::collect).unwrap_or_else(|error| {
+        tracing::debug!(?host, %error, "cannot resolve host name");
+        Vec::new()
+    });
+    shared.update(|state| state.endpoint.handle_resolved(session, addresses));
+}

@@ -1,0 +1,139 @@
+//! Runs one incoming call.
+//!
+//! A handler is first polled on the driver's task. That starts handlers in order, and those that finish without waiting
+//! cost no task.
+
+use std::any::Any;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use tercet_proto::{Request, RequestId};
+use tokio_util::sync::CancellationToken;
+
+use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, IncomingCall};
+use crate::payload::{Encoded, Received};
+use crate::shared::State;
+use crate::telemetry::Observation;
+use crate::{Node, RequestError};
+
+/// On a multi-threaded runtime, an object whose handler computes for longer than this runs its next call on another task.
+const SLOW_POLL_THRESHOLD: Duration = Duration::from_micros(25);
+
+pub(super) struct Reply {
+    id: RequestId,
+    result: HandlerResult,
+}
+
+impl Reply {
+    /// Finishes the request. The caller must start the returned value's streams after it releases the lock.
+    pub(super) fn submit(self, state: &mut State) -> Option<Encoded> {
+        let (message, encoded) = match self.result {
+            Ok(mut encoded) => (Ok(encoded.take_message(&mut state.endpoint)), Some(encoded)),
+            Err(error) => (Err(error), None),
+        };
+        state.endpoint.finish_request(self.id, message);
+        encoded
+    }
+
+    fn send(self, node: &Node) {
+        let encoded = node.shared().update(|state| {
+            state.cancellations.remove(&self.id);
+            self.submit(state)
+        });
+        if let Some(encoded) = encoded {
+            encoded.start_streams(node.shared());
+        }
+    }
+}
+
+/// Returns the reply if the handler finished at once. Otherwise a task sends it.
+pub(super) fn start_request(
+    node: &Node,
+    request: Request,
+    object: Arc<HostedObject>,
+    is_multi_threaded: bool,
+) -> Option<Reply> {
+    let cancellation = request.is_cancelled.then(CancellationToken::new).inspect(CancellationToken::cancel);
+    if !is_multi_threaded {
+        return start_handler(node, request, &object, cancellation);
+    }
+    // The first calls on a received reference must be made before the driver sends its handshake.
+    if !object.is_slow.load(Relaxed) || !request.message.references.is_empty() {
+        return start_timed_handler(node, request, &object, cancellation);
+    }
+    // Order holds, because the endpoint starts the reference's next call only after this handler's first poll.
+    let cancellation = cancellation.unwrap_or_default();
+    node.shared().lock().cancellations.insert(request.id, cancellation.clone());
+    let node = node.clone();
+    tokio::spawn(async move {
+        if let Some(reply) = start_timed_handler(&node, request, &object, Some(cancellation)) {
+            reply.send(&node);
+        }
+    });
+    None
+}
+
+fn start_timed_handler(
+    node: &Node,
+    request: Request,
+    object: &HostedObject,
+    cancellation: Option<CancellationToken>,
+) -> Option<Reply> {
+    let start = Instant::now();
+    let reply = start_handler(node, request, object, cancellation);
+    object.is_slow.store(start.elapsed() > SLOW_POLL_THRESHOLD, Relaxed);
+    reply
+}
+
+fn start_handler(
+    node: &Node,
+    request: Request,
+    object: &HostedObject,
+    cancellation: Option<CancellationToken>,
+) -> Option<Reply> {
+    let Request { id, caller, method, message, deadline, trace, .. } = request;
+    let arguments = Received::new(node, message);
+    let mut call = IncomingCall { node, method: &method, arguments, caller, deadline, cancellation };
+    let Handler { is_concurrent, mut future } = match catch_panic(|| object.dispatch(&mut call)).flatten() {
+        Ok(handler) => handler,
+        Err(error) => return Some(Reply { id, result: Err(error) }),
+    };
+    if let Some(observation) = Observation::start_handler(node, &method, caller, trace.as_deref()) {
+        future = observation.instrument_handler(future);
+    }
+    if let Poll::Ready(result) = poll_handler(node, &mut future, &mut Context::from_waker(Waker::noop())) {
+        return Some(Reply { id, result });
+    }
+
+    node.shared().update(|state| {
+        state.cancellations.extend(call.cancellation.take().map(|token| (id, token)));
+        if is_concurrent {
+            state.endpoint.unblock_queue(id);
+        }
+    });
+    let node = node.clone();
+    tokio::spawn(async move {
+        let result = poll_fn(|context| poll_handler(&node, &mut future, context)).await;
+        Reply { id, result }.send(&node);
+    });
+    None
+}
+
+fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
+    catch_panic(|| {
+        future.as_mut().poll(context).map(|result| result?.bind_to(node).map_err(RequestError::InvalidResult))
+    })?
+}
+
+fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, RequestError> {
+    catch_unwind(AssertUnwindSafe(function)).map_err(|payload| RequestError::HandlerPanicked(describe_panic(&*payload)))
+}
+
+fn describe_panic(payload: &(dyn Any + Send)) -> String {
+    let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+    message.unwrap_or("the panic payload is not a string").to_owned()
+}

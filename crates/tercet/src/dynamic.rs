@@ -1,0 +1,152 @@
+//! Reflection, and calls and objects without generated code.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::object::{Handler, IncomingCall, Object, encode_result, host_object};
+use crate::{Call, Context, Node, Reference, RequestError, Value};
+
+/// The method that every object answers with its description. No Rust identifier has this name.
+pub(crate) const DESCRIBE_METHOD: &str = "$describe";
+
+/// The methods of an object, as returned by [`Reference::describe`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct InterfaceDescription {
+    /// The name of the trait.
+    pub name: String,
+    /// The trait's documentation comment.
+    pub documentation: String,
+    /// The methods in declaration order.
+    pub methods: Vec<MethodDescription>,
+}
+
+/// One method of an [`InterfaceDescription`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MethodDescription {
+    /// The name by which the method is called.
+    pub name: String,
+    /// The method's documentation comment.
+    pub documentation: String,
+    /// The parameters that callers pass, in declaration order.
+    pub parameters: Vec<ParameterDescription>,
+    /// The return type as written in the source.
+    pub return_type: String,
+    /// Whether later calls on the same reference can start before this one has finished.
+    pub is_concurrent: bool,
+}
+
+/// One parameter of a [`MethodDescription`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ParameterDescription {
+    /// The key in the argument map.
+    pub name: String,
+    /// The type as written in the source.
+    pub type_name: String,
+}
+
+/// An object whose methods are known only at run time, such as one that is written in another language.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// struct Echo;
+///
+/// impl DynamicObject for Echo {
+///     fn describe(&self) -> InterfaceDescription {
+///         let echo = MethodDescription { name: "echo".into(), ..Default::default() };
+///         InterfaceDescription { name: "Echo".into(), methods: vec![echo], ..Default::default() }
+///     }
+///
+///     async fn call(&self, _: Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
+///         if method == "echo" { Ok(arguments) } else { Err(RequestError::UnknownMethod) }
+///     }
+/// }
+///
+/// let echo = Reference::new_dynamic(&node, Echo);
+/// assert_eq!(echo.call_dynamic("echo", Value::from(7)).await?, Value::from(7));
+/// # });
+/// ```
+pub trait DynamicObject: Send + Sync + 'static {
+    /// Describes the object. It is called once, when the object is hosted, and decides which methods are concurrent.
+    fn describe(&self) -> InterfaceDescription;
+
+    /// Runs one call.
+    ///
+    /// [`RequestError::UnknownMethod`] and [`RequestError::InvalidArguments`] tell the caller that the call was not
+    /// executed, so they must be returned only before any side effect.
+    fn call(
+        &self,
+        context: Context,
+        method: &str,
+        arguments: Value,
+    ) -> impl Future<Output = Result<Value, RequestError>> + Send;
+}
+
+impl Reference {
+    /// Hosts `object` on `node`. The object is dropped when its last reference is released.
+    pub fn new_dynamic(node: &Node, object: impl DynamicObject) -> Self {
+        host_object(node, DynamicDispatcher { description: object.describe(), object })
+    }
+
+    /// Calls `method` with a map of `arguments` by parameter name.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// let arguments = Value::from_fields([("amount", Value::from(3))]);
+    /// assert_eq!(counter.as_reference().call_dynamic("add", arguments).await?, Value::from(3));
+    /// # });
+    /// ```
+    pub fn call_dynamic(&self, method: &str, arguments: Value) -> Call<Value> {
+        Call::start(self, method.into(), &arguments, false)
+    }
+
+    /// Like [`call_dynamic`](Self::call_dynamic), and also returns the reference that [`Call::pipeline`] would.
+    ///
+    /// That reference breaks unless the result is a reference, possibly inside `{"Ok": ...}`.
+    pub fn call_dynamic_pipelined(&self, method: &str, arguments: Value) -> (Call<Value>, Reference) {
+        let call = Call::start(self, method.into(), &arguments, true);
+        let reference = call.pipelined_reference();
+        (call, reference)
+    }
+
+    /// Asks the object for its interface.
+    ///
+    /// This is a call of the method `$describe`, which a [`Grant`](crate::Grant) with a method set must include.
+    pub fn describe(&self) -> Call<InterfaceDescription> {
+        Call::start(self, DESCRIBE_METHOD.into(), &Value::Map(Vec::new()), false)
+    }
+}
+
+struct DynamicDispatcher<T> {
+    object: T,
+    description: InterfaceDescription,
+}
+
+impl<T: DynamicObject> Object for DynamicDispatcher<T> {
+    fn dispatch(self: Arc<Self>, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
+        let name = call.method().to_owned();
+        let is_concurrent = self.description.methods.iter().any(|method| method.is_concurrent && method.name == name);
+        let arguments = call.decode_arguments()?;
+        let context = call.create_context();
+        Ok(Handler::new(is_concurrent, async move {
+            let result = self.object.call(context, &name, arguments).await?;
+            encode_result(&result, is_pipeline_target(&result))
+        }))
+    }
+
+    fn describe(&self) -> InterfaceDescription {
+        self.description.clone()
+    }
+}
+
+/// The dynamic counterpart of [`Pipeline::has_target`](crate::Pipeline::has_target).
+fn is_pipeline_target(result: &Value) -> bool {
+    match result {
+        Value::Reference(_) => true,
+        Value::Map(entries) if entries.len() == 1 => result.get("Ok").is_some_and(is_pipeline_target),
+        _ => false,
+    }
+}

@@ -1,0 +1,121 @@
+//! Remote-object RPC with three-party handoff.
+//!
+//! A [`Node`] hosts objects and holds references to the objects of other nodes. References are ordinary values: when a
+//! *giver* passes one in a call, the *recipient* talks to the object's *host* directly, and no longer needs the giver.
+//! Every session is encrypted and mutually authenticated.
+//!
+//! ```
+#![doc = include_str!("../examples/three_party.rs")]
+//! ```
+//!
+//! # Guarantees
+//!
+//! - **At most once.** A call ends in its result, in [`CallError::NotExecuted`] or in [`CallError::OutcomeUnknown`]. The
+//!   library never retries it.
+//! - **Reference order.** Calls on one reference, and on its clones, run in the order in which they were made.
+//! - **Gift order.** Calls that the giver made before it passed a reference run before any call through that gift.
+//! - **Bounded handoff.** A handoff ends within [`Config::handoff_timeout`], in a working reference or a
+//!   [`ReferenceError`].
+//!
+//! # Index
+//!
+//! | Task | Items |
+//! |---|---|
+//! | Define and implement an interface | [`interface`], [`Context`] |
+//! | Start a node and get a first reference | [`Node`], [`NodeBuilder`], [`Config`], [`Uri`] |
+//! | Set timeouts, cancel and pipeline | [`Call`] |
+//! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
+//! | Transfer large data | [`ByteStream`] |
+//! | Call without generated code | [`Reference`], [`Value`], [`DynamicObject`] |
+//! | Observe a node | [`TraceContext`], [`Node::record_metrics`], [`Node::check_health`], [`Administration`] |
+
+#![forbid(unsafe_code)]
+
+// Generated code names this crate by its absolute path.
+extern crate self as tercet;
+
+#[doc(hidden)]
+#[path = "private.rs"]
+pub mod __private;
+mod administration;
+mod builder;
+mod call;
+mod context;
+mod driver;
+mod dynamic;
+mod node;
+mod object;
+mod payload;
+mod pending;
+mod reference;
+mod remote;
+mod revoker;
+mod shared;
+mod stream;
+mod telemetry;
+mod value;
+
+pub use administration::{Administration, AdministrationRef, Health};
+pub use builder::{NodeBuilder, StartError};
+#[doc(no_inline)]
+pub use bytes::Bytes;
+pub use call::Call;
+pub use context::Context;
+pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription};
+pub use node::Node;
+pub use reference::Reference;
+pub use remote::{Pipeline, Remote};
+pub use revoker::Revoker;
+pub use stream::{ByteStream, ByteWriter};
+pub use telemetry::{ParseTraceContextError, TraceContext};
+/// Makes a trait callable from other nodes.
+///
+/// For a trait `Shard`, it generates the reference type `ShardRef`, which has the same methods and implements
+/// [`Remote`] and serde's traits. Each method queues its call at once and returns a [`Call`].
+/// `ShardRef::new(&node, object)` hosts an object; `Arc<T>` implements the trait if `T` does.
+///
+/// ```
+/// use tercet::{ByteStream, Context};
+///
+/// #[tercet::interface]
+/// pub trait Shard {
+///     async fn reserve(&self, job_id: u64, #[serde(default)] priority: u8) -> Result<(), String>;
+///     async fn put(&self, context: Context, data: ByteStream) -> Result<u64, String>;
+///     #[concurrent]
+///     async fn open_replica(&self, name: String) -> Option<ShardRef>;
+/// }
+/// ```
+///
+/// # Methods
+///
+/// Each method is an `async fn` that takes `&self`, optionally a [`Context`], and owned serde values. References and
+/// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. Use [`Bytes`] for binary
+/// data; serde encodes a `Vec<u8>` one element at a time. A panic fails only its own call.
+///
+/// # Order
+///
+/// A call starts when the previous call on its reference has finished, successfully or not. A `#[concurrent]` method
+/// starts in order, but lets the next call start as soon as it first waits. Calls on different references are
+/// independent. A handler that awaits a call behind its own in the same order deadlocks until that call times out.
+///
+/// Until it first waits, a handler can run on the task that serves the node's sockets. It must not block the thread,
+/// not even with `block_in_place`; use `spawn_blocking`.
+///
+/// # Evolution
+///
+/// Methods, arguments and struct fields are identified by name; leading underscores of a parameter are ignored.
+///
+/// | Change | Old caller, new host | New caller, old host |
+/// |---|---|---|
+/// | Add an `Option` or `#[serde(default)]` argument or field | The default is used | The value is ignored |
+/// | Add another argument | [`RejectReason::InvalidArguments`] | The value is ignored |
+/// | Add a method | No effect | [`RejectReason::UnknownMethod`] |
+/// | Reorder methods, arguments or fields | No effect | No effect |
+///
+pub use tercet_macros::interface;
+pub use tercet_proto::{
+    Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
+    ObjectId, ParseError, Paths, PeerStatistics, ReferenceError, RejectReason, RequestError, SessionError, Statistics,
+    StreamError, UnknownReason, Uri,
+};
+pub use value::{DecodeError, Value};

@@ -1,0 +1,141 @@
+//! Carries references and streams through serde.
+//!
+//! The payload holds a MessagePack extension value with an index into a table of the message. Serde has no context
+//! parameter, so the tables of the message that is being converted are thread-local.
+
+use std::cell::RefCell;
+use std::thread::LocalKey;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_bytes::ByteArray;
+
+use crate::stream::Source;
+use crate::{ByteStream, Reference, Value};
+
+const REFERENCE_TYPE: i8 = 1;
+const STREAM_TYPE: i8 = 2;
+
+thread_local! {
+    static OUTGOING: RefCell<Option<OutgoingTables>> = const { RefCell::new(None) };
+    static INCOMING: RefCell<Option<IncomingTables>> = const { RefCell::new(None) };
+}
+
+#[derive(Default)]
+pub(super) struct OutgoingTables {
+    first_reference_index: usize,
+    pub references: Vec<Reference>,
+    pub sources: Vec<Source>,
+}
+
+#[derive(Default)]
+pub(super) struct IncomingTables {
+    pub references: Vec<Reference>,
+    pub streams: Vec<Option<ByteStream>>,
+}
+
+/// Runs `serialize`, and returns the references and streams that it visited.
+pub(super) fn collect<T>(first_reference_index: usize, serialize: impl FnOnce() -> T) -> (T, OutgoingTables) {
+    let _scope = Scope::enter(&OUTGOING, OutgoingTables { first_reference_index, ..OutgoingTables::default() });
+    (serialize(), OUTGOING.take().unwrap_or_default())
+}
+
+/// Runs `deserialize` with access to `tables`.
+pub(super) fn provide<T>(tables: IncomingTables, deserialize: impl FnOnce() -> T) -> T {
+    let is_empty = tables.references.is_empty() && tables.streams.is_empty();
+    let _scope = (!is_empty).then(|| Scope::enter(&INCOMING, tables));
+    deserialize()
+}
+
+/// Restores a thread-local value on drop, also when a user's serde implementation panics.
+struct Scope<T: 'static> {
+    key: &'static LocalKey<RefCell<Option<T>>>,
+    previous: Option<T>,
+}
+
+impl<T> Scope<T> {
+    #[inline]
+    fn enter(key: &'static LocalKey<RefCell<Option<T>>>, value: T) -> Self {
+        Self { key, previous: key.replace(Some(value)) }
+    }
+}
+
+impl<T> Drop for Scope<T> {
+    #[inline]
+    fn drop(&mut self) {
+        self.key.replace(self.previous.take());
+    }
+}
+
+/// A MessagePack extension value; `rmp-serde` recognizes the name.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "_ExtStruct", expecting = "a reference or a stream")]
+struct Extension(Attachment);
+
+/// An extension type and a big-endian table index.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct Attachment((i8, ByteArray<4>));
+
+impl Attachment {
+    /// Looks the attachment up in the message that is being decoded.
+    pub(crate) fn resolve<E: de::Error>(self) -> Result<Value, E> {
+        let (extension_type, index) = self.0;
+        let index = u32::from_be_bytes(index.into_array()) as usize;
+        let value = INCOMING.with_borrow_mut(|tables| match extension_type {
+            REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),
+            STREAM_TYPE => tables.as_mut()?.streams.get_mut(index)?.take().map(Value::Stream),
+            _ => None,
+        });
+        value.ok_or_else(|| {
+            E::custom(format_args!("the message has no reference or stream of type {extension_type} at index {index}"))
+        })
+    }
+}
+
+fn serialize_attachment<S: Serializer>(
+    serializer: S,
+    extension_type: i8,
+    insert: impl FnOnce(&mut OutgoingTables) -> Result<usize, &'static str>,
+) -> Result<S::Ok, S::Error> {
+    const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call; \
+        use `issue_certificate` to store a reference";
+    let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?));
+    let index = u32::try_from(index.map_err(ser::Error::custom)?).map_err(ser::Error::custom)?;
+    Extension(Attachment((extension_type, ByteArray::new(index.to_be_bytes())))).serialize(serializer)
+}
+
+impl Serialize for Reference {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_attachment(serializer, REFERENCE_TYPE, |tables| {
+            tables.references.push(self.clone());
+            Ok(tables.first_reference_index + tables.references.len() - 1)
+        })
+    }
+}
+
+impl Serialize for ByteStream {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_attachment(serializer, STREAM_TYPE, |tables| {
+            tables.sources.push(self.take_source()?);
+            Ok(tables.sources.len() - 1)
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Reference {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Extension::deserialize(deserializer)?.0.resolve()? {
+            Value::Reference(reference) => Ok(reference),
+            _ => Err(de::Error::custom("expected a reference, found a stream")),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ByteStream {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Extension::deserialize(deserializer)?.0.resolve()? {
+            Value::Stream(stream) => Ok(stream),
+            _ => Err(de::Error::custom("expected a stream, found a reference")),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Converts between Rust values and messages: a MessagePack payload with tables of references and streams.
+
+pub(crate) mod attachment;
+mod validate;
+
+use std::sync::Arc;
+
+use crate::pending::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::attachment::{IncomingTables, OutgoingTables};
+use crate::shared::Shared;
+use crate::stream::{Source, spawn_sender};
+use crate::{ByteStream, Node, Reference, ReferenceError};
+
+/// Avoids reallocation for typical small calls.
+const INITIAL_PAYLOAD_CAPACITY: usize = 128;
+
+/// An encoded value. Its references stay alive until it is dropped, which must happen without the node's lock.
+#[derive(Default)]
+pub struct Encoded {
+    payload: Vec<u8>,
+    references: Vec<Reference>,
+    sources: Vec<Source>,
+    stream_ids: Vec<StreamId>,
+    is_first_index_reserved: bool,
+}
+
+impl Encoded {
+    pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
+        Self::with_reserved_index(value, false)
+    }
+
+    /// Pipelined calls go to the first reference of a reply. `is_first_index_reserved` keeps the references of `value`
+    /// out of that position, so that such calls cannot reach, for example, a reference inside an `Err`.
+    pub(crate) fn with_reserved_index(value: &impl Serialize, is_first_index_reserved: bool) -> Result<Self, String> {
+        let mut payload = Vec::with_capacity(INITIAL_PAYLOAD_CAPACITY);
+        let (result, OutgoingTables { references, sources, .. }) =
+            attachment::collect(is_first_index_reserved.into(), || rmp_serde::encode::write_named(&mut payload, value));
+        result.map_err(|error| error.to_string())?;
+        Ok(Self { payload, references, sources, stream_ids: Vec::new(), is_first_index_reserved })
+    }
+
+    /// Checks that `node` owns every reference, and fills the reserved index.
+    pub(crate) fn bind_to(mut self, node: &Node) -> Result<Self, String> {
+        if let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) {
+            let holder = reference.node().id();
+            return Err(format!("a reference belongs to another `Node` ({holder}); only its holder can pass it on"));
+        }
+        if self.is_first_index_reserved && !self.references.is_empty() {
+            self.references.insert(0, Reference::new_broken(node, ReferenceError::PipelineFailed));
+        }
+        Ok(self)
+    }
+
+    /// Moves the payload into a message. [`Self::start_streams`] must follow.
+    pub(crate) fn take_message(&mut self, endpoint: &mut Endpoint) -> OutgoingMessage {
+        self.stream_ids.extend(self.sources.iter().map(|_| endpoint.create_stream()));
+        OutgoingMessage {
+            payload: std::mem::take(&mut self.payload),
+            references: self.references.iter().map(Reference::to_gift).collect(),
+            streams: self.stream_ids.clone(),
+        }
+    }
+
+    pub(crate) fn start_streams(self, shared: &Arc<Shared>) {
+        for (id, source) in self.stream_ids.into_iter().zip(self.sources) {
+            spawn_sender(shared, id, source);
+        }
+    }
+}
+
+/// A received message. Dropping it releases its references and streams, which must happen without the node's lock.
+#[derive(Default)]
+pub(crate) struct Received {
+    payload: Vec<u8>,
+    tables: IncomingTables,
+}
+
+impl Received {
+    pub(crate) fn new(node: &Node, message: IncomingMessage) -> Self {
+        let tables = IncomingTables {
+            references: message.references.iter().map(|&id| Reference::new(node, id)).collect(),
+            streams: message.streams.iter().map(|&id| Some(ByteStream::new_incoming(node, id))).collect(),
+        };
+        Self { payload: message.payload, tables }
+    }
+
+    /// Decodes the payload, and releases the references and streams that `T` has no field for.
+    pub(crate) fn decode<T: DeserializeOwned>(self) -> Result<T, String> {
+        attachment::provide(self.tables, || decode_payload(&self.payload))
+    }
+}
+
+pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, String> {
+    validate::validate_structure(payload).map_err(|error| error.to_string())?;
+    rmp_serde::from_slice(payload).map_err(|error| error.to_string())
+}

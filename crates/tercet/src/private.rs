@@ -1,0 +1,93 @@
+//! Items that generated code uses. They are not part of the stable API.
+
+use std::marker::PhantomData;
+
+pub use serde;
+use serde::Serialize;
+use tercet_proto::MethodName;
+
+pub use crate::RequestError;
+pub use crate::object::{Handler, IncomingCall, Object, host_object};
+use crate::object::{HandlerResult, encode_result};
+use crate::{Call, Pipeline, Reference};
+
+/// Queues a typed call.
+pub fn start_call<T>(
+    target: &Reference,
+    method: &'static str,
+    arguments: &impl Serialize,
+    returns_reference: bool,
+) -> Call<T> {
+    Call::start(target, MethodName::const_new(method), arguments, returns_reference)
+}
+
+/// Joins the lines of a documentation comment.
+pub fn join_documentation(lines: &[&str]) -> String {
+    lines.iter().map(|line| line.strip_prefix(' ').unwrap_or(line)).collect::<Vec<_>>().join("\n")
+}
+
+/// Selects behavior by whether `T` implements [`Pipeline`]: its inherent items, if they apply, take precedence over
+/// those of [`PlainResult`].
+pub struct ResultType<T>(PhantomData<T>);
+
+impl<T: Pipeline> ResultType<T> {
+    pub const RETURNS_REFERENCE: bool = true;
+
+    pub fn encode_result(result: &T) -> HandlerResult
+    where
+        T: Serialize,
+    {
+        encode_result(result, result.has_target())
+    }
+}
+
+/// The items of [`ResultType`] for results that cannot be pipelined.
+pub trait PlainResult {
+    const RETURNS_REFERENCE: bool = false;
+
+    fn encode_result(result: &impl Serialize) -> HandlerResult {
+        encode_result(result, false)
+    }
+}
+
+impl<T> PlainResult for ResultType<T> {}
+
+/// Runs a documentation example with a listening node and a counter that it hosts.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __doctest {
+    (|$node:ident, $counter:ident| $body:block) => {
+        use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+        use $crate::*;
+
+        #[interface]
+        trait Counter {
+            async fn add(&self, amount: u64) -> u64;
+            async fn get(&self) -> u64;
+            async fn fork(&self, context: Context) -> CounterRef;
+        }
+
+        impl Counter for AtomicU64 {
+            async fn add(&self, amount: u64) -> u64 {
+                self.fetch_add(amount, Relaxed) + amount
+            }
+
+            async fn get(&self) -> u64 {
+                self.load(Relaxed)
+            }
+
+            async fn fork(&self, context: Context) -> CounterRef {
+                CounterRef::new(context.node(), AtomicU64::new(self.load(Relaxed)))
+            }
+        }
+
+        let example = async {
+            let $node = Node::bind("127.0.0.1:0").await?;
+            let $counter = CounterRef::new(&$node, AtomicU64::new(0));
+            $body;
+            Ok::<(), Box<dyn std::error::Error>>(())
+        };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(example).unwrap();
+    };
+}

@@ -1,0 +1,71 @@
+//! Revocation of gifts.
+
+use std::fmt;
+use std::sync::Arc;
+
+use tercet_proto::RevokerId;
+use tokio::sync::oneshot;
+
+use crate::shared::Phase;
+use crate::{Node, ReferenceError, SessionError};
+
+/// Revokes the gifts that were made through the reference that [`revocable`](crate::Remote::revocable) returned.
+///
+/// Dropping it leaves them valid.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// # let worker = Node::builder().start().await?;
+/// let (revocable, revoker) = counter.revocable();
+/// let gift: CounterRef = worker.redeem(revocable.issue_certificate(worker.id()).await?);
+/// assert_eq!(gift.add(1).await?, 1);
+///
+/// revoker.revoke().await?;
+/// assert!(matches!(gift.add(1).await, Err(CallError::NotExecuted(_))));
+/// # });
+/// ```
+#[derive(Clone)]
+pub struct Revoker {
+    pub(crate) handle: Arc<RevokerHandle>,
+}
+
+/// Releases `id` on drop.
+pub(crate) struct RevokerHandle {
+    node: Node,
+    pub id: RevokerId,
+}
+
+impl Revoker {
+    pub(crate) fn new(node: &Node) -> Self {
+        let id = node.shared().lock().endpoint.create_revoker();
+        Self { handle: Arc::new(RevokerHandle { node: node.clone(), id }) }
+    }
+
+    /// Sends the revocation now, and returns a future of the host's confirmation.
+    ///
+    /// After `Ok`, no call starts through the gifts or their descendants, and their streams fail. Running handlers are
+    /// not aborted. After an error, the gifts may still work until their lifetime ends.
+    pub fn revoke(&self) -> impl Future<Output = Result<(), ReferenceError>> + Send + use<> {
+        let RevokerHandle { node, id } = &*self.handle;
+        let (sender, receiver) = oneshot::channel();
+        node.shared().update(|state| {
+            if state.phase != Phase::Stopped {
+                state.revocations.entry(*id).or_default().push(sender);
+                state.endpoint.revoke(*id);
+            }
+        });
+        async { receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::Shutdown))) }
+    }
+}
+
+impl fmt::Debug for Revoker {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Revoker").finish_non_exhaustive()
+    }
+}
+
+impl Drop for RevokerHandle {
+    fn drop(&mut self) {
+        self.node.shared().update(|state| state.endpoint.release_revoker(self.id));
+    }
+}

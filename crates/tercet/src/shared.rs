@@ -1,0 +1,166 @@
+//! The state that a node's handles share with its driver.
+//!
+//! System calls, serde, handlers and drops of user values happen without the lock. So do drops of references, streams
+//! and calls, because they take it.
+
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use crate::pending::{ConnectionId, Endpoint, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId, Time};
+use parking_lot::{Mutex, MutexGuard};
+use rustc_hash::FxHashMap;
+use slotmap::SecondaryMap;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::call::CallTable;
+use crate::driver::ConnectionState;
+use crate::object::HostedObject;
+use crate::telemetry::Histograms;
+use crate::{Address, Config, NodeId, ReferenceError};
+
+pub(crate) struct Shared {
+    state: Mutex<State>,
+    /// The instant of `Time::ZERO`.
+    origin: Instant,
+    pub settings: Settings,
+    /// Notified when the connection pool has room again.
+    pub accept_ready: Notify,
+    pub runtime: Handle,
+    /// Cancelled when the driver has closed the node's sockets.
+    pub stopped: CancellationToken,
+}
+
+/// The properties of a node that are fixed when it starts.
+pub(crate) struct Settings {
+    pub id: NodeId,
+    pub addresses: Vec<Address>,
+    pub local_address: Option<SocketAddr>,
+    pub config: Config,
+    pub histograms: Option<Histograms>,
+}
+
+pub(crate) struct State {
+    pub endpoint: Endpoint,
+    pub phase: Phase,
+    pub calls: CallTable,
+    pub objects: SecondaryMap<ObjectKey, Arc<HostedObject>>,
+    /// The running requests whose handlers can observe cancellation.
+    pub cancellations: FxHashMap<RequestId, CancellationToken>,
+    pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
+    pub stream_wakers: FxHashMap<StreamId, Waker>,
+    pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
+    pub connections: FxHashMap<ConnectionId, ConnectionState>,
+    /// Whether the endpoint has changed since the driver last polled its events.
+    pub is_dirty: bool,
+    /// Present while the driver is idle.
+    pub driver_waker: Option<Waker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Phase {
+    Running,
+    /// New work is refused, and calls in progress have until `deadline` to finish.
+    Draining {
+        deadline: Time,
+    },
+    /// Peers are being notified.
+    Closing,
+    Stopped,
+}
+
+impl Shared {
+    pub(crate) fn new(endpoint: Endpoint, settings: Settings) -> Self {
+        let state = State {
+            endpoint,
+            phase: Phase::Running,
+            calls: CallTable::default(),
+            objects: SecondaryMap::new(),
+            cancellations: FxHashMap::default(),
+            reference_waiters: FxHashMap::default(),
+            stream_wakers: FxHashMap::default(),
+            revocations: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            is_dirty: false,
+            driver_waker: None,
+        };
+        Self {
+            state: Mutex::new(state),
+            origin: Instant::now(),
+            settings,
+            accept_ready: Notify::new(),
+            runtime: Handle::current(),
+            stopped: CancellationToken::new(),
+        }
+    }
+
+    /// Locks the state without advancing the endpoint's clock or waking the driver.
+    pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    /// Locks the state, advances the endpoint's clock and returns the time.
+    pub(crate) fn lock_and_set_time(&self) -> (MutexGuard<'_, State>, Time) {
+        let mut state = self.lock();
+        let now = self.now();
+        state.endpoint.set_time(now);
+        (state, now)
+    }
+
+    /// Applies a change to the endpoint, and wakes the driver to act on it.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let (mut state, _) = self.lock_and_set_time();
+        let output = change(&mut state);
+        state.is_dirty = true;
+        let driver_waker = state.driver_waker.take();
+        drop(state);
+        if let Some(waker) = driver_waker {
+            waker.wake();
+        }
+        output
+    }
+
+    /// Runs an operation on stream `id`, and registers `waker` for the stream's next event.
+    pub(crate) fn poll_stream<T>(
+        &self,
+        id: StreamId,
+        waker: &Waker,
+        operation: impl FnOnce(&mut Endpoint) -> Poll<T>,
+    ) -> Poll<T> {
+        self.update(|state| {
+            match state.stream_wakers.entry(id) {
+                Entry::Occupied(mut entry) => entry.get_mut().clone_from(waker),
+                Entry::Vacant(entry) => _ = entry.insert(waker.clone()),
+            }
+            operation(&mut state.endpoint)
+        })
+    }
+
+    pub(crate) fn close_stream(&self, id: StreamId) {
+        self.update(|state| {
+            state.endpoint.close_stream(id);
+            state.stream_wakers.remove(&id)
+        });
+    }
+
+    pub(crate) fn start_shutdown(&self) {
+        self.update(|state| {
+            if state.phase == Phase::Running {
+                state.phase = Phase::Draining { deadline: self.now() + self.settings.config.shutdown_timeout };
+                state.endpoint.start_shutdown();
+            }
+        });
+    }
+
+    pub(crate) fn now(&self) -> Time {
+        Time::ZERO + self.origin.elapsed()
+    }
+
+    pub(crate) fn to_instant(&self, time: Time) -> Instant {
+        self.origin + (time - Time::ZERO)
+    }
+}

@@ -1,0 +1,213 @@
+//! Byte streams as arguments and results.
+
+mod sender;
+mod source;
+mod writer;
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::{fmt, io};
+
+use bytes::{Buf, Bytes};
+use futures_core::Stream;
+use parking_lot::Mutex;
+use tercet_proto::StreamId;
+use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
+use tokio::task::coop;
+
+pub(crate) use self::sender::spawn_sender;
+pub(crate) use self::source::Source;
+pub use self::writer::ByteWriter;
+use crate::{Node, StreamError};
+
+/// A sequence of bytes of any length, as an argument or result of a call.
+///
+/// The source is read only as fast as the receiver reads, so memory does not depend on the length. A stream that is
+/// truncated ends in an error, never in end-of-file; the [`io::Error`] of a received stream wraps a [`StreamError`].
+/// Dropping a received stream stops its sender.
+///
+/// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
+/// relay it explicitly with [`ByteStream::from_stream`].
+///
+/// ```
+/// use tercet::ByteStream;
+///
+/// #[tercet::interface]
+/// trait Store {
+///     async fn put(&self, data: ByteStream) -> Result<u64, String>;
+/// }
+///
+/// struct NullStore;
+///
+/// impl Store for NullStore {
+///     async fn put(&self, mut data: ByteStream) -> Result<u64, String> {
+///         tokio::io::copy_buf(&mut data, &mut tokio::io::sink()).await.map_err(|error| error.to_string())
+///     }
+/// }
+///
+/// # tercet::__doctest!(|node, counter| {
+/// let store = StoreRef::new(&node, NullStore);
+/// assert_eq!(store.put(ByteStream::from_reader(&b"artifact"[..])).await??, 8);
+/// # });
+/// ```
+pub struct ByteStream(Box<Inner>);
+
+struct Inner {
+    /// Serialization takes the source through a shared reference.
+    origin: Mutex<Origin>,
+    /// The rest of a chunk that was read partially.
+    unread: Bytes,
+}
+
+enum Origin {
+    Local(Source),
+    Remote(Receiver),
+    Sent,
+}
+
+impl ByteStream {
+    /// Creates a stream of the bytes of `reader`. A read error reaches the receiver as an error.
+    pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
+        Self::new(Origin::Local(Source::from_reader(reader)))
+    }
+
+    /// Creates a stream from chunks, without copying them. Chunk boundaries are not preserved.
+    pub fn from_stream(stream: impl Stream<Item = io::Result<Bytes>> + Send + 'static) -> Self {
+        Self::new(Origin::Local(Source::Stream(Box::pin(stream))))
+    }
+
+    /// Creates a stream of the bytes that are written to the returned writer.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// use tokio::io::AsyncWriteExt;
+    ///
+    /// let (mut writer, mut stream) = ByteStream::pipe();
+    /// tokio::spawn(async move {
+    ///     writer.write_all(b"log line").await?;
+    ///     writer.shutdown().await
+    /// });
+    /// assert_eq!(stream.chunk().await?.unwrap(), "log line");
+    /// assert_eq!(stream.chunk().await?, None);
+    /// # });
+    /// ```
+    pub fn pipe() -> (ByteWriter, Self) {
+        let (writer, reader) = writer::create_pipe();
+        (writer, Self::from_stream(reader))
+    }
+
+    /// Returns the next non-empty chunk without copying it, or `None` after the last byte. It is cancel safe.
+    pub async fn chunk(&mut self) -> io::Result<Option<Bytes>> {
+        std::future::poll_fn(|context| self.poll_chunk(context)).await
+    }
+
+    /// Takes ownership of the incoming stream `id`.
+    pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
+        Self::new(Origin::Remote(Receiver { node: node.clone(), id }))
+    }
+
+    pub(crate) fn take_source(&self) -> Result<Source, &'static str> {
+        let mut origin = self.0.origin.lock();
+        if matches!(*origin, Origin::Remote(_)) || !self.0.unread.is_empty() {
+            return Err("a received or partially read `ByteStream` cannot be passed on; \
+                pass a reference to its source, or relay it with `ByteStream::from_stream`");
+        }
+        match std::mem::replace(&mut *origin, Origin::Sent) {
+            Origin::Local(source) => Ok(source),
+            _ => Err("a `ByteStream` can be sent only once"),
+        }
+    }
+
+    fn new(origin: Origin) -> Self {
+        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new() }))
+    }
+
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
+        if !self.0.unread.is_empty() {
+            return Poll::Ready(Ok(Some(std::mem::take(&mut self.0.unread))));
+        }
+        match self.0.origin.get_mut() {
+            Origin::Local(source) => source.poll_chunk(context, usize::MAX),
+            Origin::Remote(receiver) => receiver.poll_chunk(context),
+            Origin::Sent => Poll::Ready(Err(io::Error::other("the `ByteStream` was sent in a call"))),
+        }
+    }
+}
+
+impl From<Bytes> for ByteStream {
+    fn from(bytes: Bytes) -> Self {
+        Self::new(Origin::Local(Source::Bytes(bytes)))
+    }
+}
+
+impl From<Vec<u8>> for ByteStream {
+    fn from(bytes: Vec<u8>) -> Self {
+        Bytes::from(bytes).into()
+    }
+}
+
+impl Stream for ByteStream {
+    type Item = io::Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.poll_chunk(context).map(Result::transpose)
+    }
+}
+
+impl AsyncBufRead for ByteStream {
+    fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
+        let stream = self.get_mut();
+        stream.0.unread = ready!(stream.poll_chunk(context))?.unwrap_or_default();
+        Poll::Ready(Ok(&stream.0.unread))
+    }
+
+    fn consume(mut self: Pin<&mut Self>, length: usize) {
+        self.0.unread.advance(length);
+    }
+}
+
+impl AsyncRead for ByteStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let available = ready!(self.as_mut().poll_fill_buf(context))?;
+        let length = available.len().min(buffer.remaining());
+        buffer.put_slice(&available[..length]);
+        self.consume(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl fmt::Debug for ByteStream {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ByteStream").finish_non_exhaustive()
+    }
+}
+
+/// Closes the incoming stream `id` on drop.
+struct Receiver {
+    node: Node,
+    id: StreamId,
+}
+
+impl Receiver {
+    fn poll_chunk(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
+        let budget = ready!(coop::poll_proceed(context));
+        let result =
+            ready!(self.node.shared().poll_stream(self.id, context.waker(), |endpoint| endpoint.read_stream(self.id)));
+        budget.made_progress();
+        Poll::Ready(result.map_err(convert_error))
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.node.shared().close_stream(self.id);
+    }
+}
+
+fn convert_error(error: StreamError) -> io::Error {
+    io::Error::new(io::ErrorKind::ConnectionAborted, error)
+}

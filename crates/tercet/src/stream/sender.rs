@@ -1,0 +1,65 @@
+//! The task that copies a source into an outgoing stream.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use tercet_proto::StreamId;
+use tokio::task::coop;
+
+use super::Source;
+use crate::StreamError;
+use crate::shared::Shared;
+
+/// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
+pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
+    let mut sender = Sender { shared: shared.clone(), id, source, unsent: Bytes::new() };
+    // Bytes that are in memory and fit the initial window need no task.
+    let is_finished = matches!(sender.source, Source::Bytes(_))
+        && Pin::new(&mut sender).poll(&mut Context::from_waker(Waker::noop())).is_ready();
+    if !is_finished {
+        shared.runtime.spawn(sender);
+    }
+}
+
+/// Closes the stream on drop, which aborts it if it is unfinished, for example because the source panicked.
+struct Sender {
+    shared: Arc<Shared>,
+    id: StreamId,
+    source: Source,
+    unsent: Bytes,
+}
+
+impl Future for Sender {
+    type Output = Result<(), StreamError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let Self { shared, id, source, unsent } = self.get_mut();
+        let id = *id;
+        loop {
+            let budget = ready!(coop::poll_proceed(context));
+            let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
+                if !unsent.is_empty() {
+                    ready!(endpoint.write_stream(id, unsent))?;
+                }
+                endpoint.poll_stream_capacity(id)
+            }))?;
+            match ready!(source.poll_chunk(context, capacity)) {
+                Ok(Some(chunk)) => *unsent = chunk,
+                end => {
+                    let result = end.map(drop).map_err(|error| error.to_string());
+                    shared.update(|state| state.endpoint.finish_stream(id, result));
+                    return Poll::Ready(Ok(()));
+                }
+            }
+            budget.made_progress();
+        }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.shared.close_stream(self.id);
+    }
+}

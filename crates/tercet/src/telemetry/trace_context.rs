@@ -1,0 +1,128 @@
+//! W3C trace context.
+
+use std::fmt;
+use std::num::NonZero;
+use std::str::FromStr;
+
+use bytes::{Buf, BufMut};
+
+const SAMPLED_FLAG: u8 = 1;
+
+tokio::task_local! {
+    pub(super) static CURRENT: Option<TraceContext>;
+}
+
+/// A position in a distributed trace. Its text form is the W3C `traceparent` header.
+///
+/// A call carries the current context to its handler, where it is current for the handler's own calls. A trace thus
+/// follows an assignment to the recipient of a handoff, and from there to the host.
+///
+/// If the `tracing` target `tercet` is enabled at level `DEBUG`, each call has a `call` span and a `handler` span with
+/// the fields `method`, `trace_id`, `span_id`, `parent_span_id` and `error`. A call without a context starts a trace.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// let context: TraceContext = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01".parse()?;
+/// context.scope(async { counter.add(1).await }).await?;
+/// # });
+/// ```
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TraceContext {
+    trace_id: NonZero<u128>,
+    span_id: NonZero<u64>,
+    flags: u8,
+}
+
+/// The text is not a W3C `traceparent` header.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "invalid traceparent {0:?}: expected 00-TRACE_ID-SPAN_ID-FLAGS with 32, 16 and 2 hexadecimal digits and nonzero IDs"
+)]
+pub struct ParseTraceContextError(String);
+
+impl TraceContext {
+    /// Starts a sampled trace with random IDs.
+    pub fn generate() -> Self {
+        Self { trace_id: rand::random(), span_id: rand::random(), flags: SAMPLED_FLAG }
+    }
+
+    /// Returns the context of the enclosing handler or [`scope`](Self::scope).
+    pub fn current() -> Option<Self> {
+        CURRENT.try_with(|context| *context).ok().flatten()
+    }
+
+    /// Makes this the current context while `future` is polled.
+    pub fn scope<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope(Some(self), future)
+    }
+
+    /// Carries the current context, if any, into `future`. Use it for a task that a handler spawns.
+    pub fn propagate<F: Future>(future: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope(Self::current(), future)
+    }
+
+    /// Returns the ID that all spans of the trace share.
+    pub fn trace_id(&self) -> u128 {
+        self.trace_id.get()
+    }
+
+    /// Returns the ID of the span that is the parent of calls in this context.
+    pub fn span_id(&self) -> u64 {
+        self.span_id.get()
+    }
+
+    pub(super) fn generate_child(self) -> Self {
+        Self { span_id: rand::random(), ..self }
+    }
+
+    pub(super) fn encode(&self) -> tercet_proto::TraceContext {
+        let mut bytes = tercet_proto::TraceContext::default();
+        let mut output = &mut bytes[..];
+        output.put_u128(self.trace_id());
+        output.put_u64(self.span_id());
+        output.put_u8(self.flags);
+        bytes
+    }
+
+    pub(super) fn decode(bytes: &tercet_proto::TraceContext) -> Option<Self> {
+        let mut input = &bytes[..];
+        Self::from_parts(input.get_u128(), input.get_u64(), input.get_u8())
+    }
+
+    fn from_parts(trace_id: u128, span_id: u64, flags: u8) -> Option<Self> {
+        Some(Self { trace_id: NonZero::new(trace_id)?, span_id: NonZero::new(span_id)?, flags })
+    }
+
+    fn parse_header(text: &str) -> Option<Self> {
+        let mut fields = text.split('-');
+        let mut parse_field = |digit_count: usize| {
+            let field = fields.next()?;
+            let is_valid = field.len() == digit_count && field.bytes().all(|byte| byte.is_ascii_hexdigit());
+            u128::from_str_radix(field, 16).ok().filter(|_| is_valid)
+        };
+        let version = parse_field(2).filter(|&version| version != 0xff)?;
+        let context = Self::from_parts(parse_field(32)?, parse_field(16)? as u64, parse_field(2)? as u8)?;
+        // Later versions may append fields.
+        (version > 0 || fields.next().is_none()).then_some(context)
+    }
+}
+
+impl FromStr for TraceContext {
+    type Err = ParseTraceContextError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::parse_header(text.trim()).ok_or_else(|| ParseTraceContextError(text.into()))
+    }
+}
+
+impl fmt::Display for TraceContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "00-{:032x}-{:016x}-{:02x}", self.trace_id, self.span_id, self.flags)
+    }
+}
+
+impl fmt::Debug for TraceContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "TraceContext({self})")
+    }
+}

@@ -1,0 +1,184 @@
+//! Arguments and results of dynamic calls.
+
+use std::fmt;
+
+use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+
+use crate::payload::attachment::Attachment;
+use crate::payload::decode_payload;
+use crate::{ByteStream, Reference};
+
+/// Any value that a call can carry: MessagePack data, references and streams.
+///
+/// Arguments and structs are maps by name. An enum variant is its name, or a map from its name to its content, so a
+/// `Result` is `{"Ok": value}` or `{"Err": error}`.
+///
+/// ```
+/// use tercet::Value;
+///
+/// let arguments = Value::from_fields([("job_id", Value::from(7)), ("name", Value::from("main.o"))]);
+/// assert_eq!(arguments.get("job_id"), Some(&Value::Integer(7)));
+/// ```
+#[derive(Debug, Default)]
+pub enum Value {
+    /// `None` or `()`.
+    #[default]
+    Null,
+    /// A Boolean.
+    Bool(bool),
+    /// An integer. Only values from `i64::MIN` to `u64::MAX` can be sent.
+    Integer(i128),
+    /// A floating-point number.
+    Float(f64),
+    /// UTF-8 text.
+    String(String),
+    /// Binary data.
+    Bytes(Vec<u8>),
+    /// A sequence or tuple.
+    Array(Vec<Value>),
+    /// Key-value pairs in their encoded order.
+    Map(Vec<(Value, Value)>),
+    /// A reference to an object.
+    Reference(Reference),
+    /// A byte stream.
+    Stream(ByteStream),
+}
+
+/// The input of [`Value::decode`] is not a valid payload.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DecodeError(String);
+
+impl Value {
+    /// Creates a map with string keys, such as the arguments of a call.
+    pub fn from_fields<K: Into<String>>(fields: impl IntoIterator<Item = (K, Value)>) -> Self {
+        Self::Map(fields.into_iter().map(|(name, value)| (Self::String(name.into()), value)).collect())
+    }
+
+    /// Returns the value for the string key `name`, if this is a map that has it.
+    pub fn get(&self, name: &str) -> Option<&Value> {
+        let Self::Map(entries) = self else { return None };
+        entries.iter().find(|(key, _)| matches!(key, Self::String(key) if key == name)).map(|(_, value)| value)
+    }
+
+    /// Decodes a MessagePack payload with the checks that apply to a peer's payloads.
+    ///
+    /// ```
+    /// # use tercet::Value;
+    /// assert_eq!(Value::decode(&[0x91, 0x07])?, Value::Array(vec![Value::Integer(7)]));
+    /// assert!(Value::decode(&[0xdd, 0xff, 0xff, 0xff, 0xff]).is_err());
+    /// # Ok::<_, tercet::DecodeError>(())
+    /// ```
+    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
+        decode_payload(payload).map_err(DecodeError)
+    }
+}
+
+/// Compares data. References and streams are never equal; compare [`object_id`](crate::Remote::object_id) instead.
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Null, Self::Null) => true,
+            (Self::Bool(left), Self::Bool(right)) => left == right,
+            (Self::Integer(left), Self::Integer(right)) => left == right,
+            (Self::Float(left), Self::Float(right)) => left == right,
+            (Self::String(left), Self::String(right)) => left == right,
+            (Self::Bytes(left), Self::Bytes(right)) => left == right,
+            (Self::Array(left), Self::Array(right)) => left == right,
+            (Self::Map(left), Self::Map(right)) => left == right,
+            _ => false,
+        }
+    }
+}
+
+macro_rules! implement_from {
+    ($($variant:ident($($source:ty),+)),+) => {$($(
+        impl From<$source> for Value {
+            fn from(value: $source) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )+)+};
+}
+
+implement_from!(
+    Bool(bool),
+    Integer(i32, i64, u32, u64),
+    Float(f64),
+    String(&str, String),
+    Bytes(&[u8], Vec<u8>),
+    Array(Vec<Value>),
+    Reference(Reference),
+    Stream(ByteStream)
+);
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Null => serializer.serialize_unit(),
+            Self::Bool(value) => serializer.serialize_bool(*value),
+            Self::Integer(value) => match (u64::try_from(*value), i64::try_from(*value)) {
+                (Ok(unsigned), _) => serializer.serialize_u64(unsigned),
+                (_, Ok(signed)) => serializer.serialize_i64(signed),
+                _ => Err(ser::Error::custom(format_args!("integer {value} does not fit in 64 bits"))),
+            },
+            Self::Float(value) => serializer.serialize_f64(*value),
+            Self::String(value) => serializer.serialize_str(value),
+            Self::Bytes(value) => serializer.serialize_bytes(value),
+            Self::Array(elements) => serializer.collect_seq(elements),
+            Self::Map(entries) => serializer.collect_map(entries.iter().map(|(key, value)| (key, value))),
+            Self::Reference(reference) => reference.serialize(serializer),
+            Self::Stream(stream) => stream.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ValueVisitor)
+    }
+}
+
+struct ValueVisitor;
+
+macro_rules! visit_scalars {
+    ($($method:ident($source:ty)),+) => {$(
+        fn $method<E: de::Error>(self, value: $source) -> Result<Value, E> {
+            Ok(value.into())
+        }
+    )+};
+}
+
+impl<'de> Visitor<'de> for ValueVisitor {
+    type Value = Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("any value")
+    }
+
+    visit_scalars!(
+        visit_bool(bool),
+        visit_i64(i64),
+        visit_u64(u64),
+        visit_f64(f64),
+        visit_str(&str),
+        visit_bytes(&[u8])
+    );
+
+    fn visit_unit<E: de::Error>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        Attachment::deserialize(deserializer)?.resolve()
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Value, A::Error> {
+        std::iter::from_fn(|| sequence.next_element().transpose()).collect::<Result<_, _>>().map(Value::Array)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Value, A::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect::<Result<_, _>>().map(Value::Map)
+    }
+}
