@@ -1,0 +1,37 @@
+#!/bin/bash
+# Runs a workload as a fleet on one machine. Each "machine" is a network namespace on one bridge, with an MTU of 1,500.
+set -euo pipefail
+
+if (($# < 4)) || ! [[ $2 =~ ^[1-9][0-9]*$ ]] || (($2 > 250)); then
+    echo "usage: $0 TERCET_GRID MACHINE_COUNT(1..250) OUTPUT_DIRECTORY WORKLOAD [RUN_OPTION]..." >&2
+    exit 2
+fi
+# Everything is created inside new namespaces, and disappears when this script, their first process, ends.
+if (($$ != 1)); then
+    exec unshare --map-root-user --net --pid --mount-proc --kill-child "$0" "$@"
+fi
+trap 'exit 3' INT TERM
+grid=$1 machine_count=$2 output_directory=$3
+shift 3
+PATH=$PATH:/usr/sbin:/sbin
+
+mount -t tmpfs tmpfs /run
+ip link add fleet up type bridge
+mkdir -p "$output_directory"
+for ((index = 0; index < machine_count; index++)); do
+    address=10.0.0.$((index + 1))
+    ip netns add "machine$index"
+    ip link add "port$index" up master fleet type veth peer eth0 netns "machine$index"
+    printf 'link set lo up\nlink set eth0 up\naddress add %s/24 dev eth0\n' "$address" | ip -netns "machine$index" -batch -
+    echo "$address"
+done >"$output_directory/hosts"
+
+start_at=$(($(date +%s) + 6))
+directories=()
+for ((index = 0; index < machine_count; index++)); do
+    directories+=("$output_directory/machine$index")
+    ip netns exec "machine$index" "$grid" run "$@" --output "${directories[index]}" \
+        --hosts "$output_directory/hosts" --host-index "$index" --start-at "$start_at" &
+done
+wait
+"$grid" report "${directories[@]}" --output "$output_directory"
