@@ -28,7 +28,7 @@ pub(super) struct OutgoingTables {
 }
 
 #[derive(Default)]
-pub(super) struct IncomingTables {
+pub(crate) struct IncomingTables {
     pub references: Vec<Reference>,
     pub streams: Vec<Option<ByteStream>>,
 }
@@ -44,6 +44,15 @@ pub(super) fn provide<T>(tables: IncomingTables, deserialize: impl FnOnce() -> T
     let is_empty = tables.references.is_empty() && tables.streams.is_empty();
     let _scope = (!is_empty).then(|| Scope::enter(&INCOMING, tables));
     deserialize()
+}
+
+/// Substitutes empty streams for those that decoding has taken, so that the payload can be decoded again for diagnosis.
+pub(super) fn replace_taken_streams() {
+    INCOMING.with_borrow_mut(|tables| {
+        for stream in tables.iter_mut().flat_map(|tables| &mut tables.streams) {
+            stream.get_or_insert_with(|| Vec::new().into());
+        }
+    });
 }
 
 /// Restores a thread-local value on drop, also when a user's serde implementation panics.

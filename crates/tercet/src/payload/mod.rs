@@ -1,7 +1,8 @@
 //! Converts between Rust values and messages: a MessagePack payload with tables of references and streams.
 
 pub(crate) mod attachment;
-mod validate;
+mod decode;
+mod structure;
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::attachment::{IncomingTables, OutgoingTables};
+pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
 use crate::{ByteStream, Node, Reference, ReferenceError};
@@ -89,11 +91,6 @@ impl Received {
 
     /// Decodes the payload, and releases the references and streams that `T` has no field for.
     pub(crate) fn decode<T: DeserializeOwned>(self) -> Result<T, String> {
-        attachment::provide(self.tables, || decode_payload(&self.payload))
+        decode_payload(&self.payload, self.tables)
     }
-}
-
-pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, String> {
-    validate::validate_structure(payload).map_err(|error| error.to_string())?;
-    rmp_serde::from_slice(payload).map_err(|error| error.to_string())
 }
