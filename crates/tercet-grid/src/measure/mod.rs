@@ -110,6 +110,11 @@ impl Meter {
         self.append_record(&Record::Settle { reference: token.0, is_confirmed, time: self.now() });
     }
 
+    /// Records an onward gift as a failed handoff, because the call that carried it failed.
+    pub fn record_lost_gift(&self, start: ReferenceStart, recipient: NodeIndex, send_time: Duration) {
+        self.append_record(&Record::LostGift { start, recipient, send_time, time: self.now() });
+    }
+
     /// Records `call_count` calls before they are sent. Each needs one [`Self::end_call`], or it counts as failed.
     pub fn start_burst(&self, reference: ReferenceToken, scheduled: Duration, call_count: u32) -> BurstToken {
         let lateness_us = self.measure_micros_since(scheduled);

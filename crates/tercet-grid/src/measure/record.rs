@@ -119,6 +119,7 @@ pub enum Record {
     AssignmentEnd { assignment: u32, outcome: AssignmentOutcome, time: Duration },
     Reference { start: ReferenceStart, time: Duration },
     Settle { reference: u32, is_confirmed: bool, time: Duration },
+    LostGift { start: ReferenceStart, recipient: NodeIndex, send_time: Duration, time: Duration },
     Burst { reference: u32, call_count: u32, scheduled: Duration, lateness_us: u64 },
     CallEnd { burst: u32, is_success: bool, elapsed_us: u64, service_us: u64 },
     Artifact { reference: u32, bytes: u64, scheduled: Duration },

@@ -115,6 +115,12 @@ impl<'a, 'b> Process<'a, 'b> {
                 self.references.push(Reference { start, receive_time: time, state });
             }
             Record::Settle { reference, is_confirmed, time } => self.score_handoff(reference, is_confirmed, time)?,
+            Record::LostGift { start, recipient, send_time, time } => {
+                let nodes = [&[recipient, start.host], start.givers.as_slice()].concat();
+                let is_affected = self.scorer.exposure.is_affected(&nodes, &(send_time..time));
+                let operation = Operation { class: start.class, scheduled: send_time, is_affected };
+                self.scorer.score_operation(operation, Quantity::Handoff, None);
+            }
             Record::Burst { reference, call_count, scheduled, lateness_us } => {
                 let class = self.get_reference(reference)?.start.class;
                 self.score_lateness(class, scheduled, scheduled + Duration::from_micros(lateness_us));
