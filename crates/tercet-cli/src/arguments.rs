@@ -1,0 +1,73 @@
+//! Conversion of JSON to the arguments of a call.
+
+use anyhow::{Context, Result, bail};
+use data_encoding::BASE64;
+use tercet::{Node, Value};
+
+use crate::json;
+use crate::target::{Target, read_argument};
+use crate::transfer::Transfers;
+
+/// Parses a JSON object, opens its files and obtains its references.
+pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &mut Transfers) -> Result<Value> {
+    let Some(source) = source else { return Ok(Value::Map(Vec::new())) };
+    let mut arguments = serde_json::from_str(&read_argument(source)?)
+        .context(r#"the arguments are not a JSON object such as '{"job_id": 7}'"#)?;
+    if !matches!(&arguments, Value::Map(entries) if !json::is_tagged(entries)) {
+        bail!(r#"the arguments must be a JSON object by parameter name, such as '{{"job_id": 7}}'"#);
+    }
+    let mut references = Vec::new();
+    expand_tags(&mut arguments, transfers, &mut references)?;
+    for (value, target) in references {
+        *value = target.acquire_reference(node).await?.into();
+    }
+    Ok(arguments)
+}
+
+/// Replaces tagged values in place, except references, which it appends to `references`.
+fn expand_tags<'a>(
+    value: &'a mut Value,
+    transfers: &mut Transfers,
+    references: &mut Vec<(&'a mut Value, Target)>,
+) -> Result<()> {
+    if let Some((tag, content)) = take_tag(value) {
+        *value = match (tag.as_str(), content) {
+            (json::BYTES, Value::String(text)) => {
+                BASE64.decode(text.as_bytes()).context("$bytes is not base64")?.into()
+            }
+            (json::FLOAT, Value::String(text)) => Value::Float(text.parse().context("$float is not a number")?),
+            (json::FILE, Value::String(path)) => transfers.open_upload(&path)?.into(),
+            (json::MAP, Value::Array(pairs)) => Value::Map(pairs.into_iter().map(split_pair).collect::<Result<_>>()?),
+            (json::REFERENCE, Value::String(source)) => {
+                references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?));
+                return Ok(());
+            }
+            _ => bail!("invalid {tag:?} object: expected $file, $reference, $bytes or $float with a string, or $map"),
+        };
+    }
+    let mut expand = |value| expand_tags(value, transfers, references);
+    match value {
+        Value::Array(elements) => elements.iter_mut().try_for_each(expand),
+        Value::Map(entries) => entries.iter_mut().try_for_each(|(key, value)| expand(key).and_then(|()| expand(value))),
+        _ => Ok(()),
+    }
+}
+
+fn take_tag(value: &mut Value) -> Option<(String, Value)> {
+    if let Value::Map(entries) = value
+        && json::is_tagged(entries)
+        && let Some((Value::String(tag), content)) = entries.pop()
+    {
+        return Some((tag, content));
+    }
+    None
+}
+
+fn split_pair(pair: Value) -> Result<(Value, Value)> {
+    if let Value::Array(pair) = pair
+        && let Ok([key, value]) = <[Value; 2]>::try_from(pair)
+    {
+        return Ok((key, value));
+    }
+    bail!("each element of $map must be [key, value]")
+}

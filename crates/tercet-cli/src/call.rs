@@ -1,0 +1,115 @@
+//! `tercet call`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use tercet::{CallError, NodeId, Reference, Value};
+
+use crate::arguments::build_arguments;
+use crate::client::{Client, ClientOptions};
+use crate::exit::Failure;
+use crate::result::{export_result, is_application_error};
+use crate::terminal::{Format, escape_controls, print_line};
+use crate::transfer::{Destination, Transfers};
+
+const HELP: &str = r#"Values that JSON lacks:
+  {"$file": "PATH"}         A stream of a file's bytes; - is standard input
+  {"$reference": "TARGET"}  A reference, from a URI, a certificate, @FILE or env:NAME
+  {"$bytes": "BASE64"}      Binary data
+  {"$map": [[KEY, VALUE]]}  A map whose keys are not strings
+
+Examples:
+  tercet call @shard.uri put '{"name": "a.o", "data": {"$file": "a.o"}}'
+  tercet call @shard.uri get '{"name": "a.o"}' --output copy.o
+  tercet call @worker.uri assign '{"job_id": 7, "shard": {"$reference": "@shard.uri"}}'"#;
+
+/// Call a method and print its result as JSON
+#[derive(clap::Args)]
+#[command(after_help = format!("{HELP}\n\n{}", crate::exit::HELP))]
+pub struct Options {
+    #[command(flatten)]
+    pub client: ClientOptions,
+    /// Name of the method; `tercet describe` lists them
+    method: String,
+    /// JSON object by parameter name, or @FILE, or @- for standard input [default: {}]
+    arguments: Option<String>,
+    /// File for a stream in the result, or - for standard output. Repeat it for several streams
+    #[arg(short, long, value_name = "FILE")]
+    output: Vec<PathBuf>,
+    /// Call this method on the reference that the first one returns, and print its result instead
+    #[arg(long, num_args = 1..=2, value_names = ["METHOD", "ARGUMENTS"], action = clap::ArgAction::Set)]
+    then: Vec<String>,
+    /// Print references in the result as certificates for this node, instead of as object IDs
+    #[arg(long, value_name = "NODE_ID")]
+    recipient: Option<NodeId>,
+}
+
+pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
+    let mut transfers = Transfers::default();
+    let open_destination = |path: &PathBuf| Destination::open(path).with_context(|| format!("cannot create {path:?}"));
+    let destinations = options.output.iter().map(open_destination).collect::<Result<Vec<_>>>()?;
+    let standard_output_count = destinations.iter().filter(|destination| destination.is_standard_output()).count();
+    anyhow::ensure!(standard_output_count <= 1, "only one --output can be standard output");
+
+    let prepare = async {
+        let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
+        let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
+        Ok((client.connect().await?, arguments, next_arguments))
+    };
+    let (target, arguments, next_arguments) = run_until_interrupted(prepare, Failure::NotExecuted).await?;
+
+    let call = async {
+        match options.then.first() {
+            Some(next_method) => {
+                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments)).await
+            }
+            None => Ok(target.call_dynamic(&options.method, arguments).await?),
+        }
+    };
+    let mut result = run_until_interrupted(call, Failure::OutcomeUnknown).await?;
+
+    let deliver = async {
+        export_result(&mut result, destinations, options.recipient, &transfers).await?;
+        transfers.wait_for_uploads().await;
+        print_result(&result, format, standard_output_count > 0)
+    };
+    let deliver = async { deliver.await.context(Failure::IncompleteResult) };
+    run_until_interrupted(deliver, Failure::IncompleteResult).await?;
+    if is_application_error(&result) { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
+}
+
+/// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
+async fn call_pipelined(target: &Reference, first: (&str, Value), second: (&str, Value)) -> Result<Value> {
+    let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
+    let second_call = reference.call_dynamic(second.0, second.1);
+    let first_result = first_call.await?;
+    if is_application_error(&first_result) {
+        return Ok(first_result);
+    }
+    match second_call.await {
+        // Repeating the command would repeat the first call, so its exit status must not say "not executed".
+        Err(error @ CallError::NotExecuted(_)) => Err(error).context("--then").context(Failure::IncompleteResult),
+        result => result.context("--then"),
+    }
+}
+
+/// Ends `step` with `failure` on SIGINT. Dropping the step removes its temporary files.
+async fn run_until_interrupted<T>(step: impl Future<Output = Result<T>>, failure: Failure) -> Result<T> {
+    tokio::select! {
+        biased;
+        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted").context(failure)),
+        result = step => result,
+    }
+}
+
+fn print_result(result: &Value, format: Format, uses_standard_error: bool) -> Result<()> {
+    let text = match format {
+        Format::Text => serde_json::to_string_pretty(result)?,
+        Format::Json => serde_json::to_string(result)?,
+    };
+    if uses_standard_error {
+        eprintln!("{}", escape_controls(&text));
+        return Ok(());
+    }
+    print_line(&text)
+}

@@ -1,0 +1,80 @@
+//! The node through which a command reaches its target.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tercet::{Config, Node, NodeKey, Reference};
+
+use crate::target::{Target, read_argument};
+
+/// After a failure, there is nothing to drain; this is time enough to tell the host.
+const SHUTDOWN_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct ClientOptions {
+    /// URI or certificate. Use @FILE or env:NAME to keep a URI's secret off the command line
+    target: String,
+    /// Time without progress after which a call or stream fails [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+    /// Time within which the host must confirm the reference [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    connect_timeout: Option<Duration>,
+    /// Key file of this command's node [default: a new key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// TOML configuration of this command's node
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+pub struct Client {
+    pub node: Node,
+    target: Target,
+}
+
+impl Client {
+    pub async fn connect(&self) -> Result<Reference> {
+        self.target.acquire_reference(&self.node).await
+    }
+}
+
+impl ClientOptions {
+    /// Runs `command` on this thread, where it may block on files, and the node on another.
+    pub fn run(&self, command: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
+        let target = Target::parse(&read_argument(&self.target)?)?;
+        let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
+        let mut config = load_config(self.config.as_deref())?;
+        config.call_timeout = self.timeout.unwrap_or(config.call_timeout);
+        config.handoff_timeout = self.connect_timeout.unwrap_or(config.handoff_timeout);
+
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let result = runtime.block_on(async {
+            let client = Client { node: Node::builder().key(key).config(config).start().await?, target };
+            let result = command(&client).await;
+            let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
+            // If this times out, the host releases the session when its lease ends.
+            let _ = tokio::time::timeout(timeout, client.node.shutdown()).await;
+            result
+        });
+        // A read of standard input cannot be interrupted.
+        runtime.shutdown_background();
+        result
+    }
+}
+
+pub fn load_key(path: &Path) -> Result<NodeKey> {
+    NodeKey::load(path).with_context(|| format!("cannot load key file {path:?}"))
+}
+
+pub fn load_config(path: Option<&Path>) -> Result<Config> {
+    Ok(path.map(Config::load).transpose()?.unwrap_or_default())
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    let range = Duration::from_millis(1)..=Duration::from_hours(365 * 24);
+    anyhow::ensure!(range.contains(&duration), "expected a duration from 1ms to 365d");
+    Ok(duration)
+}

@@ -1,0 +1,75 @@
+//! The `tercet` command: call, inspect and monitor Tercet nodes.
+
+mod arguments;
+mod call;
+mod client;
+mod describe;
+mod exit;
+mod json;
+mod offline;
+mod ping;
+mod result;
+mod target;
+mod terminal;
+mod top;
+mod transfer;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::terminal::Format;
+
+/// Call, inspect and monitor Tercet nodes.
+#[derive(Parser)]
+#[command(name = "tercet", version, after_help = exit::HELP)]
+struct Options {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON value a line; errors too, on standard error
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Call(call::Options),
+    Describe(describe::Options),
+    Ping(ping::Options),
+    Top(top::Options),
+    Inspect(offline::InspectOptions),
+    Keygen(offline::KeygenOptions),
+    Uri(offline::UriOptions),
+    Config(offline::ConfigOptions),
+    /// Print a completion script for a shell
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let format = if options.json { Format::Json } else { Format::Text };
+    run_command(options.command, format).map_or_else(|error| exit::report_error(&error, format), |()| ExitCode::SUCCESS)
+}
+
+fn run_command(command: Command, format: Format) -> Result<()> {
+    match command {
+        Command::Call(options) => options.client.run(async |client| call::call_method(client, &options, format).await),
+        Command::Describe(options) => {
+            options.client.run(async |client| describe::print_interface(client, format).await)
+        }
+        Command::Ping(options) => options.client.run(async |client| ping::ping_object(client, &options, format).await),
+        Command::Top(options) => options.client.run(async |client| top::monitor_node(client, &options, format).await),
+        Command::Inspect(options) => offline::inspect_value(&options, format),
+        Command::Keygen(options) => offline::generate_key(&options, format),
+        Command::Uri(options) => offline::print_uri(options, format),
+        Command::Config(options) => offline::print_config(&options, format),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Options::command(), "tercet", &mut script);
+            terminal::print_line(String::from_utf8(script)?.trim_end())
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! URIs and certificates as command-line arguments. No error here repeats the argument, which may be a secret.
+
+use std::path::Path;
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, bail};
+use tercet::{Address, Certificate, Node, Reference, Remote, Uri};
+
+/// A way to obtain a reference.
+pub enum Target {
+    Uri(Uri),
+    Certificate(Box<Certificate>),
+}
+
+impl Target {
+    pub fn parse(text: &str) -> Result<Self> {
+        if text.starts_with("tercet-certificate") {
+            return Ok(Self::Certificate(Box::new(text.parse()?)));
+        }
+        match text.parse() {
+            Ok(uri) => Ok(Self::Uri(uri)),
+            Err(_) if Path::new(text).is_file() => bail!("{text:?} is a file; write @{text} to read it"),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns a reference that the host has confirmed.
+    pub async fn acquire_reference(&self, node: &Node) -> Result<Reference> {
+        let (result, addresses) = match self {
+            Self::Uri(uri) => (node.connect(uri).await, uri.addresses()),
+            Self::Certificate(certificate) if certificate.recipient() != node.id() => {
+                bail!("the certificate is for node {}; pass that node's key with --key", certificate.recipient())
+            }
+            Self::Certificate(certificate) => {
+                let reference: Reference = node.redeem(Certificate::clone(certificate));
+                let result = reference.ready().await;
+                (result.map(|()| reference), certificate.addresses())
+            }
+        };
+        result.with_context(|| format!("cannot obtain a reference from {}", format_addresses(addresses)))
+    }
+}
+
+/// Returns the text of `@FILE`, of standard input for `@-`, of the variable `env:NAME`, or else `argument` itself.
+pub fn read_argument(argument: &str) -> Result<String> {
+    let text = if argument == "@-" {
+        io::read_to_string(io::stdin()).context("cannot read standard input")?
+    } else if let Some(path) = argument.strip_prefix('@') {
+        fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?
+    } else if let Some(name) = argument.strip_prefix("env:") {
+        env::var(name).ok().with_context(|| format!("environment variable {name:?} is not set, or is not UTF-8"))?
+    } else {
+        argument.to_owned()
+    };
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
+fn format_addresses(addresses: &[Address]) -> String {
+    if addresses.is_empty() {
+        return "a host without addresses".to_owned();
+    }
+    addresses.iter().map(Address::to_string).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,109 @@
+//! Values, references and exit statuses of `tercet call`.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::fixture::{Fixture, Output, wait_until};
+
+#[test]
+fn read_the_target_and_arguments_from_each_source() {
+    let fixture = Fixture::start();
+    let uri = fixture.read_file("service.uri");
+    fixture.write_file("windows.uri", format!("\u{feff} {uri} \r\n"));
+    fixture.write_file("arguments.json", "\u{feff}{\"amount\": 1}\r\n");
+    for (target, expected) in [&uri, "@windows.uri", "env:SERVICE_URI"].into_iter().zip(1..) {
+        assert_eq!(fixture.run_command(&["call", target, "add", "@arguments.json"]).expect_json(), expected);
+    }
+    assert_eq!(fixture.run_with_input(&["call", "@-", "add", "@arguments.json"], &uri).expect_json(), 4);
+    wait_until(|| fixture.node.peers().is_empty());
+}
+
+#[test]
+fn round_trip_every_kind_of_data() {
+    let value = json!([
+        null, true, i64::MIN, u64::MAX, 0.1, "é\u{9b}\u{202e}\n", {"nested": {}}, {"$bytes": "AP8="},
+        {"$float": "-inf"}, {"$map": [[1, {"$bytes": ""}]]}, {"$map": [["$file", "host.key"]]},
+    ]);
+    let text = Fixture::start().call_service(&["echo", &json!({ "value": value }).to_string()]).expect_text();
+    assert!(!text.contains(['\u{9b}', '\u{202e}']), "{text:?}");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&text).unwrap(), value);
+}
+
+#[test]
+fn hand_a_reference_to_another_node() {
+    let (recipient, host) = (Fixture::start(), Fixture::start());
+    let arguments = json!({ "other": { "$reference": host.read_file("service.uri") }, "amount": 5 });
+    assert_eq!(recipient.call_service(&["add_to", &arguments.to_string()]).expect_json(), 5);
+    assert_eq!((host.get_total(), host.node.statistics().counters.certificates_accepted), (5, 1));
+}
+
+#[test]
+fn call_a_returned_reference() {
+    let fixture = Fixture::start();
+    let fork_then = |total, method| fixture.call_service(&["fork", total, "--then", method, r#"{"amount": 2}"#]);
+    assert_eq!(fork_then(r#"{"total": 40}"#, "add").expect_json(), 42);
+    assert!(fork_then(r#"{"total": 0}"#, "add").expect_failure(1, "returned Err").stdout.contains("total is 0"));
+    fork_then(r#"{"total": 40}"#, "subtract").expect_failure(5, "no method \"subtract\"");
+}
+
+#[test]
+fn pass_a_returned_reference_to_a_later_command_once() {
+    let fixture = Fixture::start();
+    let node_id = fixture.run_command(&["keygen", "client.key"]).expect_text();
+    let result = fixture.call_service(&["fork", r#"{"total": 7}"#, "--recipient", node_id.trim()]).expect_json();
+    let certificate = result["Ok"]["$reference"].as_str().unwrap();
+    let fields = fixture.run_command(&["inspect", certificate, "--json"]).expect_json();
+    assert_eq!((&fields["type"], &fields["recipient"]), (&json!("certificate"), &json!(node_id.trim())));
+
+    let command = ["call", certificate, "add", r#"{"amount": 1}"#, "--key", "client.key"];
+    fixture.run_command(&command[..4]).expect_failure(2, "--key");
+    assert_eq!(fixture.run_command(&command).expect_json(), 8);
+    fixture.run_command(&command).expect_failure(3, "certificate");
+}
+
+#[test]
+fn make_no_call_for_invalid_input() {
+    let fixture = Fixture::start();
+    for (arguments, message) in [
+        ("{amount: 1}", "line 1 column 2"),
+        ("[1]", "by parameter name"),
+        ("@absent.json", "absent.json"),
+        (r#"{"amount": 1, "data": {"$file": "absent.bin"}}"#, "absent.bin"),
+        (r#"{"amount": 1, "data": {"$file": "."}}"#, "is a directory"),
+        (r#"{"amount": 1, "data": {"$fiel": "a"}}"#, "$fiel"),
+        (r#"{"amount": 1, "data": {"$bytes": "!"}}"#, "base64"),
+    ] {
+        fixture.call_service(&["add", arguments]).expect_failure(2, message);
+    }
+    fixture.call_service(&["add", r#"{"amount": 1}"#, "--output", "absent/file"]).expect_failure(2, "absent/file");
+    fixture.run_command(&["call", "service.uri", "add"]).expect_failure(2, "write @service.uri");
+    assert_eq!(fixture.node.statistics().counters.calls_handled, 0);
+}
+
+#[test]
+fn exit_with_3_if_the_call_was_not_executed() {
+    let fixture = Fixture::start();
+    fixture.call_service(&["subtract"]).expect_failure(3, "no method \"subtract\"");
+    let output = fixture.call_service(&["add", "--json"]).expect_failure(3, "amount");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&output.stderr).unwrap()["error"], "not_executed");
+    fixture.node.unpublish("service");
+    fixture.call_service(&["add", r#"{"amount": 1}"#]).expect_failure(3, "publishes no object");
+    assert_eq!(fixture.get_total(), 0);
+}
+
+#[test]
+fn exit_with_4_after_a_timeout() {
+    Fixture::start().call_service(&["block", "--timeout", "100ms"]).expect_failure(4, "100ms");
+}
+
+#[test]
+fn exit_with_4_and_remove_temporary_files_after_an_interrupt() {
+    let fixture = Fixture::start();
+    let file_count = fixture.count_files();
+    let child = fixture.spawn_command(&["call", "@service.uri", "block", "--output", "output.bin"]);
+    wait_until(|| fixture.get_total() == 1);
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    Output::wait_for(child).expect_failure(4, "interrupted");
+    assert_eq!(fixture.count_files(), file_count);
+    wait_until(|| fixture.node.statistics().incoming_call_count == 0);
+}

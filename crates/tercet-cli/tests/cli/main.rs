@@ -1,0 +1,7 @@
+//! Runs the `tercet` executable against nodes on the loopback interface.
+
+mod call;
+mod fixture;
+mod monitor;
+mod offline;
+mod stream;

@@ -1,0 +1,59 @@
+//! `tercet describe`, `ping` and `top`.
+
+use serde_json::{Value, json};
+
+use crate::fixture::Fixture;
+
+fn parse_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn describe_methods_and_escape_the_hosts_text() {
+    let fixture = Fixture::start();
+    let text = fixture.run_command(&["describe", "@service.uri"]).expect_text();
+    assert!(
+        text.contains("interface Service {\n    /// Returns the new total.\n    add(amount: u64) -> u64\n"),
+        "{text}"
+    );
+    assert!(text.contains("Never returns.\\u001b[2J\n    #[concurrent]\n    block() -> ()"), "{text:?}");
+
+    let interface = fixture.run_command(&["describe", "@service.uri", "--json"]).expect_json();
+    assert_eq!(interface["methods"][0]["parameters"], json!([{ "name": "amount", "type_name": "u64" }]));
+}
+
+#[test]
+fn ping_the_requested_number_of_times() {
+    let fixture = Fixture::start();
+    let lines = parse_lines(&fixture.run_command(&["ping", "@service.uri", "-c3", "-i1ms", "--json"]).expect_text());
+    assert_eq!(lines[0]["node_id"], fixture.node.id().to_string());
+    assert_eq!(lines[1..].iter().map(|line| line["sequence"].clone()).collect::<Vec<_>>(), [1, 2, 3]);
+}
+
+#[test]
+fn fail_to_ping_a_host_with_another_key() {
+    let fixture = Fixture::start();
+    let address = fixture.node.addresses()[0].to_string();
+    fixture.run_command(&["keygen", "other.key"]).expect_text();
+    let uri = fixture.run_command(&["uri", "--key", "other.key", "service", &address]).expect_text();
+    fixture.run_command(&["ping", &uri, "--connect-timeout", "200ms"]).expect_failure(3, &address);
+}
+
+#[test]
+fn list_peers_with_rates_from_the_second_sample() {
+    let fixture = Fixture::start();
+    let node_id = fixture.run_command(&["keygen", "client.key"]).expect_text();
+    let command = ["top", "@admin.uri", "--key", "client.key", "-c2", "-i20ms", "--json"];
+    let samples = parse_lines(&fixture.run_command(&command).expect_text());
+    let [first, second] = [&samples[0]["peers"][0], &samples[1]["peers"][0]];
+    assert_eq!((&first["node_id"], &first["hosted_reference_count"]), (&json!(node_id.trim()), &json!(1)));
+    assert!(first["bytes_sent_per_s"].is_null() && second["bytes_sent_per_s"].as_u64() > Some(0), "{samples:?}");
+
+    let text = fixture.run_command(&command[..4]).expect_text();
+    assert!(text.contains("\nPEER ") && text.contains(&format!("\n{node_id:.8} ")), "{text}");
+}
+
+#[test]
+fn explain_that_top_needs_the_administration_object() {
+    Fixture::start().run_command(&["top", "@service.uri"]).expect_failure(2, "publish_administration");
+}
