@@ -1,0 +1,56 @@
+"""Remote-object RPC with three-party handoff.
+
+Whatever takes time returns an `Operation`. In asyncio code, await it; elsewhere, call its `wait` method.
+
+    async with tercet.Node() as node:
+        shard = await node.connect(shard_uri)
+        worker = await node.connect(worker_uri)
+        shard.reserve(job_id=7).detach()
+        await worker.assign(job_id=7, shard=shard)  # The worker now calls the shard directly.
+"""
+
+from tercet._errors import (
+    ApplicationError,
+    BrokenReferenceError,
+    CallError,
+    NotExecutedError,
+    OutcomeUnknownError,
+    StreamError,
+    TercetError,
+    unwrap_result,
+)
+from tercet._interface import method
+from tercet._native import (
+    ByteStream,
+    ByteWriter,
+    Call,
+    Context,
+    NodeKey,
+    Operation,
+    Reference,
+    RemoteMethod,
+    Revoker,
+)
+from tercet._node import Node
+
+__all__ = [
+    "ApplicationError",
+    "BrokenReferenceError",
+    "ByteStream",
+    "ByteWriter",
+    "Call",
+    "CallError",
+    "Context",
+    "Node",
+    "NodeKey",
+    "NotExecutedError",
+    "Operation",
+    "OutcomeUnknownError",
+    "Reference",
+    "RemoteMethod",
+    "Revoker",
+    "StreamError",
+    "TercetError",
+    "method",
+    "unwrap_result",
+]

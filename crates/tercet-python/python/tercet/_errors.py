@@ -1,0 +1,45 @@
+"""Exceptions: one class for each outcome."""
+
+from typing import Any
+
+
+class TercetError(Exception):
+    """Base class of the exceptions in this package."""
+
+
+class CallError(TercetError):
+    """A call produced no result. The subclass tells whether the method can have run."""
+
+
+class NotExecutedError(CallError):
+    """The method did not run and never will. Repeating the call is safe."""
+
+
+class OutcomeUnknownError(CallError):
+    """The method ran at most once, and may still run. Repeat the call only if it is idempotent."""
+
+
+class BrokenReferenceError(TercetError):
+    """A connection attempt or a handoff failed, or a reference broke. The reference never works again."""
+
+
+class StreamError(TercetError, OSError):
+    """A byte stream failed before its end."""
+
+
+class ApplicationError(TercetError):
+    """A method ran exactly once and returned `Err(value)`. Raised by `unwrap_result`."""
+
+    def __init__(self, value: Any) -> None:
+        super().__init__(value)
+        self.value = value
+
+
+def unwrap_result(result: Any) -> Any:
+    """Converts a Rust `Result`: returns `value` for `{"Ok": value}`, raises `ApplicationError` for `{"Err": value}`."""
+    match result:
+        case {"Ok": value} if len(result) == 1:
+            return value
+        case {"Err": value} if len(result) == 1:
+            raise ApplicationError(value)
+    raise TypeError(f"result must be {{'Ok': value}} or {{'Err': value}}, got {result!r:.100}")

@@ -1,0 +1,98 @@
+"""Derives a remote interface from the `@method` functions of a class."""
+
+import inspect
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, TypeVar, overload
+
+from tercet._native import Context, Description
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_METHOD_ATTRIBUTE = "__tercet_method__"
+
+
+@overload
+def method(function: Function, /) -> Function: ...
+@overload
+def method(*, concurrent: bool = False) -> Callable[[Function], Function]: ...
+def method(function: Function | None = None, /, *, concurrent: bool = False) -> Any:
+    """Makes a method callable by the holders of a reference. Other methods are unreachable.
+
+    An `async def` method runs on the event loop that hosted the object, and a `def` method in a thread. A parameter
+    that is annotated with `Context` receives the call's context.
+
+    A call starts when the previous call on the same reference has finished. With `concurrent=True`, the method starts
+    in order but does not delay later calls.
+    """
+
+    def mark_function(function: Function) -> Function:
+        setattr(function, _METHOD_ATTRIBUTE, Method(function, concurrent))
+        return function
+
+    return mark_function if function is None else mark_function(function)
+
+
+class Method:
+    """The signature of a remotely callable method."""
+
+    def __init__(self, function: Callable[..., Any], is_concurrent: bool) -> None:
+        self.is_async = inspect.iscoroutinefunction(function)
+        self.is_concurrent = is_concurrent
+        if is_concurrent and not self.is_async:
+            raise TypeError(f"{function.__qualname__}: concurrent=True requires async def; threads start in any order")
+        signature = inspect.signature(function)
+        self.documentation = inspect.getdoc(function) or ""
+        self.return_type = _format_annotation(signature.return_annotation)
+        self.parameters: list[tuple[str, str]] = []
+        self._required_names: set[str] = set()
+        self._context_name: str | None = None
+        for name, parameter in list(signature.parameters.items())[1:]:
+            if parameter.kind not in (parameter.POSITIONAL_OR_KEYWORD, parameter.KEYWORD_ONLY):
+                raise TypeError(f"{function.__qualname__}: parameter {name!r} must not be {parameter.kind.description}")
+            if parameter.annotation in (Context, "Context", "tercet.Context"):
+                self._context_name = name
+                continue
+            self.parameters.append((name, _format_annotation(parameter.annotation)))
+            if parameter.default is parameter.empty:
+                self._required_names.add(name)
+
+    def bind_arguments(self, arguments: object, context: Context) -> dict[str, Any]:
+        """Returns the keyword arguments for a call. Unknown names are ignored, so that newer callers can add some."""
+        if not isinstance(arguments, dict):
+            raise TypeError(f"arguments must be a map, got {type(arguments).__name__}")
+        if missing_names := self._required_names.difference(arguments):
+            raise TypeError(f"missing arguments: {', '.join(sorted(missing_names))}")
+        keywords = {name: arguments[name] for name, _ in self.parameters if name in arguments}
+        if self._context_name is not None:
+            keywords[self._context_name] = context
+        return keywords
+
+
+@dataclass(frozen=True)
+class Interface:
+    """The remotely callable methods of a class."""
+
+    methods: dict[str, Method]
+    description: Description
+
+
+_interfaces: weakref.WeakKeyDictionary[type, Interface] = weakref.WeakKeyDictionary()
+
+
+def get_interface(cls: type) -> Interface:
+    """Returns the interface of `cls`, which is computed once."""
+    if cls not in _interfaces:
+        members = inspect.getmembers(cls, lambda member: hasattr(member, _METHOD_ATTRIBUTE))
+        methods = {name: getattr(member, _METHOD_ATTRIBUTE) for name, member in members}
+        if not methods:
+            raise TypeError(f"class {cls.__qualname__} has no method decorated with @tercet.method")
+        _interfaces[cls] = Interface(methods, Description(cls.__name__, inspect.getdoc(cls) or "", methods))
+    return _interfaces[cls]
+
+
+def _format_annotation(annotation: object) -> str:
+    if annotation is inspect.Signature.empty:
+        return "Any"
+    return annotation if isinstance(annotation, str) else inspect.formatannotation(annotation)

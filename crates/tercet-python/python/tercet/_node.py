@@ -1,0 +1,101 @@
+"""The node: one identity on the network."""
+
+import asyncio
+import os
+import threading
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Self
+
+from tercet._dispatch import Dispatcher
+from tercet._native import NativeNode, NodeKey, Operation, Reference
+
+
+class Node:
+    """Hosts objects and holds references. Use it in a `with` or `async with` statement, or call `shutdown`.
+
+    Args:
+        listen: IP address and port for UDP and TCP, such as "127.0.0.1:0". Without it, no node can dial this one.
+        advertise: Addresses to write in URIs and certificates. Default: the bound address.
+        key: The node's identity. Default: a new key, so URIs do not survive a restart.
+        config: Path of a TOML configuration file, or a dictionary with the same keys and values.
+        max_handler_threads: Number of `def` methods that can run at the same time.
+    """
+
+    def __init__(
+        self,
+        listen: str | None = None,
+        *,
+        advertise: Sequence[str] = (),
+        key: NodeKey | None = None,
+        config: str | os.PathLike[str] | dict[str, Any] | None = None,
+        max_handler_threads: int = 64,
+    ) -> None:
+        self._executor = ThreadPoolExecutor(max_handler_threads, thread_name_prefix="tercet-handler")
+        self._node = NativeNode(listen, advertise, key, config)
+        self._dispatchers: dict[asyncio.AbstractEventLoop | None, Dispatcher] = {}
+        self._dispatchers_lock = threading.Lock()
+
+    @property
+    def id(self) -> str:
+        """The node ID, which is its public key."""
+        return self._node.id
+
+    @property
+    def addresses(self) -> list[str]:
+        """The advertised addresses."""
+        return self._node.addresses
+
+    def host(self, target: object) -> Reference:
+        """Returns a reference to `target`, which the node keeps until every reference to it is released."""
+        try:
+            loop = asyncio.get_running_loop()
+        except RuntimeError:
+            loop = None
+        with self._dispatchers_lock:
+            if loop not in self._dispatchers:
+                self._dispatchers[loop] = Dispatcher(self._node, self._executor, loop)
+            return self._dispatchers[loop].host_object(target)
+
+    def publish(self, name: str, reference: Reference) -> str:
+        """Returns a URI for a hosted object. The URI is a secret: whoever knows it can call the object."""
+        return self._node.publish(name, reference)
+
+    def publish_administration(self, name: str) -> str:
+        """Returns a URI that lets `tercet top` and other tools inspect this node and evict its peers."""
+        return self._node.publish_administration(name)
+
+    def unpublish(self, name: str) -> bool:
+        """Makes the URI of `name` invalid, and returns whether it was published. Existing references keep working."""
+        return self._node.unpublish(name)
+
+    def connect(self, uri: str) -> Operation[Reference]:
+        """Obtains a reference to a published object. The operation fails with `BrokenReferenceError`."""
+        return self._node.connect(uri)
+
+    def redeem(self, certificate: str) -> Reference:
+        """Presents a certificate that names this node. The reference is usable at once; `ready` reports the outcome."""
+        return self._node.redeem(certificate)
+
+    def get_statistics(self) -> dict[str, Any]:
+        """Returns the node's counters and gauges."""
+        return self._node.get_statistics()
+
+    def shutdown(self) -> Operation[None]:
+        """Refuses new calls, waits for those in progress, and releases every reference and object."""
+        return self._node.shutdown()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.shutdown().wait()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.shutdown()
+
+    def __repr__(self) -> str:
+        return f"Node(id={self.id!r}, addresses={self.addresses!r})"

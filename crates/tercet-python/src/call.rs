@@ -1,0 +1,106 @@
+//! Outgoing calls.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+use tercet::Value;
+
+use crate::error::{Error, parse_seconds};
+use crate::operation::Operation;
+use crate::reference::Reference;
+use crate::value::{ReceivedValue, to_value};
+
+/// A method of a remote object, as in `shard.reserve`. Its arguments are passed by keyword.
+#[pyclass(module = "tercet", frozen)]
+pub struct RemoteMethod {
+    pub target: Py<Reference>,
+    pub name: String,
+}
+
+#[pymethods]
+impl RemoteMethod {
+    #[pyo3(signature = (*positional, **arguments))]
+    fn __call__(&self, positional: &Bound<'_, PyTuple>, arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Py<Call>> {
+        let target = self.target.get().get_inner()?;
+        Call::create(positional.py(), target.call_dynamic(&self.name, self.convert_arguments(positional, arguments)?))
+    }
+
+    /// Calls a method that returns a reference. Returns the call and that reference, which is usable at once.
+    #[pyo3(signature = (*positional, **arguments), text_signature = "($self, /, **arguments)")]
+    fn pipeline(
+        &self,
+        positional: &Bound<'_, PyTuple>,
+        arguments: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<(Py<Call>, Reference)> {
+        let target = self.target.get().get_inner()?;
+        let (call, result) = target.call_dynamic_pipelined(&self.name, self.convert_arguments(positional, arguments)?);
+        Ok((Call::create(positional.py(), call)?, result.into()))
+    }
+}
+
+impl RemoteMethod {
+    fn convert_arguments(
+        &self,
+        positional: &Bound<'_, PyTuple>,
+        arguments: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Value> {
+        if !positional.is_empty() {
+            let name = &self.name;
+            return Err(PyTypeError::new_err(format!(
+                "pass remote arguments by keyword, as in {name}(parameter=value)"
+            )));
+        }
+        arguments.map_or(Ok(Value::Map(Vec::new())), |arguments| to_value(arguments))
+    }
+}
+
+/// A call in progress. It took its position in the order of its reference when the method was called.
+///
+/// Waiting raises `NotExecutedError` or `OutcomeUnknownError` if there is no result.
+#[pyclass(module = "tercet", frozen, extends = Operation)]
+pub struct Call {
+    /// `None` after `detach`.
+    inner: Arc<Mutex<Option<tercet::Call<Value>>>>,
+}
+
+impl Call {
+    fn create(py: Python<'_>, call: tercet::Call<Value>) -> PyResult<Py<Self>> {
+        let inner = Arc::new(Mutex::new(Some(call)));
+        let this = Self { inner: inner.clone() };
+        let operation = Operation::new(poll_fn(move |context| match &mut *inner.lock() {
+            Some(call) => call.poll_unpin(context).map_ok(ReceivedValue).map_err(Error::Call),
+            None => Poll::Ready(Err(Error::Usage("the call was detached, so its outcome is not available"))),
+        }));
+        Py::new(py, PyClassInitializer::from(operation).add_subclass(this))
+    }
+}
+
+#[pymethods]
+impl Call {
+    /// Replaces the node's `call_timeout` for this call, and returns the call.
+    fn timeout(this: Bound<'_, Self>, seconds: f64) -> PyResult<Bound<'_, Self>> {
+        let timeout = parse_seconds("seconds", seconds)?;
+        let mut inner = this.get().inner.lock();
+        *inner = inner.take().map(|call| call.timeout(timeout));
+        drop(inner);
+        Ok(this)
+    }
+
+    /// Lets the call proceed and discards its outcome. Raises `NotExecutedError` if it was refused at once.
+    fn detach(&self) -> Result<(), Error> {
+        self.inner.lock().take().map_or(Ok(()), tercet::Call::detach).map_err(Error::Call)
+    }
+
+    /// Signals the handler through its `Context`. Unless the call has ended, its outcome becomes unknown.
+    fn cancel(&self) {
+        if let Some(call) = &*self.inner.lock() {
+            call.cancel();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Conversion of errors to Python exceptions.
+
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use pyo3::exceptions::{PyStopAsyncIteration, PyValueError};
+use pyo3::{PyErr, PyResult, import_exception};
+use tercet::{CallError, ReferenceError};
+
+import_exception!(tercet, BrokenReferenceError);
+import_exception!(tercet, NotExecutedError);
+import_exception!(tercet, OutcomeUnknownError);
+import_exception!(tercet, StreamError);
+
+/// The failure of an operation. Each wait gets a new exception: a stored one would form a reference cycle through its
+/// traceback, which the garbage collector cannot see.
+#[derive(Clone)]
+pub enum Error {
+    Call(CallError),
+    Reference(ReferenceError),
+    Stream(String),
+    File(io::ErrorKind, String),
+    Usage(&'static str),
+    EndOfIteration,
+}
+
+impl Error {
+    pub fn from_stream(error: io::Error) -> Self {
+        Self::Stream(error.to_string())
+    }
+
+    pub fn from_file(path: &Path, error: io::Error) -> Self {
+        Self::File(error.kind(), format!("{path:?}: {error}"))
+    }
+}
+
+impl From<Error> for PyErr {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Call(CallError::NotExecuted(reason)) => NotExecutedError::new_err(reason.to_string()),
+            Error::Call(CallError::OutcomeUnknown(reason)) => OutcomeUnknownError::new_err(reason.to_string()),
+            Error::Reference(error) => BrokenReferenceError::new_err(error.to_string()),
+            Error::Stream(message) => StreamError::new_err(message),
+            Error::File(kind, message) => io::Error::new(kind, message).into(),
+            Error::Usage(message) => to_value_error(message),
+            Error::EndOfIteration => PyStopAsyncIteration::new_err(()),
+        }
+    }
+}
+
+pub fn to_value_error(error: impl Display) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+pub fn parse_seconds(parameter: &str, seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|_| to_value_error(format!("{parameter} must be a finite, non-negative number, got {seconds}")))
+}

@@ -1,0 +1,213 @@
+//! Delivery of incoming calls to the Python dispatcher, which owns the hosted objects.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use tercet::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, RequestError, Value};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use crate::node::NativeNode;
+use crate::operation::{NONE, Operation};
+use crate::reference::Reference;
+use crate::value::{ReceivedValue, to_value};
+
+/// Bounds the time for which the dispatcher blocks an event loop.
+const MAX_EVENTS_PER_BATCH: usize = 256;
+
+/// Carries the requests and releases of one dispatcher's objects. The node's own limits bound its length.
+#[pyclass(module = "tercet._native", frozen)]
+pub struct RequestQueue {
+    node: tercet::Node,
+    node_stopped: CancellationToken,
+    sender: mpsc::UnboundedSender<Event>,
+    receiver: Arc<Mutex<mpsc::UnboundedReceiver<Event>>>,
+}
+
+#[derive(IntoPyObject)]
+enum Event {
+    Request(Request),
+    /// The key of an object whose last reference was released.
+    Released(u64),
+}
+
+#[pymethods]
+impl RequestQueue {
+    #[new]
+    fn new(node: &NativeNode) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let receiver = Arc::new(Mutex::new(receiver));
+        Self { node: node.inner.clone(), node_stopped: node.stopped.clone(), sender, receiver }
+    }
+
+    fn create_object(&self, object_key: u64, description: &Description) -> Reference {
+        let object = ObjectProxy { object_key, description: description.0.clone(), events: self.sender.clone() };
+        tercet::Reference::new_dynamic(&self.node, object).into()
+    }
+
+    /// Waits for a batch of events. It is empty once the node has stopped.
+    fn receive_events(&self) -> Operation {
+        let (receiver, node_stopped) = (self.receiver.clone(), self.node_stopped.clone());
+        Operation::new(async move {
+            let mut events = Vec::new();
+            let receive = poll_fn(|context| receiver.lock().poll_recv_many(context, &mut events, MAX_EVENTS_PER_BATCH));
+            node_stopped.run_until_cancelled(receive).await;
+            Ok(events)
+        })
+    }
+
+    /// Fails the queued requests and all later ones.
+    fn close(&self) {
+        let mut receiver = self.receiver.lock();
+        receiver.close();
+        while receiver.try_recv().is_ok() {}
+    }
+}
+
+/// Represents a Python object in the node.
+struct ObjectProxy {
+    object_key: u64,
+    description: Arc<InterfaceDescription>,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl DynamicObject for ObjectProxy {
+    fn describe(&self) -> InterfaceDescription {
+        InterfaceDescription::clone(&self.description)
+    }
+
+    async fn call(&self, context: tercet::Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
+        if !self.description.methods.iter().any(|description| description.name == method) {
+            return Err(RequestError::UnknownMethod);
+        }
+        let (sender, receiver) = oneshot::channel();
+        // If the queue is closed, this drops `sender`.
+        let _ = self.events.send(Event::Request(Request {
+            object_key: self.object_key,
+            method: method.to_owned(),
+            context,
+            arguments: Mutex::new(arguments),
+            reply: Mutex::new(Some(sender)),
+        }));
+        receiver.await.unwrap_or_else(|_| Err(RequestError::HandlerPanicked("the Python dispatcher stopped".into())))
+    }
+}
+
+impl Drop for ObjectProxy {
+    fn drop(&mut self) {
+        // A dispatcher that closed its queue has already dropped its objects.
+        let _ = self.events.send(Event::Released(self.object_key));
+    }
+}
+
+/// An incoming call. The first reply counts.
+#[pyclass(module = "tercet._native", frozen)]
+pub struct Request {
+    #[pyo3(get)]
+    object_key: u64,
+    #[pyo3(get)]
+    method: String,
+    context: tercet::Context,
+    arguments: Mutex<Value>,
+    reply: Mutex<Option<oneshot::Sender<Result<Value, RequestError>>>>,
+}
+
+impl Request {
+    fn send_reply(&self, reply: Result<Value, RequestError>) {
+        if let Some(sender) = self.reply.lock().take() {
+            // The receiver is gone if the node has stopped.
+            let _ = sender.send(reply);
+        }
+    }
+}
+
+#[pymethods]
+impl Request {
+    #[getter]
+    fn context(&self) -> Context {
+        Context(self.context.clone())
+    }
+
+    fn take_arguments(&self) -> ReceivedValue {
+        ReceivedValue(std::mem::take(&mut self.arguments.lock()))
+    }
+
+    fn send_result(&self, result: &Bound<'_, PyAny>) -> PyResult<()> {
+        let value = to_value(result);
+        let value = value.inspect_err(|error| self.send_reply(Err(RequestError::InvalidResult(error.to_string()))))?;
+        self.send_reply(Ok(value));
+        Ok(())
+    }
+
+    fn reject_arguments(&self, message: String) {
+        self.send_reply(Err(RequestError::InvalidArguments(message)));
+    }
+
+    fn send_failure(&self, message: String) {
+        self.send_reply(Err(RequestError::HandlerPanicked(message)));
+    }
+}
+
+/// The caller, deadline and cancellation state of a call.
+#[pyclass(module = "tercet", frozen)]
+pub struct Context(tercet::Context);
+
+#[pymethods]
+impl Context {
+    /// The authenticated ID of the calling node.
+    #[getter]
+    fn caller(&self) -> String {
+        self.0.caller().to_string()
+    }
+
+    /// The seconds until the caller stops waiting, or None if that is unknown. The handler is not aborted then.
+    #[getter]
+    fn time_remaining(&self) -> Option<f64> {
+        Some(self.0.deadline()?.saturating_duration_since(Instant::now()).as_secs_f64())
+    }
+
+    /// Whether the caller has stopped waiting for the result.
+    #[getter]
+    fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled()
+    }
+
+    /// Waits until `is_cancelled` is true.
+    fn cancelled(&self) -> Operation {
+        let context = self.0.clone();
+        Operation::new(async move {
+            context.cancelled().await;
+            Ok(NONE)
+        })
+    }
+}
+
+/// The interface of a Python class, shared by its instances.
+#[pyclass(module = "tercet._native", frozen)]
+pub struct Description(Arc<InterfaceDescription>);
+
+/// The attributes of `tercet._interface.Method`.
+#[derive(FromPyObject)]
+struct Method {
+    documentation: String,
+    parameters: Vec<(String, String)>,
+    return_type: String,
+    is_concurrent: bool,
+}
+
+#[pymethods]
+impl Description {
+    #[new]
+    fn new(name: String, documentation: String, methods: BTreeMap<String, Method>) -> Self {
+        let methods = methods.into_iter().map(|(name, method)| {
+            let Method { documentation, parameters, return_type, is_concurrent } = method;
+            let parameters = parameters.into_iter().map(|(name, type_name)| ParameterDescription { name, type_name });
+            MethodDescription { name, documentation, parameters: parameters.collect(), return_type, is_concurrent }
+        });
+        Self(Arc::new(InterfaceDescription { name, documentation, methods: methods.collect() }))
+    }
+}

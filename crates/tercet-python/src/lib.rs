@@ -1,0 +1,27 @@
+//! The extension module `tercet._native`.
+//!
+//! Rust threads never take the GIL and hold no Python objects. Values are converted on Python's threads, which also
+//! poll the futures; see [`operation`]. Doc comments of Python-visible items are their docstrings.
+
+mod call;
+mod error;
+mod hosting;
+mod node;
+mod operation;
+mod reference;
+mod runtime;
+mod stream;
+mod value;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        call::{Call, RemoteMethod},
+        hosting::{Context, Description, Request, RequestQueue},
+        node::{NativeNode, NodeKey},
+        operation::{Notifier, Operation, Waiter},
+        reference::{Reference, Revoker},
+        stream::{ByteStream, ByteWriter},
+    };
+}

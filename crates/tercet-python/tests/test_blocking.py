@@ -1,0 +1,94 @@
+"""Use without an event loop, and from several threads and processes."""
+
+import subprocess
+import sys
+import textwrap
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tercet
+from objects import Service
+
+
+class BlockingService:
+    @tercet.method
+    def double(self, value):
+        return 2 * value
+
+    @tercet.method
+    def reverse_stream(self, data):
+        return tercet.ByteStream(b"".join(data)[::-1])
+
+    @tercet.method
+    def get_thread_id(self):
+        return threading.get_ident()
+
+
+@pytest.fixture
+def blocking_service():
+    with tercet.Node("127.0.0.1:0") as host, tercet.Node() as client:
+        yield client.connect(host.publish("service", host.host(BlockingService()))).wait()
+
+
+def test_threads_share_a_reference(blocking_service):
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(lambda value: blocking_service.double(value=value).wait(), range(500))
+        assert list(results) == list(range(0, 1000, 2))
+
+
+def test_streams_are_iterable(blocking_service):
+    assert b"".join(blocking_service.reverse_stream(data=tercet.ByteStream(b"abc")).wait()) == b"cba"
+
+
+async def test_blocking_method_runs_outside_the_event_loop(host):
+    assert await host.host(BlockingService()).get_thread_id() != threading.get_ident()
+
+
+def test_async_methods_need_an_event_loop():
+    with tercet.Node() as node, pytest.raises(RuntimeError, match="running event loop"):
+        node.host(Service())
+
+
+def run_script(body):
+    prelude = """
+        import os, signal, tercet
+        class Echo:
+            @tercet.method
+            def echo(self, value):
+                return value
+        host = tercet.Node("127.0.0.1:0")
+        uri = host.publish("echo", host.host(Echo()))
+    """
+    script = textwrap.dedent(prelude) + textwrap.dedent(body)
+    return subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=30)
+
+
+def test_interpreter_exits_cleanly_with_calls_in_progress():
+    process = run_script("""
+        echo = tercet.Node().connect(uri).wait()
+        calls = [echo.echo(value=index) for index in range(5000)]
+        calls[0].wait()
+    """)
+    assert (process.returncode, process.stderr) == (0, "")
+
+
+def test_signal_interrupts_a_blocking_wait():
+    process = run_script("""
+        echo = tercet.Node().connect(uri).wait()
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.setitimer(signal.ITIMER_REAL, 0.1)
+        echo.closed().wait()
+    """)
+    assert "KeyboardInterrupt" in process.stderr
+
+
+def test_forked_child_can_start_its_own_node():
+    process = run_script("""
+        if os.fork() == 0:
+            print(tercet.Node().connect(uri).wait().echo(value="child").wait(), flush=True)
+            os._exit(0)
+        os.wait()
+    """)
+    assert process.stdout == "child\n"

@@ -1,0 +1,64 @@
+"""Keys, configuration, interface definitions and the example."""
+
+import hashlib
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import tercet
+from objects import Service
+
+PACKAGE_DIRECTORY = Path(__file__).parents[1]
+
+
+async def test_uri_survives_a_restart_with_a_stored_key(tmp_path, client):
+    path = tmp_path / "node.key"
+    tercet.NodeKey.generate().save(path)
+    with pytest.raises(FileExistsError):
+        tercet.NodeKey.generate().save(path)
+
+    async with tercet.Node("127.0.0.1:0", key=tercet.NodeKey.load(path)) as first:
+        uri = first.publish("service", first.host(Service()))
+    async with tercet.Node(first.addresses[0], key=tercet.NodeKey.parse(path.read_text())) as second:
+        with pytest.raises(tercet.BrokenReferenceError, match="publishes no object"):
+            await client.connect(uri)
+        second.publish("service", second.host(Service()))
+        assert await (await client.connect(f" {uri}\r\n")).echo(value=1) == 1
+
+
+@pytest.mark.parametrize("uses_file", [False, True])
+async def test_configuration_applies(tmp_path, uses_file):
+    path = tmp_path / "node.toml"
+    path.write_text("max_message_bytes = 2048")
+    async with tercet.Node(config=path if uses_file else {"max_message_bytes": 2048}) as node:
+        with pytest.raises(tercet.NotExecutedError, match="max_message_bytes = 2048"):
+            await node.host(Service()).echo(value=bytes(4096))
+
+
+@pytest.mark.parametrize(("key", "value"), [("max_conections", 1), ("max_connections", 0), ("call_timeout", 5)])
+def test_invalid_setting_is_named(key, value):
+    with pytest.raises(ValueError, match=key):
+        tercet.Node(config={key: value})
+
+
+async def test_address_in_use_is_an_os_error(host):
+    with pytest.raises(OSError, match=host.addresses[0]):
+        tercet.Node(host.addresses[0])
+
+
+async def test_invalid_interfaces_are_rejected(host):
+    with pytest.raises(TypeError, match="no method decorated"):
+        host.host(object())
+    with pytest.raises(TypeError, match="requires async def"):
+        tercet.method(concurrent=True)(lambda self: None)
+    with pytest.raises(TypeError, match="'values' must not be variadic"):
+        tercet.method(lambda self, *values: None)
+
+
+def test_documented_example_uploads_its_source():
+    example = PACKAGE_DIRECTORY / "examples/handoff.py"
+    output = subprocess.check_output([sys.executable, example], text=True)
+    assert output == f"job 7: uploaded {hashlib.sha256(example.read_bytes()).hexdigest()}\n"
+    assert example.read_text() in (PACKAGE_DIRECTORY / "../../docs/python.md").read_text()

@@ -1,0 +1,68 @@
+"""Byte streams."""
+
+import hashlib
+import random
+
+import pytest
+
+import tercet
+
+
+@pytest.mark.parametrize("length", [0, 1, 5_000_001])
+async def test_file_is_uploaded_and_downloaded(service, tmp_path, length):
+    data = random.Random(length).randbytes(length)
+    source, copy = tmp_path / "source", tmp_path / "copy"
+    source.write_bytes(data)
+    assert await service.hash_stream(data=tercet.ByteStream.from_file(source)) == {"Ok": hashlib.sha256(data).digest()}
+    assert await (await service.open_file(path=str(source))).save(copy) == length
+    assert copy.read_bytes() == data
+    assert await (await service.open_file(path=str(source))).read_all() == data
+
+
+async def test_pipe_sends_generated_chunks(service):
+    writer, stream = tercet.ByteStream.pipe()
+    call = service.hash_stream(data=stream)
+    chunks = [bytes([index]) * 50_000 for index in range(100)]
+    for chunk in chunks:
+        await writer.write(chunk)
+    await writer.finish()
+    assert await call == {"Ok": hashlib.sha256(b"".join(chunks)).digest()}
+
+
+async def test_write_that_was_not_awaited_cannot_truncate_silently(service):
+    writer, stream = tercet.ByteStream.pipe()
+    call = service.hash_stream(data=stream)
+    writer.write(b"not awaited")
+    with pytest.raises(ValueError, match="not awaited"):
+        writer.finish()
+    assert "aborted" in (await call)["Err"]
+
+
+async def test_failed_download_keeps_the_existing_file(service, tmp_path):
+    path = tmp_path / "artifact"
+    path.write_bytes(b"original")
+    with pytest.raises(tercet.StreamError, match="aborted"):
+        await (await service.open_truncated_stream()).save(path)
+    assert list(tmp_path.iterdir()) == [path]
+    assert path.read_bytes() == b"original"
+
+
+async def test_stream_is_consumed_only_by_a_valid_call(service):
+    stream = tercet.ByteStream(b"data")
+    with pytest.raises(TypeError):
+        service.hash_stream(data=stream, invalid={1})
+    assert await service.hash_stream(data=stream) == {"Ok": hashlib.sha256(b"data").digest()}
+    with pytest.raises(ValueError, match="already sent"):
+        service.hash_stream(data=stream)
+
+
+async def test_received_stream_is_not_relayed(service, recipient):
+    with pytest.raises(ValueError, match="pass a reference"):
+        recipient.hash_stream(data=await service.open_file(path=__file__))
+
+
+def test_unreadable_path_is_named(tmp_path):
+    with pytest.raises(FileNotFoundError, match="absent"):
+        tercet.ByteStream.from_file(tmp_path / "absent")
+    with pytest.raises(IsADirectoryError):
+        tercet.ByteStream.from_file(tmp_path)
