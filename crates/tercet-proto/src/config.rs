@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
+/// The UDP payload of a jumbo frame.
+pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
@@ -175,7 +177,7 @@ impl Config {
         check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
         check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
         check!(max_wormhole_bytes in 0..=64 * KIB);
-        check!(max_datagram_bytes in 1232..=8952);
+        check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())
     }
 

@@ -101,7 +101,10 @@ pub enum ReferenceError {
     #[error("{0}")]
     Session(SessionError),
     /// The host neither confirmed nor refused the reference in time.
-    #[error("the host did not confirm the reference within handoff_timeout = {timeout:?}")]
+    #[error(
+        "the host did not confirm the reference within handoff_timeout = {timeout:?}: \
+         it is unreachable, another node has its address, or the giver's earlier calls are missing"
+    )]
     HandoffTimeout {
         /// The holder's `handoff_timeout`.
         timeout: Duration,

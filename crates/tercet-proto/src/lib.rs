@@ -8,7 +8,6 @@
 //! - `rpc` turns those channels into references, calls, handoffs and streams.
 
 #![forbid(unsafe_code)]
-#![allow(dead_code)]
 
 mod address;
 mod config;
@@ -27,6 +26,7 @@ pub use address::Address;
 pub use config::{Config, ConfigError, Paths};
 pub use error::{CallError, Limit, LimitError, ReferenceError, RejectReason, SessionError, StreamError, UnknownReason};
 pub use identity::{NodeId, NodeKey, ObjectId};
+pub use rpc::Endpoint;
 pub use rpc::certificate::Certificate;
 pub use rpc::event::{
     Event, Gift, IncomingMessage, MethodName, OutgoingCall, OutgoingMessage, Request, RequestError, TraceContext,
@@ -37,4 +37,6 @@ pub use statistics::{Counters, PeerStatistics, Statistics};
 pub use text::ParseError;
 pub use time::Time;
 pub use transport::io::{ConnectionId, IoEvent, SessionId, Transmit};
+pub use transport::record::{Record, RecordReader};
+pub use transport::{HandshakeJob, HandshakeOutput};
 pub use uri::Uri;

@@ -1,0 +1,10 @@
+//! This node as the host of objects.
+
+pub(super) mod fork;
+pub(super) mod ledger;
+pub(super) mod publication;
+pub(super) mod queue;
+mod redemption;
+mod reply;
+mod request;
+pub(super) mod rights;

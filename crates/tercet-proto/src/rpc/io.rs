@@ -1,0 +1,68 @@
+//! The endpoint's interface to sockets. The transport does the work.
+
+use std::net::SocketAddr;
+
+use super::Endpoint;
+use crate::{ConnectionId, HandshakeJob, HandshakeOutput, IoEvent, Record, RecordReader, SessionId, Transmit};
+
+impl Endpoint {
+    /// Handles one datagram, which it decrypts in place.
+    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
+        self.transport.handle_datagram(source, datagram);
+        self.handle_transport_events();
+    }
+
+    /// Appends up to `max_segments` datagrams for one destination to `buffer`.
+    pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        self.transport.poll_datagram(buffer, max_segments)
+    }
+
+    /// Returns the next incoming handshake. Serve established sessions between two jobs.
+    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+        self.transport.poll_handshake()
+    }
+
+    /// Creates the session of a handshake, or refuses it.
+    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
+        self.transport.finish_handshake(output);
+        self.handle_transport_events();
+    }
+
+    /// Returns the next operation on connections or names.
+    pub fn poll_io_event(&mut self) -> Option<IoEvent> {
+        self.transport.poll_io_event()
+    }
+
+    /// Registers an accepted connection. If the pool is full, returns `None`: keep the socket, accept
+    /// no other, and call again after [`IoEvent::AcceptReady`].
+    pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
+        self.transport.accept_connection(source)
+    }
+
+    /// Reports that [`IoEvent::Connect`] succeeded.
+    pub fn handle_connected(&mut self, connection: ConnectionId) {
+        self.transport.handle_connected(connection);
+    }
+
+    /// Reports a failed dial, an I/O error or the end of a connection.
+    pub fn handle_disconnected(&mut self, connection: ConnectionId) {
+        self.transport.handle_disconnected(connection);
+    }
+
+    /// Handles the complete packets in a connection's reader.
+    pub fn handle_records(&mut self, connection: ConnectionId, reader: &mut RecordReader) {
+        while self.transport.handle_record(connection, reader) {
+            self.handle_transport_events();
+        }
+    }
+
+    /// Returns the next packets of a connection. Call it only once the previous ones are written.
+    pub fn poll_record(&mut self, connection: ConnectionId) -> Option<Record> {
+        self.transport.poll_record(connection)
+    }
+
+    /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
+    pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
+        self.transport.handle_resolved(session, addresses);
+    }
+}

@@ -1,0 +1,40 @@
+//! The estimate of a peer's clock, in which a giver states a certificate's expiry.
+
+use std::time::Duration;
+
+use super::packet::Timestamp;
+use crate::Time;
+
+/// An echo that was held longer would measure the difference of the clock rates.
+const MAX_ECHO_AGE: Duration = Duration::from_millis(50);
+/// The estimate tolerates clock rates that differ by one part in this many.
+const DRIFT_DIVISOR: u32 = 8;
+
+pub(super) struct PeerClock {
+    latest_sample: Time,
+    /// The estimate of the peer's clock at `sampled_at`.
+    estimate: Time,
+    sampled_at: Time,
+}
+
+impl PeerClock {
+    pub fn new(now: Time, sample: Time) -> Self {
+        Self { latest_sample: sample, estimate: sample, sampled_at: now }
+    }
+
+    /// A sample that waited in a buffer during a pause is old, so it corrects only for drift.
+    pub fn add_sample(&mut self, now: Time, sample: Time) {
+        let elapsed = now - self.sampled_at;
+        let estimate = sample.max(self.estimate + (elapsed - elapsed / DRIFT_DIVISOR));
+        *self = Self { latest_sample: sample, estimate, sampled_at: now };
+    }
+
+    pub fn estimate_time(&self, now: Time) -> Time {
+        self.estimate + (now - self.sampled_at)
+    }
+
+    pub fn create_timestamp(&self, now: Time) -> Timestamp {
+        let age = now - self.sampled_at;
+        Timestamp { sent_at: now, echo: (age <= MAX_ECHO_AGE).then(|| self.latest_sample + age) }
+    }
+}

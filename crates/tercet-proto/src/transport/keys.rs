@@ -1,0 +1,105 @@
+//! The keys of one direction of a session.
+
+use std::sync::Arc;
+
+use aws_lc_rs::aead::{Aad, LessSafeKey};
+
+use crate::crypto::{self, Secret, create_nonce};
+
+/// A key seals 2^20 packets of at most 256 KiB, which is within AES-GCM's limit of 2^38.5 bytes.
+const EPOCH_BITS: u32 = 20;
+
+/// The key of one range of packet numbers.
+pub(super) struct PacketKey {
+    epoch: u64,
+    key: LessSafeKey,
+}
+
+impl PacketKey {
+    fn new(secret: &Secret, label: &str, number: u64) -> Self {
+        let epoch = number >> EPOCH_BITS;
+        Self { epoch, key: crypto::create_aead_key(&crypto::derive_secret(secret, label, &epoch.to_be_bytes())) }
+    }
+
+    pub fn covers(&self, number: u64) -> bool {
+        number >> EPOCH_BITS == self.epoch
+    }
+
+    /// Encrypts `packet[header_length..]` in place, then `body` into `output`, which ends with the tag.
+    pub fn seal(&self, number: u64, packet: &mut [u8], header_length: usize, body: &[u8], output: &mut [u8]) {
+        let (header, plaintext) = packet.split_at_mut(header_length);
+        self.key
+            .seal_in_place_scatter(create_nonce(number), Aad::from(header), plaintext, body, output)
+            .expect("the output has the length of the body and the tag");
+    }
+
+    /// Decrypts `packet[header_length..]` in place and returns the plaintext.
+    pub fn open<'a>(&self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
+        let (header, ciphertext) = packet.split_at_mut(header_length);
+        Some(self.key.open_in_place(create_nonce(number), Aad::from(header), ciphertext).ok()?)
+    }
+}
+
+pub(super) struct KeySchedule {
+    secret: Secret,
+    pub current: Arc<PacketKey>,
+}
+
+impl KeySchedule {
+    pub fn new(secret: Secret) -> Self {
+        Self { current: Arc::new(PacketKey::new(&secret, "packet", 0)), secret }
+    }
+
+    /// Returns the key for sending packet `number`.
+    pub fn rotate_to(&mut self, number: u64) -> &Arc<PacketKey> {
+        if number >> EPOCH_BITS > self.current.epoch {
+            self.current = Arc::new(PacketKey::new(&self.secret, "packet", number));
+        }
+        &self.current
+    }
+
+    /// Opens a packet of any epoch. Only an authentic packet rotates the key.
+    pub fn open<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
+        if self.current.covers(number) {
+            return self.current.open(number, packet, header_length);
+        }
+        let plaintext = PacketKey::new(&self.secret, "packet", number).open(number, packet, header_length)?;
+        self.rotate_to(number);
+        Some(plaintext)
+    }
+
+    /// Wormhole bytes have a key of their own, so they cannot pass as a packet.
+    pub fn derive_wormhole_key(&self, serial: u64) -> PacketKey {
+        PacketKey::new(&self.secret, "wormhole", serial)
+    }
+
+    pub fn derive_certificate_key(&self) -> Secret {
+        crypto::derive_secret(&self.secret, "certificate", &[])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seal_packet(key: &PacketKey, number: u64) -> Vec<u8> {
+        let (mut packet, mut output) = (b"headframes".to_vec(), [0; 4 + crypto::TAG_BYTES]);
+        key.seal(number, &mut packet, 4, b"body", &mut output);
+        [&packet[..], &output].concat()
+    }
+
+    #[test]
+    fn open_reordered_packets_across_a_rotation() {
+        let (mut sender, mut receiver) = (KeySchedule::new([1; 32]), KeySchedule::new([1; 32]));
+        let (last, first) = ((1 << EPOCH_BITS) - 1, 1 << EPOCH_BITS);
+        let mut old_packet = seal_packet(sender.rotate_to(last), last);
+        let mut unrotated_packet = seal_packet(&sender.current, first);
+        let mut new_packet = seal_packet(sender.rotate_to(first), first);
+
+        assert_eq!(receiver.open(first, &mut unrotated_packet, 4), None);
+        assert!(receiver.current.covers(last));
+        assert_eq!(receiver.open(first, &mut new_packet, 4), Some(&b"framesbody"[..]));
+        assert_eq!(receiver.open(last, &mut old_packet, 4), Some(&b"framesbody"[..]));
+        assert!(receiver.current.covers(first));
+    }
+}

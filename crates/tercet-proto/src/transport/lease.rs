@@ -1,0 +1,70 @@
+//! When a session pings its peer, and when it gives up.
+
+use std::time::Duration;
+
+use super::Context;
+use crate::Time;
+
+/// Renewals in one lease. A session lasts one more interval, since a pause can begin just before a renewal.
+const RENEWAL_COUNT: u32 = 6;
+/// The silence after which a node that awaits an answer checks that the peer still knows the session.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Lease {
+    pub duration: Duration,
+    /// The silence after which an idle session pings.
+    renewal_interval: Duration,
+    pub renewed_at: Time,
+    /// Since when the message channel has waited for an acknowledgement.
+    pub unacknowledged_since: Option<Time>,
+    /// Since when the RPC layer has waited for the peer.
+    pub awaiting_since: Option<Time>,
+    pub unanswered_ping_count: u32,
+    ping_retry_at: Time,
+}
+
+impl Lease {
+    /// The initiator renews. The responder pings only after several renewals failed to arrive.
+    pub fn new(context: &mut Context, duration: Duration, is_initiator: bool) -> Self {
+        let interval = if is_initiator { duration / RENEWAL_COUNT } else { duration / 2 };
+        Self {
+            duration,
+            renewal_interval: context.add_jitter(interval * 3 / 4),
+            renewed_at: context.now,
+            unacknowledged_since: None,
+            awaiting_since: None,
+            unanswered_ping_count: 0,
+            ping_retry_at: Time::ZERO,
+        }
+    }
+
+    pub fn renew(&mut self, now: Time) {
+        self.renewed_at = now;
+        self.unanswered_ping_count = 0;
+    }
+
+    /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
+    pub fn handle_stall(&mut self, stall: Duration) {
+        self.renewed_at = self.renewed_at + stall;
+        self.unacknowledged_since = self.unacknowledged_since.map(|since| since + stall);
+        self.unanswered_ping_count = 1;
+    }
+
+    pub fn expiry(&self) -> Time {
+        let since = self.unacknowledged_since.map_or(self.renewed_at, |since| since.min(self.renewed_at));
+        since + (self.duration + self.duration / RENEWAL_COUNT)
+    }
+
+    pub fn next_ping_at(&self) -> Time {
+        match self.awaiting_since {
+            _ if self.unanswered_ping_count > 0 => self.ping_retry_at,
+            Some(since) => (since.max(self.renewed_at) + PROBE_INTERVAL).min(self.renewed_at + self.renewal_interval),
+            None => self.renewed_at + self.renewal_interval,
+        }
+    }
+
+    pub fn record_ping(&mut self, context: &mut Context) {
+        self.unanswered_ping_count += 1;
+        self.ping_retry_at = context.now + context.add_jitter(PROBE_INTERVAL.min(self.duration / 32));
+    }
+}

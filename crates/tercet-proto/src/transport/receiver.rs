@@ -1,0 +1,149 @@
+//! The incoming channels of a session: duplicate suppression, reassembly and acknowledgement.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, Bytes};
+
+use super::packet::{Ack, ChannelId, Segment};
+use super::recovery::MAX_WINDOW_BYTES;
+
+/// Only datagrams arrive out of order, so a small multiple of their window suffices.
+const MAX_REASSEMBLY_BYTES: usize = 2 * MAX_WINDOW_BYTES;
+const SEGMENT_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Receiver {
+    messages: ReceiveChannel,
+    streams: BTreeMap<ChannelId, ReceiveChannel>,
+    pending_acks: Vec<ChannelId>,
+    /// The size of all out-of-order segments.
+    pub reassembly_bytes: usize,
+}
+
+#[derive(Default)]
+struct ReceiveChannel {
+    delivered: u64,
+    out_of_order: BTreeMap<u64, Bytes>,
+    is_ack_pending: bool,
+}
+
+impl Receiver {
+    pub fn open(&mut self, channel: ChannelId) {
+        self.streams.entry(channel).or_default();
+    }
+
+    pub fn close(&mut self, channel: ChannelId) {
+        if let Some(stream) = self.streams.remove(&channel) {
+            self.reassembly_bytes -= stream.out_of_order.values().map(compute_charge).sum::<usize>();
+        }
+    }
+
+    pub fn has_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    /// Passes each byte to `deliver` once and in order. Returns whether the sender should learn of a
+    /// duplicate or a gap at once. A segment that is dropped here is retransmitted.
+    pub fn receive(&mut self, segment: Segment, may_buffer: bool, mut deliver: impl FnMut(Bytes)) -> bool {
+        let Segment { channel: id, offset, bytes } = segment;
+        let channel = if id == ChannelId::MESSAGES { Some(&mut self.messages) } else { self.streams.get_mut(&id) };
+        let Some(channel) = channel else { return false };
+        if !std::mem::replace(&mut channel.is_ack_pending, true) {
+            self.pending_acks.push(id);
+        }
+        if offset > channel.delivered {
+            if may_buffer && self.reassembly_bytes + compute_charge(&bytes) <= MAX_REASSEMBLY_BYTES {
+                self.reassembly_bytes += compute_charge(&bytes);
+                self.reassembly_bytes -= channel.out_of_order.insert(offset, bytes).as_ref().map_or(0, compute_charge);
+            }
+            return true;
+        }
+        let is_urgent = offset < channel.delivered || !channel.out_of_order.is_empty();
+        channel.deliver_new_bytes(offset, bytes, &mut deliver);
+        while let Some(entry) = channel.out_of_order.first_entry()
+            && *entry.key() <= channel.delivered
+        {
+            let (offset, bytes) = entry.remove_entry();
+            self.reassembly_bytes -= compute_charge(&bytes);
+            channel.deliver_new_bytes(offset, bytes, &mut deliver);
+        }
+        is_urgent
+    }
+
+    /// Schedules an acknowledgement of every channel, for a path that may have lost earlier ones.
+    pub fn repeat_acks(&mut self) {
+        let streams = self.streams.iter_mut().map(|(&id, channel)| (id, channel));
+        for (id, channel) in streams.chain([(ChannelId::MESSAGES, &mut self.messages)]) {
+            if !std::mem::replace(&mut channel.is_ack_pending, true) {
+                self.pending_acks.push(id);
+            }
+        }
+    }
+
+    pub fn pop_ack(&mut self) -> Option<Ack> {
+        loop {
+            let id = self.pending_acks.pop()?;
+            let channel = if id == ChannelId::MESSAGES { Some(&mut self.messages) } else { self.streams.get_mut(&id) };
+            if let Some(channel) = channel {
+                channel.is_ack_pending = false;
+                let gap = channel.out_of_order.first_key_value().map_or(0, |(start, _)| start - channel.delivered);
+                return Some(Ack { channel: id, offset: channel.delivered, gap });
+            }
+        }
+    }
+}
+
+impl ReceiveChannel {
+    fn deliver_new_bytes(&mut self, offset: u64, mut bytes: Bytes, deliver: &mut impl FnMut(Bytes)) {
+        let duplicate_count = self.delivered - offset;
+        if duplicate_count < bytes.len() as u64 {
+            bytes.advance(duplicate_count as usize);
+            self.delivered += bytes.len() as u64;
+            deliver(bytes);
+        }
+    }
+}
+
+fn compute_charge(bytes: &Bytes) -> usize {
+    bytes.len() + SEGMENT_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::transport::packet::PathKind;
+    use crate::transport::sender::Sender;
+
+    #[test]
+    fn deliver_each_byte_once_under_loss_duplication_and_reordering() {
+        for seed in 0..50 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let expected: Vec<u8> = (0..60_000).map(|_| rng.random()).collect();
+            let (mut sender, mut receiver, channel) = (Sender::default(), Receiver::default(), ChannelId(1));
+            sender.open(channel);
+            receiver.open(channel);
+            for chunk in expected.chunks(rng.random_range(1..30_000)) {
+                sender.update(channel, |stream| stream.write(Bytes::copy_from_slice(chunk)));
+            }
+            let (mut network, mut actual) = (Vec::new(), Vec::new());
+            while sender.backlog().unacknowledged > 0 {
+                match sender.take_stream_segment(PathKind::Datagram, rng.random_range(1..1400)) {
+                    Some(segment) => network.extend(vec![(segment.offset, segment.bytes); rng.random_range(0..3)]),
+                    None => sender.rewind(PathKind::Datagram),
+                }
+                while network.len() > 4 {
+                    let (offset, bytes) = network.swap_remove(rng.random_range(0..network.len()));
+                    receiver.receive(Segment { channel, offset, bytes }, true, |bytes| actual.extend(bytes));
+                }
+                if let Some(ack) = receiver.pop_ack() {
+                    sender.update(channel, |stream| stream.acknowledge(ack.offset, ack.gap));
+                }
+            }
+            assert!(actual == expected, "delivered bytes differ (seed={seed})");
+            assert_eq!(receiver.reassembly_bytes, 0);
+        }
+    }
+}

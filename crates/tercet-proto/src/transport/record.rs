@@ -1,0 +1,148 @@
+//! Packets on a connection, each with a four-byte length prefix.
+//!
+//! Both types work without the endpoint, so that a driver encrypts and decrypts bulk data outside
+//! its lock.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use super::keys::PacketKey;
+use super::packet::{Header, SealedHeader};
+use crate::config::KIB;
+use crate::crypto::TAG_BYTES;
+use crate::wire::{Malformed, Wire};
+
+/// The most channel bytes in one [`Record`].
+pub(super) const MAX_RECORD_DATA_BYTES: usize = 256 * KIB;
+/// The most other bytes in a packet, and the largest packet on an unauthenticated connection.
+pub(super) const MAX_CONTROL_BYTES: usize = 16 * KIB;
+const PREFIX_BYTES: usize = 4;
+const READ_AHEAD_BYTES: usize = 2 * KIB;
+
+/// Packets to write to a connection.
+#[derive(Default)]
+pub struct Record {
+    pub(super) packets: Vec<RecordPacket>,
+}
+
+pub(super) enum RecordPacket {
+    Encoded(Bytes),
+    /// `head` holds the header and frames; `body` holds the bytes of the last frame.
+    Plaintext {
+        key: Arc<PacketKey>,
+        number: u64,
+        head: Vec<u8>,
+        header_length: usize,
+        body: Bytes,
+    },
+}
+
+impl RecordPacket {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Encoded(bytes) => bytes.len(),
+            Self::Plaintext { head, body, .. } => head.len() + body.len() + TAG_BYTES,
+        }
+    }
+}
+
+impl Record {
+    pub(super) fn len(&self) -> usize {
+        self.packets.iter().map(|packet| PREFIX_BYTES + packet.len()).sum()
+    }
+
+    /// Encrypts into `scratch`, which grows as needed, and returns the bytes to write.
+    pub fn seal(self, scratch: &mut Vec<u8>) -> &[u8] {
+        let length = self.len();
+        scratch.resize(scratch.len().max(length), 0);
+        let mut start = 0;
+        for packet in self.packets {
+            let (prefix, output) = scratch[start..][..PREFIX_BYTES + packet.len()].split_at_mut(PREFIX_BYTES);
+            prefix.copy_from_slice(&(output.len() as u32).to_be_bytes());
+            start += PREFIX_BYTES + output.len();
+            match packet {
+                RecordPacket::Encoded(bytes) => output.copy_from_slice(&bytes),
+                RecordPacket::Plaintext { key, number, head, header_length, body } => {
+                    let (head_output, body_output) = output.split_at_mut(head.len());
+                    head_output.copy_from_slice(&head);
+                    key.seal(number, head_output, header_length, &body, body_output);
+                }
+            }
+        }
+        &scratch[..length]
+    }
+}
+
+/// Splits the bytes of one connection into packets.
+#[derive(Default)]
+pub struct RecordReader {
+    buffer: BytesMut,
+    /// Present once the connection belongs to a session.
+    pub(super) key: Option<Arc<PacketKey>>,
+    packets: VecDeque<Result<ReceivedPacket, Malformed>>,
+}
+
+pub(super) enum ReceivedPacket {
+    Encoded(BytesMut),
+    Plaintext(SealedHeader, Bytes),
+}
+
+impl RecordReader {
+    /// Returns the buffer to which the driver appends the bytes that it reads.
+    pub fn prepare_buffer(&mut self) -> &mut BytesMut {
+        // The capacity ends shortly after a packet boundary, so that little moves to the next buffer.
+        let packet_length = self.peek_length().ok().flatten().map_or(0, |length| PREFIX_BYTES + length);
+        if self.buffer.capacity() < packet_length.max(self.buffer.len() + 1) {
+            let packet_count = (MAX_RECORD_DATA_BYTES / packet_length.max(1)).clamp(1, 8);
+            let capacity = if self.key.is_some() { packet_count * packet_length } else { packet_length };
+            self.buffer.reserve(capacity.saturating_sub(self.buffer.len()) + READ_AHEAD_BYTES);
+        }
+        &mut self.buffer
+    }
+
+    /// Decrypts the complete packets in place. Optional: `handle_records` decrypts what remains.
+    pub fn decrypt(&mut self) {
+        while self.key.is_some()
+            && !matches!(self.packets.back(), Some(Err(_)))
+            && let Some(packet) = self.split_packet().transpose()
+        {
+            self.packets.push_back(packet);
+        }
+    }
+
+    /// Frees the buffer if it is empty.
+    pub fn shrink(&mut self) {
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+    }
+
+    pub(super) fn pop_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {
+        self.packets.pop_front().map_or_else(|| self.split_packet(), |packet| packet.map(Some))
+    }
+
+    fn peek_length(&self) -> Result<Option<usize>, Malformed> {
+        let max_length = MAX_CONTROL_BYTES + if self.key.is_some() { MAX_RECORD_DATA_BYTES } else { 0 };
+        let length = self.buffer.first_chunk().map(|&prefix| u32::from_be_bytes(prefix) as usize);
+        if length > Some(max_length) { Err(Malformed) } else { Ok(length) }
+    }
+
+    fn split_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {
+        let Some(length) = self.peek_length()?.filter(|length| PREFIX_BYTES + length <= self.buffer.len()) else {
+            return Ok(None);
+        };
+        self.buffer.advance(PREFIX_BYTES);
+        let mut packet = self.buffer.split_to(length);
+        let mut ciphertext = &packet[..];
+        match (Header::decode(&mut ciphertext)?, &self.key) {
+            (Header::Sealed(header), Some(key)) if key.covers(header.number) => {
+                let header_length = length - ciphertext.len();
+                key.open(header.number, &mut packet, header_length).ok_or(Malformed)?;
+                Ok(Some(ReceivedPacket::Plaintext(header, packet.freeze().slice(header_length..length - TAG_BYTES))))
+            }
+            _ => Ok(Some(ReceivedPacket::Encoded(packet))),
+        }
+    }
+}

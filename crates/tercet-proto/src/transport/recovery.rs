@@ -1,0 +1,99 @@
+//! Loss recovery and congestion control of the datagram path (RFC 6298 and RFC 8085).
+
+use std::time::Duration;
+
+use super::Context;
+use crate::Time;
+use crate::config::KIB;
+
+/// The longest that a receiver waits for data to carry an acknowledgement.
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
+/// Bulk data belongs on a connection, so the window stays small.
+pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
+pub(super) const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
+
+const INITIAL_WINDOW_BYTES: usize = 14_000;
+const MIN_WINDOW_BYTES: usize = 2_400;
+const TIMER_SLACK: Duration = Duration::from_millis(5);
+/// A longer sample measures a pause of the peer, not the path.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+
+pub(super) struct Recovery {
+    /// Zero before the first sample.
+    pub round_trip: Duration,
+    round_trip_variation: Duration,
+    pub window: usize,
+    slow_start_threshold: usize,
+    /// Losses until this time belong to the congestion event that was already handled.
+    recovery_end: Time,
+    pub retransmit_at: Option<Time>,
+    /// Consecutive timeouts.
+    timeout_count: u32,
+    first_timeout_at: Time,
+}
+
+impl Recovery {
+    pub fn new() -> Self {
+        Self {
+            round_trip: Duration::ZERO,
+            round_trip_variation: Duration::ZERO,
+            window: INITIAL_WINDOW_BYTES,
+            slow_start_threshold: MAX_WINDOW_BYTES,
+            recovery_end: Time::ZERO,
+            retransmit_at: None,
+            timeout_count: 0,
+            first_timeout_at: Time::ZERO,
+        }
+    }
+
+    pub fn add_sample(&mut self, sample: Duration) {
+        if sample > MAX_ROUND_TRIP {
+            return;
+        }
+        if self.round_trip.is_zero() {
+            (self.round_trip, self.round_trip_variation) = (sample.max(Duration::from_micros(1)), sample / 2);
+        } else {
+            self.round_trip_variation = (self.round_trip_variation * 3 + self.round_trip.abs_diff(sample)) / 4;
+            self.round_trip = (self.round_trip * 7 + sample) / 8;
+        }
+    }
+
+    pub fn start_timer(&mut self, context: &mut Context) {
+        if self.retransmit_at.is_none() {
+            let timeout = match self.round_trip {
+                Duration::ZERO => INITIAL_TIMEOUT,
+                round_trip => round_trip + 4 * self.round_trip_variation + MAX_ACK_DELAY + TIMER_SLACK,
+            };
+            self.retransmit_at = Some(context.compute_backoff(timeout, self.timeout_count));
+        }
+    }
+
+    pub fn handle_ack(&mut self, byte_count: usize) {
+        let is_slow_start = self.window < self.slow_start_threshold;
+        let increase =
+            if is_slow_start { byte_count } else { (byte_count * MIN_WINDOW_BYTES / 2).div_ceil(self.window) };
+        self.window = (self.window + increase).min(MAX_WINDOW_BYTES);
+        self.timeout_count = 0;
+        self.retransmit_at = None;
+    }
+
+    pub fn handle_loss(&mut self, now: Time) {
+        if now >= self.recovery_end {
+            self.recovery_end = now + self.round_trip;
+            self.window = (self.window / 2).max(MIN_WINDOW_BYTES);
+            self.slow_start_threshold = self.window.max(INITIAL_WINDOW_BYTES);
+        }
+    }
+
+    /// Returns the time since the first of the consecutive timeouts.
+    pub fn handle_timeout(&mut self, now: Time) -> Duration {
+        if self.timeout_count == 0 {
+            self.first_timeout_at = now;
+            self.handle_loss(now);
+        }
+        self.window = MIN_WINDOW_BYTES;
+        self.timeout_count += 1;
+        self.retransmit_at = None;
+        now - self.first_timeout_at
+    }
+}

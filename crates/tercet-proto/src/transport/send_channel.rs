@@ -1,0 +1,151 @@
+//! The sending end of one channel: its unacknowledged bytes and how far they were transmitted.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::packet::PathKind;
+use crate::config::KIB;
+
+/// Smaller writes are copied together; larger ones are kept by reference.
+const MIN_SHARED_BYTES: usize = 16 * KIB;
+
+/// Byte counts of one or more channels.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Backlog {
+    pub unacknowledged: usize,
+    pub unsent: usize,
+    /// Bytes that were sent only in datagrams.
+    pub in_datagrams: usize,
+}
+
+impl Backlog {
+    pub(super) fn on_connection(self) -> usize {
+        self.unacknowledged - self.unsent - self.in_datagrams
+    }
+
+    /// Updates a total after one of its parts changed from `before` to `after`.
+    pub(super) fn replace(&mut self, before: Self, after: Self) {
+        self.unacknowledged = self.unacknowledged + after.unacknowledged - before.unacknowledged;
+        self.unsent = self.unsent + after.unsent - before.unsent;
+        self.in_datagrams = self.in_datagrams + after.in_datagrams - before.in_datagrams;
+    }
+}
+
+/// The offsets satisfy `acknowledged <= reliable <= sent <= end`.
+#[derive(Default)]
+pub(super) struct SendChannel {
+    /// Buffers with their start offsets, followed by `tail`.
+    chunks: VecDeque<(u64, Bytes)>,
+    tail: Vec<u8>,
+    pub acknowledged: u64,
+    /// Earlier bytes are acknowledged or on the current connection, so no timer resends them.
+    pub reliable: u64,
+    sent: u64,
+    pub end: u64,
+    /// Bytes that the receiver reported missing. Its end stays, so that each gap is resent once.
+    repair: Range<u64>,
+    pub is_scheduled: bool,
+}
+
+impl SendChannel {
+    pub fn backlog(&self) -> Backlog {
+        Backlog {
+            unacknowledged: (self.end - self.acknowledged) as usize,
+            unsent: (self.end - self.sent) as usize,
+            in_datagrams: (self.sent - self.reliable) as usize,
+        }
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.sent < self.end || !self.repair.is_empty()
+    }
+
+    pub fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let length = self.tail.len();
+        self.tail.reserve(256);
+        encode(&mut self.tail);
+        self.end += (self.tail.len() - length) as u64;
+    }
+
+    pub fn write(&mut self, bytes: Bytes) {
+        if bytes.len() < MIN_SHARED_BYTES {
+            return self.write_with(|tail| tail.extend_from_slice(&bytes));
+        }
+        self.freeze_tail();
+        let start = self.end;
+        self.end += bytes.len() as u64;
+        self.chunks.push_back((start, bytes));
+    }
+
+    /// Returns at most `max_length` bytes from `offset`, which is in `acknowledged..end`.
+    pub fn read(&mut self, offset: u64, max_length: usize) -> Bytes {
+        if offset >= self.end - self.tail.len() as u64 {
+            self.freeze_tail();
+        }
+        let (start, chunk) = &self.chunks[self.chunks.partition_point(|&(start, _)| start <= offset) - 1];
+        let index = (offset - start) as usize;
+        chunk.slice(index..chunk.len().min(index + max_length))
+    }
+
+    /// Marks the next bytes as sent on `path`. A connection repeats bytes that are only in
+    /// datagrams, so that what it carries never has a gap.
+    pub fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, Bytes)> {
+        let range = match path {
+            PathKind::Connection => self.reliable..self.end,
+            PathKind::Datagram if self.repair.is_empty() => self.sent..self.end,
+            PathKind::Datagram => self.repair.clone(),
+        };
+        if range.is_empty() {
+            return None;
+        }
+        let bytes = self.read(range.start, max_length.min((range.end - range.start) as usize));
+        let end = range.start + bytes.len() as u64;
+        self.sent = self.sent.max(end);
+        self.repair.start = self.repair.start.max(end);
+        if path == PathKind::Connection {
+            self.reliable = end;
+        }
+        Some((range.start, bytes))
+    }
+
+    /// Frees the bytes before `offset`. Returns whether `gap` reports a new loss.
+    pub fn acknowledge(&mut self, offset: u64, gap: u64) -> bool {
+        if !(self.acknowledged..=self.end).contains(&offset) {
+            return false;
+        }
+        if offset > self.end - self.tail.len() as u64 {
+            self.freeze_tail();
+        }
+        self.acknowledged = offset;
+        self.reliable = self.reliable.max(offset);
+        self.sent = self.sent.max(offset);
+        self.repair.start = self.repair.start.max(offset);
+        while self.chunks.pop_front_if(|(start, chunk)| *start + chunk.len() as u64 <= offset).is_some() {}
+
+        let is_loss = gap > 0 && self.reliable == offset && offset < self.sent && offset >= self.repair.end;
+        if is_loss {
+            self.repair = offset..offset.saturating_add(gap).min(self.sent);
+        }
+        is_loss
+    }
+
+    /// Marks the bytes that are in flight on `path` as unsent.
+    pub fn rewind(&mut self, path: PathKind) {
+        if path == PathKind::Connection {
+            if self.reliable == self.acknowledged {
+                return;
+            }
+            self.reliable = self.acknowledged;
+        }
+        self.sent = self.reliable;
+        self.repair = 0..0;
+    }
+
+    fn freeze_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.chunks.push_back((self.end - self.tail.len() as u64, std::mem::take(&mut self.tail).into()));
+        }
+    }
+}

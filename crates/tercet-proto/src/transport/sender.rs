@@ -1,0 +1,99 @@
+//! The outgoing channels of a session: messages first, then streams in round-robin order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::packet::{ChannelId, PathKind, Segment};
+use super::send_channel::{Backlog, SendChannel};
+
+#[derive(Default)]
+pub(super) struct Sender {
+    pub messages: SendChannel,
+    streams: BTreeMap<ChannelId, Box<SendChannel>>,
+    /// Streams with data to send.
+    schedule: VecDeque<ChannelId>,
+    pub stream_backlog: Backlog,
+    /// The message offset by which every open stream was announced.
+    pub announcement_end: u64,
+}
+
+impl Sender {
+    /// Opens a channel whose announcement was just written.
+    pub fn open(&mut self, channel: ChannelId) {
+        self.streams.insert(channel, Box::default());
+        self.announcement_end = self.messages.end;
+    }
+
+    pub fn close(&mut self, channel: ChannelId) {
+        if let Some(stream) = self.streams.remove(&channel) {
+            self.stream_backlog.replace(stream.backlog(), Backlog::default());
+            self.trim_schedule();
+        }
+    }
+
+    pub fn has_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    pub fn has_stream_data(&self) -> bool {
+        !self.schedule.is_empty()
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        let mut total = self.stream_backlog;
+        total.replace(Backlog::default(), self.messages.backlog());
+        total
+    }
+
+    pub fn get_stream_backlog(&self, channel: ChannelId) -> Backlog {
+        self.streams.get(&channel).map(|stream| stream.backlog()).unwrap_or_default()
+    }
+
+    /// Applies `change` to an open channel, and keeps the totals and the schedule consistent.
+    pub fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut SendChannel) -> T) -> Option<T> {
+        if channel == ChannelId::MESSAGES {
+            return Some(change(&mut self.messages));
+        }
+        let stream = self.streams.get_mut(&channel)?;
+        let before = stream.backlog();
+        let output = change(stream);
+        self.stream_backlog.replace(before, stream.backlog());
+        if stream.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
+            self.schedule.push_back(channel);
+        }
+        self.trim_schedule();
+        Some(output)
+    }
+
+    pub fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<Segment> {
+        let (offset, bytes) = self.messages.take(path, max_length)?;
+        Some(Segment { channel: ChannelId::MESSAGES, offset, bytes })
+    }
+
+    pub fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<Segment> {
+        let channel = self.schedule.pop_front()?;
+        let (offset, bytes) = self.update(channel, |stream| {
+            stream.is_scheduled = false;
+            stream.take(path, max_length)
+        })??;
+        Some(Segment { channel, offset, bytes })
+    }
+
+    pub fn rewind(&mut self, path: PathKind) {
+        self.messages.rewind(path);
+        for channel in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.update(channel, |stream| stream.rewind(path));
+        }
+    }
+
+    /// Restores the invariant that the first scheduled stream has data.
+    fn trim_schedule(&mut self) {
+        while let Some(channel) = self.schedule.front() {
+            match self.streams.get_mut(channel) {
+                Some(stream) if stream.has_data() => return,
+                Some(stream) => stream.is_scheduled = false,
+                None => {}
+            }
+            self.schedule.pop_front();
+        }
+    }
+}

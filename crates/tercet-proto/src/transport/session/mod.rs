@@ -1,0 +1,255 @@
+//! An established session: its state and its timers.
+
+mod receive;
+mod transmit;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Context;
+use super::clock::PeerClock;
+use super::handshake::Agreement;
+use super::keys::KeySchedule;
+use super::lease::Lease;
+use super::packet::{ChannelId, PathKind, Segment};
+use super::path::{ConnectionPath, ConnectionState, DatagramPath};
+use super::receiver::Receiver;
+use super::recovery::Recovery;
+use super::sender::Sender;
+use crate::config::KIB;
+use crate::crypto::{TAG_BYTES, Tag};
+use crate::time::Timer;
+use crate::wire::Wire;
+use crate::{SessionError, SessionId, Time};
+
+/// A backlog of this size asks for a connection.
+pub(crate) const BULK_BYTES: usize = 64 * KIB;
+/// Streams that wait for a connection send this much in datagrams in each interval, so that
+/// waiting for a turn causes no timeout.
+const STREAM_QUOTA_BYTES: usize = 8 * KIB;
+const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
+/// The datagram path counts as blocked after timeouts for this long, or after this many pings.
+const BLOCKED_AFTER: Duration = Duration::from_millis(400);
+const BLOCKED_AFTER_PINGS: u32 = 3;
+
+pub(super) struct Session {
+    id: SessionId,
+    remote_id: SessionId,
+    pub is_initiator: bool,
+    /// The source of the latest fresh packet.
+    pub remote_address: SocketAddr,
+    pub remote_reset_token: Tag,
+    /// A responder's second handshake message, which precedes its packets until one is answered.
+    pub response: Option<Bytes>,
+    /// Identifies copies of the first handshake message at a responder.
+    pub initiation_fingerprint: Option<Tag>,
+
+    pub send_keys: KeySchedule,
+    pub receive_keys: KeySchedule,
+    next_packet_number: u64,
+    /// For each `PathKind`, the lowest packet number that is fresh.
+    fresh_packet_numbers: [u64; 2],
+
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub recovery: Recovery,
+    pub clock: PeerClock,
+    pub lease: Lease,
+    pub datagram: DatagramPath,
+    pub connection: ConnectionPath,
+    control: PendingControl,
+    /// A message backlog that moved to the connection stays there up to this offset.
+    message_backlog_end: u64,
+    stream_quota: usize,
+    stream_quota_refill_at: Time,
+
+    /// Why the session is closing, and when it stops waiting for acknowledgements.
+    pub closing: Option<Box<(SessionError, Time)>>,
+    pub timer: Timer,
+    pub is_scheduled: bool,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+/// Frames other than data that the next packet carries.
+#[derive(Default)]
+struct PendingControl {
+    /// When acknowledgements and the pong need a packet of their own.
+    reply_at: Option<Time>,
+    replies_on_connection: bool,
+    unacknowledged_bytes: usize,
+    pong: Option<u64>,
+    is_ping_due: bool,
+    /// `DialRequest` at a responder, `DialFailed` at an initiator.
+    is_dial_frame_due: bool,
+    /// The next datagram repairs a loss, so it may exceed the window.
+    is_repair_due: bool,
+}
+
+impl Session {
+    pub fn new(context: &mut Context, agreement: &Agreement, sender: Sender, connection: ConnectionPath) -> Self {
+        let remote = &agreement.remote;
+        let lease_duration = remote.lease_duration.clamp(Duration::from_millis(100), context.config.lease_duration);
+        Self {
+            id: agreement.id,
+            remote_id: remote.session,
+            is_initiator: agreement.is_initiator,
+            remote_address: agreement.source.address,
+            remote_reset_token: remote.reset_token,
+            response: None,
+            initiation_fingerprint: None,
+            send_keys: KeySchedule::new(agreement.send_secret),
+            receive_keys: KeySchedule::new(agreement.receive_secret),
+            next_packet_number: 0,
+            fresh_packet_numbers: [0; 2],
+            sender,
+            receiver: Receiver::default(),
+            recovery: Recovery::new(),
+            clock: PeerClock::new(context.now, remote.clock),
+            lease: Lease::new(context, lease_duration, agreement.is_initiator),
+            datagram: DatagramPath::new(context, None, agreement.source.connection.is_some()),
+            connection,
+            control: PendingControl::default(),
+            message_backlog_end: 0,
+            stream_quota: 0,
+            stream_quota_refill_at: Time::MAX,
+            closing: None,
+            timer: Timer::default(),
+            is_scheduled: false,
+            bytes_sent: 0,
+            bytes_received: 0,
+        }
+    }
+
+    /// A blocked path is still tried until a connection replaces it.
+    pub fn uses_datagrams(&self) -> bool {
+        self.datagram.address.is_some() && !(self.datagram.is_blocked && self.connection.is_validated())
+    }
+
+    pub fn needs_connection(&self) -> bool {
+        let is_peer_silent = self.sender.backlog().unacknowledged > 0 || self.lease.unanswered_ping_count > 0;
+        let is_needed = (is_peer_silent && !self.datagram.is_working())
+            || self.sender.stream_backlog.unacknowledged >= BULK_BYTES
+            || self.sender.messages.backlog().unsent >= BULK_BYTES
+            || self.connection.is_dial_requested;
+        // A replayed first message must not make the responder dial.
+        is_needed && self.response.is_none()
+    }
+
+    /// Whether evicting the connection would interrupt nothing.
+    pub fn is_idle(&self) -> bool {
+        !(self.sender.has_streams() || self.receiver.has_streams() || self.sender.messages.has_data())
+    }
+
+    /// Returns whether to dial now. A responder that cannot dial asks the initiator to.
+    pub fn poll_dial(&mut self, context: &mut Context) -> bool {
+        let path = &self.connection;
+        if path.state != ConnectionState::Absent || context.now < path.next_dial_at || !self.needs_connection() {
+            return false;
+        }
+        let can_dial = !path.addresses.is_empty();
+        if !can_dial {
+            self.connection.record_dial_failure(context);
+        }
+        self.control.is_dial_frame_due |= !self.is_initiator && self.connection.dial_failure_count > 0;
+        can_dial
+    }
+
+    pub fn detach_connection(&mut self, context: &mut Context) {
+        if self.connection.is_validated() && !self.is_initiator {
+            // The initiator redials first, so that the two dials do not cross.
+            self.connection.next_dial_at = context.now + 3 * self.recovery.round_trip + Duration::from_millis(2);
+        }
+        self.connection.detach(context);
+        self.connection.is_unavailable |= self.is_initiator && self.connection.has_failed_repeatedly();
+        self.sender.rewind(PathKind::Connection);
+    }
+
+    /// Makes the next poll send a packet, which repeats the response of an unconfirmed session.
+    pub fn request_packet(&mut self, now: Time) {
+        self.control.reply_at = Some(now);
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
+            context.counters.retransmissions += 1;
+            self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= BLOCKED_AFTER.min(self.lease.duration / 8);
+            self.sender.rewind(PathKind::Datagram);
+        }
+        if self.lease.next_ping_at() <= now {
+            self.datagram.is_blocked |= self.lease.unanswered_ping_count >= BLOCKED_AFTER_PINGS;
+            self.lease.record_ping(context);
+            if self.uses_datagrams() {
+                self.control.is_ping_due = true;
+            } else {
+                self.connection.is_ping_due = true;
+            }
+        }
+        if self.stream_quota_refill_at <= now {
+            (self.stream_quota, self.stream_quota_refill_at) = (STREAM_QUOTA_BYTES, Time::MAX);
+        }
+    }
+
+    /// Starts and stops the timers for the current backlog, and returns the earliest deadline.
+    pub fn update_timers(&mut self, context: &mut Context) -> Time {
+        let (now, backlog) = (context.now, self.sender.backlog());
+        if backlog.in_datagrams > 0 {
+            self.recovery.start_timer(context);
+        } else {
+            self.recovery.retransmit_at = None;
+        }
+        if self.connection.is_validated() && (backlog.on_connection() > 0 || self.connection.is_ping_unanswered) {
+            self.connection.start_stall_timer(context);
+        } else {
+            self.connection.stall_at = None;
+        }
+        if self.sender.messages.backlog().unacknowledged > 0 {
+            self.lease.unacknowledged_since.get_or_insert(now);
+        }
+        if self.sender.has_stream_data() && !self.connection.is_validated() && !self.sends_streams_in_datagrams() {
+            self.stream_quota_refill_at = self.stream_quota_refill_at.min(now + STREAM_QUOTA_INTERVAL);
+        } else if self.connection.is_validated() {
+            (self.stream_quota, self.stream_quota_refill_at) = (0, Time::MAX);
+        }
+
+        // These take effect in a poll. One that is already due waits for a path, not for a timer.
+        let is_dial_pending = self.connection.state == ConnectionState::Absent && self.needs_connection();
+        let poll_deadlines = [
+            self.control.reply_at,
+            is_dial_pending.then_some(self.connection.next_dial_at),
+            self.needs_challenge().then_some(self.datagram.next_challenge_at),
+        ];
+        let deadlines =
+            [self.recovery.retransmit_at, self.connection.stall_at, self.closing.as_ref().map(|closing| closing.1)];
+        let earliest = self.lease.expiry().min(self.lease.next_ping_at()).min(self.stream_quota_refill_at);
+        let earliest = deadlines.into_iter().flatten().fold(earliest, Time::min);
+        poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now).fold(earliest, Time::min)
+    }
+
+    /// Seals the unacknowledged message bytes before `end`, if there are between 1 and `max_length`.
+    pub fn seal_wormhole(&mut self, serial: u64, end: u64, max_length: usize) -> Option<Vec<u8>> {
+        let mut offset = self.sender.messages.acknowledged;
+        if end <= offset || end - offset > max_length as u64 {
+            return None;
+        }
+        let mut sealed = offset.encode_to_vec();
+        while offset < end {
+            let bytes = self.sender.messages.read(offset, (end - offset) as usize);
+            sealed.extend_from_slice(&bytes);
+            offset += bytes.len() as u64;
+        }
+        let mut tag = [0; TAG_BYTES];
+        self.send_keys.derive_wormhole_key(serial).seal(serial, &mut sealed, 0, &[], &mut tag);
+        sealed.extend(tag);
+        Some(sealed)
+    }
+
+    pub fn open_wormhole(&self, serial: u64, mut sealed: Vec<u8>) -> Option<Segment> {
+        let mut plaintext = self.receive_keys.derive_wormhole_key(serial).open(serial, &mut sealed, 0)?;
+        let offset = u64::decode(&mut plaintext).ok()?;
+        Some(Segment { channel: ChannelId::MESSAGES, offset, bytes: Bytes::copy_from_slice(plaintext) })
+    }
+}
