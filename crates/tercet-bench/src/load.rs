@@ -1,0 +1,243 @@
+//! Load generation, identical for every system. Any failed or incorrect operation fails the run.
+
+use std::{any::Any, cell::RefCell, rc::Rc, time::Duration};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use procfs::process::{FDTarget, Process};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::{JoinSet, spawn_local, yield_now},
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    metric::Latencies,
+    process::StartBarrier,
+    systems::{
+        Client, Operation, Target, capnp::CapnpClient, floor_tcp::TcpClient, floor_udp::UdpClient, tarpc::BenchClient,
+        tercet::TercetClient, tls::TlsTarget, tonic::TonicClient,
+    },
+};
+
+const WARM_UP_DURATION: Duration = Duration::from_millis(200);
+const MAX_CONCURRENT_CONNECTS: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Load {
+    pub peer_count: usize,
+    pub operation: Operation,
+    pub schedule: Schedule,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Schedule {
+    /// Each peer keeps `concurrency` operations in flight. With `busy_poll` the generator never sleeps, so the host
+    /// does not pay for waking it, as it would not for a peer on another machine.
+    ClosedLoop { concurrency: usize, duration: Duration, busy_poll: bool },
+    /// Each peer starts an operation every `interval`. Latency counts from the scheduled time.
+    OpenLoop { interval: Duration, duration: Duration },
+    /// The peers make their first contact at times spread evenly over `window`, and perform one operation each.
+    FirstContact { window: Duration },
+    /// Each peer performs one operation, stays idle for `duration` and then makes a small call.
+    Idle { duration: Duration },
+}
+
+/// The part of a load that one process generates.
+#[derive(Serialize, Deserialize)]
+pub struct Generator {
+    pub load: Load,
+    pub target: Target,
+    pub peer_indexes: Vec<usize>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Completed calls, streams or references of each peer.
+    pub operation_counts: Vec<u64>,
+    pub byte_count: u64,
+    pub latencies: Latencies,
+    /// TCP connections that were open at the end of an idle period.
+    pub idle_connection_count: usize,
+}
+
+impl Report {
+    pub fn merge(mut self, other: Self) -> Self {
+        self.operation_counts.extend(other.operation_counts);
+        self.byte_count += other.byte_count;
+        self.latencies.merge(&other.latencies);
+        self.idle_connection_count += other.idle_connection_count;
+        self
+    }
+}
+
+impl Generator {
+    /// Runs the load. Returns the report and the clients, which stay connected until they are dropped.
+    pub async fn run(&self, barrier: StartBarrier) -> Result<(Report, Box<dyn Any>)> {
+        let ticket_count = self.peer_indexes.len() + 1;
+        let create_dialers = |target: &TlsTarget| anyhow::Ok(vec![target.create_dialer()?; ticket_count]);
+        match &self.target {
+            Target::Tercet(target) => {
+                self.run_with::<TercetClient>(target.issue_tickets(ticket_count).await?, barrier).await
+            }
+            Target::Tonic(target) => self.run_with::<TonicClient>(create_dialers(target)?, barrier).await,
+            Target::Tarpc(target) => self.run_with::<BenchClient>(create_dialers(target)?, barrier).await,
+            Target::Capnp(target) => self.run_with::<CapnpClient>(create_dialers(target)?, barrier).await,
+            Target::TcpFloor(address) => self.run_with::<TcpClient>(vec![*address; ticket_count], barrier).await,
+            Target::UdpFloor(address) => {
+                let tickets = try_join_all((0..ticket_count).map(|_| UdpClient::bind(*address))).await?;
+                self.run_with::<UdpClient>(tickets, barrier).await
+            }
+        }
+    }
+
+    async fn run_with<C: Client>(
+        &self,
+        mut tickets: Vec<C::Ticket>,
+        barrier: StartBarrier,
+    ) -> Result<(Report, Box<dyn Any>)> {
+        // The first contact of a process seeds random number generators on both sides, so an extra peer makes it.
+        connect_client::<C>(tickets.pop().context("no ticket was prepared")?).await?;
+        let recorder = Recorder::new(self.load.operation, tickets.len());
+        if let Schedule::FirstContact { window } = self.load.schedule {
+            barrier.wait().await?;
+            let clients = self.run_first_contacts::<C>(tickets, window, &recorder).await?;
+            return Ok((recorder.report.take(), Box::new(clients)));
+        }
+
+        let clients = stream::iter(tickets).map(connect_client::<C>).buffered(MAX_CONCURRENT_CONNECTS);
+        let clients: Vec<Rc<C>> = clients.try_collect().await?;
+        let warm_up_recorder = Recorder::new(self.load.operation, clients.len());
+        run_closed_loop(&clients, 1, WARM_UP_DURATION, &warm_up_recorder).await?;
+        barrier.wait().await?;
+        match self.load.schedule {
+            Schedule::ClosedLoop { concurrency, duration, busy_poll } => {
+                let poller = busy_poll.then(|| spawn_local(stream::repeat(()).for_each(|()| yield_now())));
+                run_closed_loop(&clients, concurrency, duration, &recorder).await?;
+                poller.inspect(|poller| poller.abort());
+            }
+            Schedule::OpenLoop { interval, duration } => {
+                self.run_open_loop(&clients, interval, duration, &recorder).await?;
+            }
+            Schedule::Idle { duration } => {
+                sleep(duration).await;
+                recorder.report.borrow_mut().idle_connection_count = count_tcp_sockets()?;
+                let recorder = Recorder { operation: Operation::SMALL_CALL, ..recorder.clone() };
+                run_closed_loop(&clients, 1, Duration::ZERO, &recorder).await?;
+            }
+            Schedule::FirstContact { .. } => unreachable!("handled before connecting"),
+        }
+        Ok((recorder.report.take(), Box::new(clients)))
+    }
+
+    async fn run_first_contacts<C: Client>(
+        &self,
+        tickets: Vec<C::Ticket>,
+        window: Duration,
+        recorder: &Recorder,
+    ) -> Result<Vec<C>> {
+        let mut tasks = JoinSet::new();
+        for (index, (ticket, start_time)) in tickets.into_iter().zip(self.spread_over(window)).enumerate() {
+            let recorder = recorder.clone();
+            tasks.spawn_local(async move {
+                sleep_until(start_time).await;
+                let client = C::connect(ticket).await?;
+                recorder.execute(&client, index, start_time).await?;
+                Ok(client)
+            });
+        }
+        join_tasks(tasks).await
+    }
+
+    async fn run_open_loop<C: Client>(
+        &self,
+        clients: &[Rc<C>],
+        interval: Duration,
+        duration: Duration,
+        recorder: &Recorder,
+    ) -> Result<Vec<()>> {
+        let mut tasks = JoinSet::new();
+        for (index, (client, first_time)) in clients.iter().zip(self.spread_over(interval)).enumerate() {
+            let (client, recorder) = (client.clone(), recorder.clone());
+            tasks.spawn_local(async move {
+                for round in 0..duration.div_duration_f64(interval) as u32 {
+                    let start_time = first_time + interval * round;
+                    sleep_until(start_time).await;
+                    recorder.execute(&*client, index, start_time).await?;
+                }
+                Ok(())
+            });
+        }
+        join_tasks(tasks).await
+    }
+
+    /// Returns a time for each peer, such that those of all generators are evenly spaced over the next `window`.
+    fn spread_over(&self, window: Duration) -> impl Iterator<Item = Instant> {
+        let now = Instant::now();
+        self.peer_indexes.iter().map(move |&index| now + window.mul_f64(index as f64 / self.load.peer_count as f64))
+    }
+}
+
+/// Executes operations and accumulates their report.
+#[derive(Clone)]
+struct Recorder {
+    operation: Operation,
+    report: Rc<RefCell<Report>>,
+}
+
+impl Recorder {
+    fn new(operation: Operation, client_count: usize) -> Self {
+        let report = Report { operation_counts: vec![0; client_count], ..Report::default() };
+        Self { operation, report: Rc::new(report.into()) }
+    }
+
+    /// Executes one operation whose latency counts from `start_time`, and returns its completion time.
+    async fn execute(&self, client: &impl Client, client_index: usize, start_time: Instant) -> Result<Instant> {
+        client.execute(self.operation, rand::random::<u32>().into()).await?;
+        let end_time = Instant::now();
+        let mut report = self.report.borrow_mut();
+        report.operation_counts[client_index] += self.operation.count_items();
+        report.byte_count += self.operation.count_bytes();
+        report.latencies.record(end_time - start_time);
+        Ok(end_time)
+    }
+}
+
+/// Connects and makes one call, since some systems connect lazily.
+async fn connect_client<C: Client>(ticket: C::Ticket) -> Result<Rc<C>> {
+    let client = C::connect(ticket).await?;
+    client.execute(Operation::SMALL_CALL, 0).await?;
+    Ok(Rc::new(client))
+}
+
+/// Runs `concurrency` loops on each client. Each loop performs at least one operation.
+async fn run_closed_loop<C: Client>(
+    clients: &[Rc<C>],
+    concurrency: usize,
+    duration: Duration,
+    recorder: &Recorder,
+) -> Result<Vec<()>> {
+    let end_time = Instant::now() + duration;
+    let mut tasks = JoinSet::new();
+    for (index, client) in clients.iter().enumerate().cycle().take(clients.len() * concurrency) {
+        let (client, recorder) = (client.clone(), recorder.clone());
+        tasks.spawn_local(async move {
+            while recorder.execute(&*client, index, Instant::now()).await? < end_time {}
+            Ok(())
+        });
+    }
+    join_tasks(tasks).await
+}
+
+/// Returns the results of all `tasks`, or the first error.
+async fn join_tasks<T: 'static>(mut tasks: JoinSet<Result<T>>) -> Result<Vec<T>> {
+    stream::poll_fn(|context| tasks.poll_join_next(context)).map(|result| result?).try_collect().await
+}
+
+/// Counts this process's TCP sockets, as the kernel reports them.
+fn count_tcp_sockets() -> Result<usize> {
+    let process = Process::myself()?;
+    let sockets = [process.tcp()?, process.tcp6().unwrap_or_default()].concat();
+    let is_tcp = |inode| sockets.iter().any(|socket| socket.inode == inode);
+    Ok(process.fd()?.flatten().filter(|fd| matches!(fd.target, FDTarget::Socket(inode) if is_tcp(inode))).count())
+}

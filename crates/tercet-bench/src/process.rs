@@ -1,0 +1,164 @@
+//! Child processes of this executable, pinned to cores and controlled by JSON lines on their standard streams.
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    process::{self, ChildStdin, ChildStdout, Command, ExitCode, Stdio},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use nix::{
+    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+    sys::resource::{Resource, getrlimit, setrlimit},
+    unistd::Pid,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::{runtime, sync::oneshot, task::LocalSet};
+
+use crate::{
+    delay,
+    load::Generator,
+    systems::{self, Host, Network},
+    trial::Task,
+};
+
+/// A run that takes longer than this has hung; SIGALRM then ends it.
+const RUN_TIMEOUT_SECONDS: u32 = 240;
+
+/// The job of a child process.
+#[derive(Serialize, Deserialize)]
+pub enum Role {
+    /// Runs `task`, on a delayed path if `round_trip` is set, and sends its measurement.
+    Coordinator { task: Task, round_trip: Option<Duration> },
+    /// Sends its `Target`, then serves.
+    Host(Box<Host>),
+    /// Prepares its load, synchronizes with the coordinator, runs the load and sends a `Report`.
+    Generator(Box<Generator>),
+}
+
+/// A running child process. It is killed when dropped, and exits when its parent does.
+pub struct Child {
+    process: process::Child,
+    input: ChildStdin,
+    output: BufReader<ChildStdout>,
+}
+
+impl Child {
+    pub fn spawn(role: Role, cores: &[usize]) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        let mut process = command.arg("--child").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let input = process.stdin.take().expect("stdin is piped");
+        let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
+        let mut child = Self { process, input, output };
+        child.send(&(role, cores))?;
+        Ok(child)
+    }
+
+    pub fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        write_message(&mut self.input, message)
+    }
+
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut line = String::new();
+        if self.output.read_line(&mut line)? == 0 {
+            bail!("child process {} ended with {}", self.process.id(), self.process.wait()?);
+        }
+        Ok(serde_json::from_str(&line)?)
+    }
+
+    /// Returns the user and kernel CPU time of all threads.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
+        Ok(nix::time::clock_getcpuclockid(Pid::from_raw(self.process.id() as i32))?.now()?.into())
+    }
+
+    pub fn read_resident_bytes(&self) -> Result<u64> {
+        let status = procfs::process::Process::new(self.process.id() as i32)?.status()?;
+        Ok(status.rssanon.context("the host process has exited")? * 1024)
+    }
+}
+
+/// A generator's side of the barrier that separates preparation from measurement.
+pub struct StartBarrier(oneshot::Receiver<()>);
+
+impl StartBarrier {
+    pub async fn wait(self) -> Result<()> {
+        send_to_parent(&())?;
+        Ok(self.0.await?)
+    }
+}
+
+/// Returns the cores on which this process may run.
+pub fn list_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(Pid::this())?;
+    Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())
+}
+
+/// Runs `future` on a new runtime, which is single-threaded if `thread_count` is 1.
+pub fn block_on<T>(thread_count: usize, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut builder =
+        if thread_count == 1 { runtime::Builder::new_current_thread() } else { runtime::Builder::new_multi_thread() };
+    LocalSet::new().block_on(&builder.worker_threads(thread_count).enable_all().build()?, future)
+}
+
+/// The entry point of a child process.
+pub fn run_child() -> Result<ExitCode> {
+    let line = std::io::stdin().lines().next().context("standard input has no role")??;
+    let (role, cores): (Role, Vec<usize>) = serde_json::from_str(&line)?;
+    pin_to_cores(&cores)?;
+    match role {
+        Role::Coordinator { task, round_trip } => {
+            nix::unistd::alarm::set(RUN_TIMEOUT_SECONDS);
+            set_descriptor_limit(None)?;
+            let network = round_trip.map_or(Ok(Network::LOOPBACK), delay::create_delayed_network)?;
+            watch_parent();
+            send_to_parent(&task.measure(network, &cores)?)?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Role::Host(host) => block_on(cores.len(), async {
+            watch_parent();
+            set_descriptor_limit(host.descriptor_limit)?;
+            send_to_parent(&systems::start_host(&host).await?)?;
+            std::future::pending().await
+        }),
+        Role::Generator(generator) => block_on(1, async {
+            // The clients stay connected until the coordinator has read the host's memory use.
+            let (report, _clients) = generator.run(watch_parent()).await?;
+            send_to_parent(&report)?;
+            std::future::pending().await
+        }),
+    }
+}
+
+/// Starts a thread that opens the barrier at the parent's next line, and ends this process when the parent exits.
+fn watch_parent() -> StartBarrier {
+    let (sender, receiver) = oneshot::channel();
+    thread::spawn(move || {
+        let mut lines = std::io::stdin().lines();
+        if lines.next().is_some() && sender.send(()).is_ok() {
+            lines.next();
+        }
+        process::exit(0)
+    });
+    StartBarrier(receiver)
+}
+
+fn pin_to_cores(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    Ok(sched_setaffinity(Pid::this(), &set)?)
+}
+
+/// Sets the soft limit on open files to `limit`, or to the hard limit if `limit` is `None`.
+fn set_descriptor_limit(limit: Option<u64>) -> Result<()> {
+    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, limit.unwrap_or(hard_limit), hard_limit)?)
+}
+
+fn send_to_parent(message: &impl Serialize) -> Result<()> {
+    write_message(&mut std::io::stdout(), message)
+}
+
+fn write_message(writer: &mut impl Write, message: &impl Serialize) -> Result<()> {
+    Ok(writer.write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+}

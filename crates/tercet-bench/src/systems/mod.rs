@@ -1,0 +1,200 @@
+//! The measured systems behind one interface.
+
+pub mod capnp;
+mod cipher;
+pub mod floor_tcp;
+pub mod floor_udp;
+pub mod tarpc;
+pub mod tercet;
+pub mod tls;
+pub mod tonic;
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+};
+
+use anyhow::{Error, Result, anyhow};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    task::spawn_local,
+};
+
+use crate::pattern;
+
+pub const SMALL_CALL_BYTES: usize = 64;
+/// Calls in flight for each transfer of a system that has no streams.
+const CHUNKS_IN_FLIGHT: usize = 8;
+const LISTEN_BACKLOG: u32 = 8192;
+
+#[derive(Clone, Copy, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum System {
+    Tercet,
+    Tonic,
+    Tarpc,
+    Capnp,
+    #[strum(to_string = "floor")]
+    UdpFloor,
+    #[strum(to_string = "floor")]
+    TcpFloor,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// A call whose reply equals its request.
+    Echo { byte_count: usize },
+    /// `count` small calls in one record.
+    EchoBatch { count: usize },
+    /// An echo of a binary tree of structs.
+    EchoTree { struct_count: u64 },
+    /// A stream to the host.
+    Upload { byte_count: u64 },
+    /// A stream from the host.
+    Download { byte_count: u64 },
+    /// Creates `count` objects on the host and gives them in one message to a third node, which calls each.
+    GiveReferences { count: usize },
+    /// Creates `count` objects on the host and keeps the references.
+    HoldReferences { count: usize },
+}
+
+impl Operation {
+    pub const SMALL_CALL: Self = Self::Echo { byte_count: SMALL_CALL_BYTES };
+
+    pub fn count_items(self) -> u64 {
+        match self {
+            Self::EchoBatch { count } | Self::GiveReferences { count } | Self::HoldReferences { count } => count as u64,
+            _ => 1,
+        }
+    }
+
+    pub fn count_bytes(self) -> u64 {
+        match self {
+            Self::Upload { byte_count } | Self::Download { byte_count } => byte_count,
+            _ => 0,
+        }
+    }
+
+    fn reject(self, system: System) -> Error {
+        anyhow!("system {system} does not support the operation {self:?}")
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Network {
+    pub bind_ip: Ipv4Addr,
+    /// The address at which peers reach a socket that is bound to `bind_ip`.
+    pub advertised_ip: Ipv4Addr,
+}
+
+impl Network {
+    pub const LOOPBACK: Self = Self { bind_ip: Ipv4Addr::LOCALHOST, advertised_ip: Ipv4Addr::LOCALHOST };
+
+    pub fn translate_address(self, bound_address: SocketAddr) -> SocketAddr {
+        (self.advertised_ip, bound_address.port()).into()
+    }
+}
+
+/// The settings of a host process.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Host {
+    pub system: System,
+    pub network: Network,
+    pub descriptor_limit: Option<u64>,
+    /// Tercet only: the configuration of each node.
+    pub config: ::tercet::Config,
+    /// Tercet only: the number of nodes in the process.
+    pub node_count: usize,
+    /// tonic only: the host to which uploads are forwarded.
+    pub relay_target: Option<Target>,
+}
+
+impl Host {
+    pub fn new(system: System) -> Self {
+        let config = ::tercet::Config::default();
+        Self { system, network: Network::LOOPBACK, descriptor_limit: None, config, node_count: 1, relay_target: None }
+    }
+}
+
+/// What a client needs to reach a host.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Target {
+    Tercet(tercet::TercetTarget),
+    Tonic(tls::TlsTarget),
+    Tarpc(tls::TlsTarget),
+    Capnp(tls::TlsTarget),
+    UdpFloor(SocketAddr),
+    TcpFloor(SocketAddr),
+}
+
+/// One peer of a host, with its own socket.
+pub trait Client: Sized + 'static {
+    /// What a peer has before its first contact: an identity and credentials.
+    type Ticket: 'static;
+
+    async fn connect(ticket: Self::Ticket) -> Result<Self>;
+    /// Performs `operation` and checks the result. `call_id` selects the payload.
+    async fn execute(&self, operation: Operation, call_id: u64) -> Result<()>;
+}
+
+/// The implementation of the `invoke` method of a `Framework`.
+pub type Handler = Arc<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>;
+
+/// An RPC framework without references, on which the handoff of signed tokens is built.
+pub trait Framework: Clone + Send + Sync + 'static {
+    /// Starts a server whose `invoke` method runs `handler`.
+    fn serve_handler(network: Network, handler: Handler) -> Result<tls::Dialer>;
+    fn dial(dialer: tls::Dialer) -> impl Future<Output = Result<Self>> + Send;
+    fn invoke_handler(&self, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
+}
+
+/// Starts serving on the current runtime.
+pub async fn start_host(host: &Host) -> Result<Target> {
+    Ok(match host.system {
+        System::Tercet => Target::Tercet(tercet::start_host(host).await?),
+        System::Tonic => Target::Tonic(tonic::start_host(host).await?),
+        System::Tarpc => Target::Tarpc(tarpc::start_host(host.network, None)?),
+        System::Capnp => Target::Capnp(capnp::start_host(host.network)?),
+        System::UdpFloor => Target::UdpFloor(floor_udp::start_host(host.network)?),
+        System::TcpFloor => Target::TcpFloor(serve_tcp(host.network, floor_tcp::serve_connection)?),
+    })
+}
+
+/// Listens on a free port and runs `serve` for each connection. A connection's errors surface at its client.
+fn serve_tcp<F>(network: Network, serve: impl Fn(TcpStream) -> F + 'static) -> Result<SocketAddr>
+where
+    F: Future<Output = Result<()>> + 'static,
+{
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    socket.bind((network.bind_ip, 0).into())?;
+    let listener = socket.listen(LISTEN_BACKLOG)?;
+    let address = network.translate_address(listener.local_addr()?);
+    spawn_local(async move {
+        loop {
+            let (stream, _) = listener.accept().await.expect("accepting a connection failed");
+            spawn_local(serve(stream));
+        }
+    });
+    Ok(address)
+}
+
+async fn connect_tcp(address: SocketAddr) -> Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// Emulates a stream of `byte_count` bytes with calls. `transfer` takes a chunk's offset and returns its end offset.
+async fn transfer_chunks(byte_count: u64, transfer: impl AsyncFn(u64) -> Result<u64>) -> Result<()> {
+    let check_transfer = async |offset| {
+        pattern::check_length(transfer(offset).await?, byte_count.min(offset + pattern::CHUNK_BYTES as u64))
+    };
+    stream::iter(pattern::list_offsets(byte_count))
+        .map(Ok)
+        .try_for_each_concurrent(CHUNKS_IN_FLIGHT, &check_transfer)
+        .await
+}

@@ -1,0 +1,206 @@
+//! Tercet through its public typed API. Each client is a node with its own key and socket, and redeems a certificate.
+
+use std::{cell::RefCell, net::SocketAddr, time::Duration};
+
+use anyhow::{Error, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all};
+use serde::{Deserialize, Serialize};
+use tercet::{ByteStream, Certificate, Config, Context, Node, Remote, Uri};
+use tokio::sync::OnceCell;
+
+use super::{Client, Host, Network, Operation, SMALL_CALL_BYTES, System};
+use crate::{handoff::read_clock_ns, pattern};
+
+const MAX_REFERENCES_PER_REPLY: usize = 1000;
+
+#[tercet::interface]
+pub trait Bench {
+    async fn echo(&self, data: Bytes) -> Bytes;
+    async fn echo_tree(&self, tree: Tree) -> Tree;
+    /// Checks `data` and returns its length.
+    async fn upload(&self, data: ByteStream) -> Result<u64, String>;
+    async fn download(&self, byte_count: u64) -> ByteStream;
+    async fn create_object(&self, context: Context) -> BenchRef;
+    async fn create_objects(&self, context: Context, count: usize) -> Vec<BenchRef>;
+    /// Calls each of `targets`, and returns the time of the last result.
+    async fn assign(&self, targets: Vec<BenchRef>) -> Result<u64, String>;
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Tree {
+    id: u64,
+    name: String,
+    children: Vec<Tree>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TercetTarget {
+    /// One URI for each node of the host process.
+    uris: Vec<String>,
+    lease_duration: Duration,
+}
+
+pub struct Ticket {
+    node: Node,
+    certificate: Certificate,
+    /// Keeps the giver's session open, as a scheduler would.
+    giver: (Node, BenchRef),
+}
+
+pub struct TercetClient {
+    node: Node,
+    reference: BenchRef,
+    _giver: (Node, BenchRef),
+    /// The third node of `Operation::GiveReferences`.
+    recipient: OnceCell<BenchRef>,
+    held_references: RefCell<Vec<BenchRef>>,
+}
+
+pub async fn start_host(host: &Host) -> Result<TercetTarget> {
+    let uris = try_join_all((0..host.node_count).map(|_| start_service(host.network, host.config.clone()))).await?;
+    Ok(TercetTarget { uris: uris.iter().map(Uri::expose).collect(), lease_duration: host.config.lease_duration })
+}
+
+/// Starts a node that serves until the runtime ends, and returns the URI of its `Bench` object.
+async fn start_service(network: Network, config: Config) -> Result<Uri> {
+    let mut builder = Node::builder().config(config);
+    let mut address = SocketAddr::from((network.bind_ip, 0));
+    if network.advertised_ip != network.bind_ip {
+        // The advertised address must name the port before the node binds it.
+        address = std::net::TcpListener::bind(address)?.local_addr()?;
+        builder = builder.advertise(network.translate_address(address).into());
+    }
+    let node = builder.listen(address).start().await?;
+    let uri = node.publish("bench", &BenchRef::new(&node, Service))?;
+    std::mem::forget(node);
+    Ok(uri)
+}
+
+/// Starts a new serving node and connects `node` to it.
+pub async fn connect_to_new_service(node: &Node, network: Network) -> Result<BenchRef> {
+    Ok(node.connect(&start_service(network, Config::default()).await?).await?)
+}
+
+pub async fn check_echo(reference: &BenchRef, call_id: u64, byte_count: usize) -> Result<()> {
+    pattern::check_echo(call_id, byte_count, async |data| Ok(reference.echo(data).await?)).await
+}
+
+struct Service;
+
+impl Bench for Service {
+    async fn echo(&self, data: Bytes) -> Bytes {
+        data
+    }
+
+    async fn echo_tree(&self, tree: Tree) -> Tree {
+        tree
+    }
+
+    async fn upload(&self, data: ByteStream) -> Result<u64, String> {
+        pattern::check_stream(data).await.map_err(|error| error.to_string())
+    }
+
+    async fn download(&self, byte_count: u64) -> ByteStream {
+        generate_stream(byte_count)
+    }
+
+    async fn create_object(&self, context: Context) -> BenchRef {
+        BenchRef::new(context.node(), Service)
+    }
+
+    async fn create_objects(&self, context: Context, count: usize) -> Vec<BenchRef> {
+        (0..count).map(|_| BenchRef::new(context.node(), Service)).collect()
+    }
+
+    async fn assign(&self, targets: Vec<BenchRef>) -> Result<u64, String> {
+        let calls: Vec<_> =
+            targets.iter().zip(0..).map(|(target, id)| check_echo(target, id, SMALL_CALL_BYTES)).collect();
+        try_join_all(calls).await.map_err(|error| error.to_string())?;
+        Ok(read_clock_ns())
+    }
+}
+
+impl TercetTarget {
+    /// Issues `count` certificates: to `count` new nodes for one host, or to one new node for several hosts.
+    pub async fn issue_tickets(&self, count: usize) -> Result<Vec<Ticket>> {
+        let config = Config { lease_duration: self.lease_duration, ..Config::default() };
+        let start_node = || Node::builder().config(config.clone()).start();
+        let giver = start_node().await?;
+        let mut references: Vec<BenchRef> = Vec::new();
+        for uri in &self.uris {
+            references.push(giver.connect(&uri.parse()?).await?);
+        }
+        let mut tickets: Vec<Ticket> = Vec::new();
+        for reference in references.iter().cycle().take(count) {
+            let node = match tickets.first() {
+                Some(ticket) if references.len() > 1 => ticket.node.clone(),
+                _ => start_node().await?,
+            };
+            let certificate = reference.issue_certificate(node.id()).await?;
+            tickets.push(Ticket { node, certificate, giver: (giver.clone(), reference.clone()) });
+        }
+        Ok(tickets)
+    }
+}
+
+impl Client for TercetClient {
+    type Ticket = Ticket;
+
+    async fn connect(Ticket { node, certificate, giver }: Ticket) -> Result<Self> {
+        let reference = node.redeem(certificate);
+        Ok(Self { node, reference, _giver: giver, recipient: OnceCell::new(), held_references: RefCell::default() })
+    }
+
+    async fn execute(&self, operation: Operation, call_id: u64) -> Result<()> {
+        match operation {
+            Operation::Echo { byte_count } => check_echo(&self.reference, call_id, byte_count).await?,
+            Operation::EchoTree { struct_count } => {
+                let tree = generate_tree(call_id, struct_count);
+                ensure!(self.reference.echo_tree(tree.clone()).await? == tree, "call {call_id} returned another tree");
+            }
+            Operation::Upload { byte_count } => {
+                let reply = self.reference.upload(generate_stream(byte_count)).await?;
+                pattern::check_length(reply.map_err(Error::msg)?, byte_count)?;
+            }
+            Operation::Download { byte_count } => {
+                let stream = self.reference.download(byte_count).await?;
+                pattern::check_length(pattern::check_stream(stream).await?, byte_count)?;
+            }
+            Operation::GiveReferences { count } => {
+                let recipient =
+                    self.recipient.get_or_try_init(|| connect_to_new_service(&self.node, Network::LOOPBACK));
+                Box::pin(recipient).await?.assign(self.create_objects(count).await?).await?.map_err(Error::msg)?;
+            }
+            Operation::HoldReferences { count } => {
+                for held_count in (0..count).step_by(MAX_REFERENCES_PER_REPLY) {
+                    let references = self.create_objects(MAX_REFERENCES_PER_REPLY.min(count - held_count)).await?;
+                    check_echo(&references[0], call_id, SMALL_CALL_BYTES).await?;
+                    self.held_references.borrow_mut().extend(references);
+                }
+            }
+            Operation::EchoBatch { .. } => return Err(operation.reject(System::Tercet)),
+        }
+        Ok(())
+    }
+}
+
+impl TercetClient {
+    async fn create_objects(&self, count: usize) -> Result<Vec<BenchRef>> {
+        let references = self.reference.create_objects(count).await?;
+        ensure!(references.len() == count, "the host returned {} references, expected {count}", references.len());
+        Ok(references)
+    }
+}
+
+fn generate_stream(byte_count: u64) -> ByteStream {
+    ByteStream::from_stream(pattern::generate_stream(byte_count).map(Ok))
+}
+
+/// Returns a balanced binary tree of `struct_count` structs, numbered from `id`.
+fn generate_tree(id: u64, struct_count: u64) -> Tree {
+    let left_count = struct_count / 2;
+    let subtrees = [(id + 1, left_count), (id + 1 + left_count, struct_count - 1 - left_count)];
+    let children = subtrees.into_iter().filter(|&(_, count)| count > 0).map(|(id, count)| generate_tree(id, count));
+    Tree { id, name: format!("target-{id}"), children: children.collect() }
+}

@@ -1,0 +1,112 @@
+//! One run: starts a fresh host and its load generators, and measures the host from outside.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    handoff::{self, Handoff},
+    load::{Generator, Load, Report},
+    process::{self, Child, Role},
+    systems::{Host, Network, System, Target},
+};
+
+/// Generator processes for each core of the host, where the machine has that many cores.
+const GENERATORS_PER_HOST_CORE: usize = 8;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    Trial(Box<Trial>),
+    Handoffs { handoff: Handoff, count: usize },
+    IssueCertificates(System),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Trial {
+    pub host: Host,
+    pub host_core_count: usize,
+    pub load: Load,
+    /// A second load on the same host, reported separately.
+    pub resident_load: Option<Load>,
+    /// Whether the measured process only forwards the load to a second host.
+    pub is_relayed: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Measurement {
+    pub wall_time: Duration,
+    /// CPU time of the host, user and kernel.
+    pub cpu_time: Duration,
+    /// Growth of the host's resident memory since before its first peer.
+    pub memory_growth_bytes: u64,
+    pub report: Report,
+    pub resident_report: Report,
+}
+
+impl Task {
+    pub fn measure(self, network: Network, cores: &[usize]) -> Result<Measurement> {
+        match self {
+            Self::Trial(trial) => trial.measure(network, cores),
+            Self::Handoffs { handoff, count } => process::block_on(1, handoff.measure(network, count)),
+            Self::IssueCertificates(system) => process::block_on(1, handoff::measure_certificates(system)),
+        }
+    }
+}
+
+impl Trial {
+    pub fn new(system: System, load: Load) -> Self {
+        Self { host: Host::new(system), host_core_count: 1, load, resident_load: None, is_relayed: false }
+    }
+
+    fn measure(mut self, network: Network, cores: &[usize]) -> Result<Measurement> {
+        let (other_cores, host_cores) = cores.split_at(cores.len() - self.host_core_count);
+        let other_cores = if other_cores.is_empty() { cores } else { other_cores };
+        // The client of several hosts is one node, so it cannot be divided among processes.
+        let client_count = if self.host.node_count > 1 { 1 } else { self.load.peer_count };
+        let generator_count = other_cores.len().min(GENERATORS_PER_HOST_CORE * self.host_core_count).min(client_count);
+        let mut free_cores = other_cores.iter().copied().rev().cycle();
+
+        self.host.network = network;
+        let mut backend = None;
+        if self.is_relayed {
+            let child = backend.insert(Child::spawn(Role::Host(self.host.clone().into()), &other_cores[..1])?);
+            self.host.relay_target = Some(child.receive()?);
+        }
+        let mut host = Child::spawn(Role::Host(self.host.into()), host_cores)?;
+        let target: Target = host.receive()?;
+        let initial_memory_bytes = host.read_resident_bytes()?;
+        let mut residents = match &self.resident_load {
+            Some(load) => start_generators(load, &target, free_cores.by_ref().take(1).collect())?,
+            None => Vec::new(),
+        };
+        let mut generators = start_generators(&self.load, &target, free_cores.take(generator_count).collect())?;
+
+        let (start_time, start_cpu_time) = (Instant::now(), host.read_cpu_time()?);
+        residents.iter_mut().chain(&mut generators).try_for_each(|generator| generator.send(&()))?;
+        let report = collect_reports(&mut generators)?;
+        Ok(Measurement {
+            cpu_time: host.read_cpu_time()? - start_cpu_time,
+            wall_time: start_time.elapsed(),
+            memory_growth_bytes: host.read_resident_bytes()?.saturating_sub(initial_memory_bytes),
+            report,
+            resident_report: collect_reports(&mut residents)?,
+        })
+    }
+}
+
+/// Divides the peers of `load` among one generator for each of `cores`, and waits until all are prepared.
+fn start_generators(load: &Load, target: &Target, cores: Vec<usize>) -> Result<Vec<Child>> {
+    let spawn_generator = |(index, &core)| {
+        let peer_indexes = (index..load.peer_count).step_by(cores.len()).collect();
+        let generator = Generator { load: *load, target: target.clone(), peer_indexes };
+        Child::spawn(Role::Generator(generator.into()), &[core])
+    };
+    let mut generators = cores.iter().enumerate().map(spawn_generator).collect::<Result<Vec<_>>>()?;
+    generators.iter_mut().try_for_each(Child::receive::<()>)?;
+    Ok(generators)
+}
+
+fn collect_reports(generators: &mut [Child]) -> Result<Report> {
+    generators.iter_mut().try_fold(Report::default(), |total, generator| Ok(total.merge(generator.receive()?)))
+}
