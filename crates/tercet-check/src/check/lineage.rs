@@ -30,7 +30,7 @@ pub(super) struct Lineage {
 /// Why a reference must never work.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Defect {
-    /// This gift in the chain was made under a grant without onward gifts.
+    /// This gift in the chain went to a third node under a grant without onward gifts.
     ForbiddenGift(GiftId),
     /// The chain starts at the pipelined result of this call, whose handler returned no reference.
     NoResult(CallId),
@@ -82,7 +82,7 @@ fn derive_lineage(
     let mut lineage = match (origin, given) {
         (Origin::Acquired(object), _) => Lineage { object: Some(object), ..Lineage::default() },
         (Origin::Gift(gift) | Origin::Pipelined(gift, _), Some((parent, parent_lineage))) => {
-            parent_lineage.apply_gift(index.gifts[&gift], parent)
+            parent_lineage.apply_gift(index.gifts[&gift], parent, index)
         }
         (_, None) => Lineage::default(),
     };
@@ -101,12 +101,15 @@ fn derive_lineage(
 
 impl Lineage {
     /// Extends the lineage of `parent` by one gift.
-    fn apply_gift(mut self, gift: &GivenGift, parent: &JoinedReference<'_>) -> Self {
+    fn apply_gift(mut self, gift: &GivenGift, parent: &JoinedReference<'_>, index: &Index<'_>) -> Self {
         let predecessor = parent.execution.and_then(|execution| execution.find_call_up_to(gift.fence.checked_sub(1)?));
         self.last_predecessor = self.last_predecessor.max(predecessor);
         let missing_call = self.first_missing_call.filter(|call| call.position < gift.fence);
         self.missing_predecessor = self.missing_predecessor.or(missing_call);
-        if !self.grant.onward_gifts {
+        let (giver, recipient) = (parent.holder.node.identity, gift.recipient_identity);
+        let is_host_involved =
+            index.get_host(self.object).is_none_or(|host| [giver, recipient].contains(&host.node.identity));
+        if !self.grant.onward_gifts && giver != recipient && !is_host_involved {
             self.defect.get_or_insert(Defect::ForbiddenGift(gift.id));
         }
         self.narrow_grant(gift.grant.unwrap_or_default());

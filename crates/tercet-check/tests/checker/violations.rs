@@ -249,6 +249,9 @@ fn grant_must_hold_along_a_chain() {
     create_chain(0b01, None, true).complete_call(NEXT_RECIPIENT).assert_violations([]);
     create_chain(0b10, None, true).complete_call(NEXT_RECIPIENT).assert_violations([GrantExceeded]);
     create_chain(0b01, None, false).assert_violations([GrantExceeded]);
+    let restriction = Event::Restrict { gift: GIFT, methods: 0b01, lifetime_ms: None, onward_gifts: false };
+    let confined = Scenario::new().add_event(GIVER, restriction).complete_handoff(GIVER, RECIPIENT);
+    confined.complete_handoff(RECIPIENT, HOST).assert_violations([]);
 
     let expiring = create_chain(0b01, Some(5000), true).complete_call(RECIPIENT);
     expiring.advance_seconds(4).complete_call(NEXT_RECIPIENT).assert_violations([]);
