@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::pending::{Endpoint, Time};
+use tercet_proto::{Endpoint, Time};
 
 use crate::driver::{Sockets, spawn_driver};
 use crate::shared::{Settings, Shared};

@@ -6,11 +6,11 @@ use std::pin::Pin;
 use std::task::{self, Poll, Waker, ready};
 use std::time::Duration;
 
-use crate::pending::{CallId, Endpoint, IncomingMessage, MethodName, OutgoingCall};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
 use slotmap::SecondaryMap;
+use tercet_proto::{CallId, Endpoint, IncomingMessage, MethodName, OutgoingCall};
 
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
@@ -138,7 +138,8 @@ impl UntypedCall {
         let node = target.node();
         let observation = Observation::start_call(node, &method);
         let trace = observation.as_ref().and_then(|observation| observation.encode_trace_context());
-        let arguments = arguments.and_then(|arguments| arguments.bind_to(node)).map_err(RejectReason::InvalidArguments);
+        let arguments =
+            arguments.and_then(|arguments| arguments.check_holder(node)).map_err(RejectReason::InvalidArguments);
         let started = arguments.and_then(|mut arguments| {
             let started = node.shared().update(|state| {
                 let message = arguments.take_message(&mut state.endpoint);

@@ -46,7 +46,6 @@ mod dynamic;
 mod node;
 mod object;
 mod payload;
-mod pending;
 mod reference;
 mod remote;
 mod revoker;

@@ -104,5 +104,7 @@ impl Handler {
 
 /// Encodes a handler's result. Calls that were pipelined on it fail unless `is_pipeline_target` is true.
 pub(crate) fn encode_result(result: &impl Serialize, is_pipeline_target: bool) -> HandlerResult {
-    Encoded::with_reserved_index(result, !is_pipeline_target).map_err(RequestError::InvalidResult)
+    let mut encoded = Encoded::new(result).map_err(RequestError::InvalidResult)?;
+    encoded.is_pipeline_target = is_pipeline_target;
+    Ok(encoded)
 }

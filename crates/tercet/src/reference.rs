@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::task::Poll;
 
-use crate::pending::{Endpoint, Gift, ReferenceId};
+use tercet_proto::{Endpoint, Gift, ReferenceId};
 
 use crate::revoker::RevokerHandle;
 use crate::{Grant, Node, ReferenceError, Remote};

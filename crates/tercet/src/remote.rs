@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use crate::pending::Endpoint;
+use tercet_proto::Endpoint;
 
 use crate::{Certificate, Grant, NodeId, ObjectId, Reference, ReferenceError, Revoker};
 

@@ -54,7 +54,12 @@ impl Revoker {
                 state.endpoint.revoke(*id);
             }
         });
-        async { receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::Shutdown))) }
+        // The endpoint reports no confirmation for a released revoker.
+        let handle = self.handle.clone();
+        async move {
+            let _handle = handle;
+            receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::Shutdown)))
+        }
     }
 }
 

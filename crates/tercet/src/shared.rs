@@ -8,10 +8,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use crate::pending::{ConnectionId, Endpoint, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId, Time};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
+use tercet_proto::{ConnectionId, Endpoint, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -46,6 +46,8 @@ pub(crate) struct Settings {
 
 pub(crate) struct State {
     pub endpoint: Endpoint,
+    /// The endpoint's current time.
+    pub time: Time,
     pub phase: Phase,
     pub calls: CallTable,
     pub objects: SecondaryMap<ObjectKey, Arc<HostedObject>>,
@@ -77,6 +79,7 @@ impl Shared {
     pub(crate) fn new(endpoint: Endpoint, settings: Settings) -> Self {
         let state = State {
             endpoint,
+            time: Time::ZERO,
             phase: Phase::Running,
             calls: CallTable::default(),
             objects: SecondaryMap::new(),
@@ -107,6 +110,7 @@ impl Shared {
     pub(crate) fn lock_and_set_time(&self) -> (MutexGuard<'_, State>, Time) {
         let mut state = self.lock();
         let now = self.now();
+        state.time = now;
         state.endpoint.set_time(now);
         (state, now)
     }

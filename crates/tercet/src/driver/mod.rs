@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use crate::pending::{HandshakeJob, IoEvent, SessionId, Time};
+use tercet_proto::{HandshakeJob, IoEvent, SessionId, Time};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::Sleep;
 
@@ -45,6 +45,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         source_ip: sockets.local_address.map(|address| address.ip()),
         timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         timer_deadline: None,
+        expired_deadline: None,
         shared,
     };
     tokio::spawn(async move {
@@ -70,13 +71,16 @@ struct Driver {
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires, which can be before the endpoint's current deadline.
     timer_deadline: Option<Time>,
+    /// A deadline that had already passed when the endpoint reported it.
+    expired_deadline: Option<Time>,
 }
 
 impl Driver {
     async fn run(mut self) {
         loop {
             self.socket.receive_batch(&self.shared);
-            if let Some(deadline) = self.timer_deadline.take_if(|_| self.timer.is_elapsed()) {
+            let fired_deadline = self.timer_deadline.take_if(|_| self.timer.is_elapsed());
+            if let Some(deadline) = fired_deadline.into_iter().chain(self.expired_deadline).min() {
                 self.handle_timeout(deadline).await;
             }
             self.dispatcher.dispatch_events().await;
@@ -115,6 +119,9 @@ impl Driver {
         let drain_deadline = self.advance_shutdown(&mut state);
         let handshake = state.endpoint.poll_handshake();
         let deadline = state.endpoint.poll_timeout().into_iter().chain(drain_deadline).min();
+        // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
+        self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
+        state.is_dirty |= self.expired_deadline.is_some();
         self.dispatcher.collect_late_events(&mut state);
         let phase = state.phase;
         drop(state);
@@ -123,7 +130,10 @@ impl Driver {
             tokio::spawn(task);
         }
         // A deadline that moves later, as it does with every call, leaves the timer to fire early once.
-        if let Some(deadline) = deadline.filter(|&deadline| self.timer_deadline.is_none_or(|armed| deadline < armed)) {
+        if let Some(deadline) = deadline
+            && self.expired_deadline.is_none()
+            && self.timer_deadline.is_none_or(|armed| deadline < armed)
+        {
             self.timer.as_mut().reset(self.shared.to_instant(deadline));
             self.timer_deadline = Some(deadline);
         }

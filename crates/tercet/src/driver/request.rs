@@ -32,7 +32,13 @@ impl Reply {
     /// Finishes the request. The caller must start the returned value's streams after it releases the lock.
     pub(super) fn submit(self, state: &mut State) -> Option<Encoded> {
         let (message, encoded) = match self.result {
-            Ok(mut encoded) => (Ok(encoded.take_message(&mut state.endpoint)), Some(encoded)),
+            Ok(mut encoded) => {
+                let message = encoded.take_message(&mut state.endpoint);
+                if !encoded.is_pipeline_target && !message.references.is_empty() {
+                    state.endpoint.fail_pipeline(self.id);
+                }
+                (Ok(message), Some(encoded))
+            }
             Err(error) => (Err(error), None),
         };
         state.endpoint.finish_request(self.id, message);
@@ -125,7 +131,7 @@ fn start_handler(
 
 fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
     catch_panic(|| {
-        future.as_mut().poll(context).map(|result| result?.bind_to(node).map_err(RequestError::InvalidResult))
+        future.as_mut().poll(context).map(|result| result?.check_holder(node).map_err(RequestError::InvalidResult))
     })?
 }
 

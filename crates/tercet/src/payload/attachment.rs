@@ -22,7 +22,6 @@ thread_local! {
 
 #[derive(Default)]
 pub(super) struct OutgoingTables {
-    first_reference_index: usize,
     pub references: Vec<Reference>,
     pub sources: Vec<Source>,
 }
@@ -34,8 +33,8 @@ pub(crate) struct IncomingTables {
 }
 
 /// Runs `serialize`, and returns the references and streams that it visited.
-pub(super) fn collect<T>(first_reference_index: usize, serialize: impl FnOnce() -> T) -> (T, OutgoingTables) {
-    let _scope = Scope::enter(&OUTGOING, OutgoingTables { first_reference_index, ..OutgoingTables::default() });
+pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, OutgoingTables) {
+    let _scope = Scope::enter(&OUTGOING, OutgoingTables::default());
     (serialize(), OUTGOING.take().unwrap_or_default())
 }
 
@@ -117,7 +116,7 @@ impl Serialize for Reference {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serialize_attachment(serializer, REFERENCE_TYPE, |tables| {
             tables.references.push(self.clone());
-            Ok(tables.first_reference_index + tables.references.len() - 1)
+            Ok(tables.references.len() - 1)
         })
     }
 }

@@ -6,15 +6,15 @@ mod structure;
 
 use std::sync::Arc;
 
-use crate::pending::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 
 use self::attachment::{IncomingTables, OutgoingTables};
 pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{ByteStream, Node, Reference, ReferenceError};
+use crate::{ByteStream, Node, Reference};
 
 /// Avoids reallocation for typical small calls.
 const INITIAL_PAYLOAD_CAPACITY: usize = 128;
@@ -26,32 +26,25 @@ pub struct Encoded {
     references: Vec<Reference>,
     sources: Vec<Source>,
     stream_ids: Vec<StreamId>,
-    is_first_index_reserved: bool,
+    /// Whether this is a result whose first reference receives pipelined calls. They must not reach, for example, a
+    /// reference inside an `Err`.
+    pub(crate) is_pipeline_target: bool,
 }
 
 impl Encoded {
     pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
-        Self::with_reserved_index(value, false)
-    }
-
-    /// Pipelined calls go to the first reference of a reply. `is_first_index_reserved` keeps the references of `value`
-    /// out of that position, so that such calls cannot reach, for example, a reference inside an `Err`.
-    pub(crate) fn with_reserved_index(value: &impl Serialize, is_first_index_reserved: bool) -> Result<Self, String> {
         let mut payload = Vec::with_capacity(INITIAL_PAYLOAD_CAPACITY);
-        let (result, OutgoingTables { references, sources, .. }) =
-            attachment::collect(is_first_index_reserved.into(), || rmp_serde::encode::write_named(&mut payload, value));
+        let (result, OutgoingTables { references, sources }) =
+            attachment::collect(|| rmp_serde::encode::write_named(&mut payload, value));
         result.map_err(|error| error.to_string())?;
-        Ok(Self { payload, references, sources, stream_ids: Vec::new(), is_first_index_reserved })
+        Ok(Self { payload, references, sources, ..Self::default() })
     }
 
-    /// Checks that `node` owns every reference, and fills the reserved index.
-    pub(crate) fn bind_to(mut self, node: &Node) -> Result<Self, String> {
+    /// Fails unless `node` holds every reference.
+    pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
         if let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) {
             let holder = reference.node().id();
             return Err(format!("a reference belongs to another `Node` ({holder}); only its holder can pass it on"));
-        }
-        if self.is_first_index_reserved && !self.references.is_empty() {
-            self.references.insert(0, Reference::new_broken(node, ReferenceError::PipelineFailed));
         }
         Ok(self)
     }
