@@ -4,6 +4,7 @@
 mod fault;
 mod launch;
 mod measure;
+mod node;
 mod plan;
 mod report;
 mod workload;
@@ -69,16 +70,13 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }
         Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
-        Some(Command::Node(arguments)) => {
-            let _process = NodeProcess::attach(arguments)?;
-            todo!("node::run(process).map(|()| 0)")
-        }
+        Some(Command::Node(arguments)) => node::run(NodeProcess::attach(arguments)?).map(|()| 0),
     }
 }
 
 fn run_workload(launch: &Launch) -> Result<u8> {
     let directory = &launch.directory;
-    // node::prepare(&launch.plan, directory)?;
+    node::prepare(&launch.plan, directory)?;
     if launch.run_nodes(&["node"])? {
         tercet_check::seal_directory(&directory.join(report::HISTORY_DIRECTORY))?;
     }

@@ -1,0 +1,152 @@
+//! Generated payloads.
+//!
+//! An artifact is pseudorandom bytes followed by their digest, so that neither end stores it or generates it twice.
+
+use std::{hash::Hasher, io};
+
+use bytes::Bytes;
+use tercet::ByteStream;
+use twox_hash::XxHash3_64;
+
+use super::interface::{Request, TransferOutcome};
+
+/// Takes about 10 us to generate and hash, which is the longest that a call waits for it.
+pub const CHUNK_BYTES: usize = 128 << 10;
+const DIGEST_BYTES: usize = size_of::<u64>();
+
+/// Returns `length` incompressible bytes that depend only on `seed`.
+pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let word_count = length.div_ceil(size_of::<u64>());
+    // The extra capacity is for a digest.
+    let mut words = Vec::with_capacity(word_count + 1);
+    words.extend((0..word_count).map(|_| rng.u64(..).to_le_bytes()));
+    let mut bytes = words.into_flattened();
+    bytes.truncate(length);
+    bytes
+}
+
+/// Identifies the contents of an artifact.
+#[derive(Clone, Copy, Debug)]
+pub struct Artifact {
+    pub seed: u64,
+    pub byte_count: u64,
+}
+
+impl Artifact {
+    /// Returns the artifact of `request`, which fails verification as the artifact of another call.
+    pub fn from_request(request: &Request) -> Self {
+        Self { seed: request.compute_digest().into(), byte_count: request.byte_count }
+    }
+
+    /// Generates the artifact on demand. The last chunk ends with the digest.
+    pub fn generate_chunks(self) -> impl Iterator<Item = Bytes> + Send {
+        let mut hasher = XxHash3_64::new();
+        let mut rng = fastrand::Rng::with_seed(self.seed);
+        (0..self.byte_count.max(1)).step_by(CHUNK_BYTES).map(move |offset| {
+            let remaining_bytes = self.byte_count - offset;
+            let mut chunk = generate_bytes(rng.u64(..), remaining_bytes.min(CHUNK_BYTES as u64) as usize);
+            hasher.write(&chunk);
+            if chunk.len() as u64 == remaining_bytes {
+                chunk.extend(self.finish_digest(&hasher));
+            }
+            chunk.into()
+        })
+    }
+
+    /// Returns a stream that lets other tasks run between its chunks.
+    pub fn create_stream(self) -> ByteStream {
+        let mut chunks = self.generate_chunks();
+        if self.byte_count <= CHUNK_BYTES as u64 {
+            return chunks.next().unwrap_or_default().into();
+        }
+        ByteStream::from_stream(futures_util::stream::unfold(chunks, async |mut chunks| {
+            tokio::task::yield_now().await;
+            chunks.next().map(|chunk| (io::Result::Ok(chunk), chunks))
+        }))
+    }
+
+    fn finish_digest(self, hasher: &XxHash3_64) -> [u8; DIGEST_BYTES] {
+        (hasher.finish() ^ self.seed).to_le_bytes()
+    }
+}
+
+/// Checks the length and the digest of an artifact as it arrives.
+pub struct Verifier {
+    artifact: Artifact,
+    hasher: XxHash3_64,
+    remaining_bytes: u64,
+    /// What followed the content.
+    trailer: Vec<u8>,
+}
+
+impl Verifier {
+    pub fn new(artifact: Artifact) -> Self {
+        Self { artifact, hasher: XxHash3_64::new(), remaining_bytes: artifact.byte_count, trailer: Vec::new() }
+    }
+
+    pub fn add_chunk(&mut self, chunk: &[u8]) {
+        let (content, trailer) = chunk.split_at(self.remaining_bytes.min(chunk.len() as u64) as usize);
+        self.hasher.write(content);
+        self.remaining_bytes -= content.len() as u64;
+        if self.trailer.len() <= DIGEST_BYTES {
+            self.trailer.extend_from_slice(trailer);
+        }
+    }
+
+    /// Returns the outcome of an artifact whose stream has ended normally.
+    pub fn finish(self) -> TransferOutcome {
+        match self.trailer == self.artifact.finish_digest(&self.hasher) {
+            true => TransferOutcome::Intact,
+            false => TransferOutcome::Corrupt,
+        }
+    }
+
+    /// Reads `stream` to its end.
+    pub async fn read_stream(mut self, mut stream: ByteStream) -> TransferOutcome {
+        loop {
+            match stream.chunk().await {
+                Ok(Some(chunk)) => self.add_chunk(&chunk),
+                Ok(None) => return self.finish(),
+                Err(error) => return TransferOutcome::Interrupted(error.to_string()),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn generate_artifact(artifact: Artifact) -> Vec<u8> {
+        artifact.generate_chunks().flatten().collect()
+    }
+
+    fn verify_bytes(artifact: Artifact, bytes: &[u8]) -> TransferOutcome {
+        let mut verifier = Verifier::new(artifact);
+        bytes.chunks(1003).for_each(|chunk| verifier.add_chunk(chunk));
+        verifier.finish()
+    }
+
+    #[test]
+    fn artifacts_verify_at_every_chunk_boundary() {
+        for length in [0, 1, 1000, CHUNK_BYTES - 1, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BYTES] {
+            let artifact = Artifact { seed: 1, byte_count: length as u64 };
+            let bytes = generate_artifact(artifact);
+            assert_eq!(bytes.len(), length + DIGEST_BYTES);
+            assert_eq!(verify_bytes(artifact, &bytes), TransferOutcome::Intact, "length {length}");
+        }
+    }
+
+    #[test]
+    fn altered_truncated_extended_and_substituted_artifacts_are_corrupt() {
+        let artifact = Artifact { seed: 1, byte_count: 5000 };
+        let bytes = generate_artifact(artifact);
+        let mut altered = bytes.clone();
+        altered[2500] ^= 1;
+        let substituted = generate_artifact(Artifact { seed: 2, ..artifact });
+        for bytes in [altered, bytes[..5000].to_vec(), [&bytes[..], &[0]].concat(), substituted] {
+            assert_eq!(verify_bytes(artifact, &bytes), TransferOutcome::Corrupt);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The state that all tasks of a node process share, and the phases of its life.
+
+use std::{
+    fmt, io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use rand::{SeedableRng, rngs::SmallRng};
+use tercet::{Config, Node};
+use tercet_check::{Event, HEARTBEAT_INTERVAL, NodeName, Recorder};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::SetOnce,
+    task::JoinHandle,
+};
+use tokio_util::task::TaskTracker;
+
+use super::timer::Timer;
+use crate::{
+    launch::{NodeProcess, RunClock},
+    measure::{Gauges, Meter},
+    plan::{NodeIndex, Plan, Role},
+    report::HISTORY_DIRECTORY,
+    workload::Workload,
+};
+
+/// `Config::max_connections` of shards and schedulers.
+const SERVER_MAX_CONNECTIONS: usize = 4096;
+
+/// The node of this process, with its recorders and its clock. It lives as long as the process.
+pub struct Driver {
+    pub process: NodeProcess,
+    pub node: Node,
+    pub config: Config,
+    /// Has a token for each fresh object that this node hosts.
+    pub fresh_objects: TaskTracker,
+    /// The tasks that still have something to record.
+    tasks: TaskTracker,
+    recorder: Recorder,
+    timer: Arc<Timer>,
+    id_count: AtomicU64,
+    started: SetOnce<(RunClock, Meter)>,
+}
+
+impl Driver {
+    /// Starts the history and the node.
+    pub async fn start(process: NodeProcess) -> Result<&'static Self> {
+        let (plan, address) = (&process.plan, process.address);
+        let config = plan.workload.override_config(match plan.get_role(process.index) {
+            Role::Worker => Config::default(),
+            Role::Shard | Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..Config::default() },
+        })?;
+        let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
+        let name = NodeName { identity: process.index, incarnation: process.generation };
+        let driver: &Self = Box::leak(Box::new(Self {
+            node: builder.start().await.with_context(|| format!("cannot start {} on {address}", process.name))?,
+            config,
+            fresh_objects: TaskTracker::new(),
+            tasks: TaskTracker::new(),
+            recorder: Recorder::create(&process.directory.join(HISTORY_DIRECTORY), name)?,
+            timer: Timer::start()?,
+            id_count: AtomicU64::new(0),
+            started: SetOnce::new(),
+            process,
+        }));
+        tokio::spawn(driver.record_heartbeats());
+        Ok(driver)
+    }
+
+    /// Reports that this node is ready, and waits for the launcher to start the run.
+    pub async fn start_clock(&self) -> Result<()> {
+        let clock = self.process.wait_for_start().await;
+        self.started.set((clock, Meter::create(&self.process, clock)?)).ok().context("the run has already started")
+    }
+
+    /// Waits until this node's work is over and the launcher lets it exit, or until the drain times out.
+    pub async fn drain(&self) {
+        let wait_until_idle = async {
+            self.sleep_until(self.load_end()).await;
+            for tracker in [&self.tasks, &self.fresh_objects] {
+                tracker.close();
+                tracker.wait().await;
+            }
+        };
+        tokio::select! {
+            () = wait_until_idle => self.process.finish().await,
+            () = self.process.wait_for_stop() => {}
+        }
+    }
+
+    /// Ends the records and stops the node.
+    pub async fn exit(&self) {
+        self.meter().finish(self.read_gauges());
+        match self.tasks.len() {
+            0 => self.record(Event::Exit),
+            task_count => self.log(format_args!("{task_count} tasks outlasted `drain_s`")),
+        }
+        self.node.shutdown().await;
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.process.plan
+    }
+
+    pub fn workload(&self) -> &Workload {
+        &self.plan().workload
+    }
+
+    pub fn index(&self) -> NodeIndex {
+        self.process.index
+    }
+
+    pub fn role(&self) -> Role {
+        self.plan().get_role(self.index())
+    }
+
+    pub fn name(&self) -> NodeName {
+        NodeName { identity: self.index(), incarnation: self.process.generation }
+    }
+
+    /// Returns this node's IP address with port 0, to which its other sockets bind so that network faults reach them.
+    pub fn ephemeral_address(&self) -> SocketAddr {
+        SocketAddr::new(self.process.address.ip(), 0)
+    }
+
+    /// Opens a connection outside the node, from [`Self::ephemeral_address`].
+    pub async fn connect_tcp(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.bind(self.ephemeral_address())?;
+        socket.connect(address).await
+    }
+
+    /// Returns the run time at which all jobs end.
+    pub fn load_end(&self) -> Duration {
+        self.workload().get_scored_range().end
+    }
+
+    /// Returns the timeout of a small call.
+    pub fn call_timeout(&self) -> Duration {
+        Duration::from_secs_f64(self.workload().calls.deadline_s)
+    }
+
+    /// Returns the meter. [`Self::wait_for_start`] or a sleep until a run time must come first.
+    pub fn meter(&self) -> &Meter {
+        &self.started.get().expect("the run has started").1
+    }
+
+    /// Returns the run time, which is 0 before the start.
+    pub fn now(&self) -> Duration {
+        self.started.get().map_or(Duration::ZERO, |(clock, _)| clock.now())
+    }
+
+    /// Waits until this process has the run's clock. A peer can get it first.
+    pub async fn wait_for_start(&self) -> RunClock {
+        self.started.wait().await.0
+    }
+
+    pub async fn sleep_until(&self, run_time: Duration) {
+        self.timer.sleep_until(self.wait_for_start().await.to_instant(run_time)).await;
+    }
+
+    pub async fn sleep_for(&self, duration: Duration) {
+        if !duration.is_zero() {
+            self.timer.sleep_until(Instant::now() + duration).await;
+        }
+    }
+
+    /// Spawns a task that the drain waits for.
+    pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+        self.tasks.spawn(task)
+    }
+
+    /// Appends `event` to the history.
+    pub fn record(&self, event: Event) {
+        self.recorder.record(event);
+    }
+
+    /// Appends `message` to the log that the nodes of a machine share, in one write so that lines do not mix.
+    pub fn log(&self, message: fmt::Arguments) {
+        let line = format!("{:.3} {}: {message}\n", self.now().as_secs_f64(), self.process.name);
+        eprint!("{line}");
+    }
+
+    /// Returns an ID that is unique in the run.
+    pub fn allocate_id(&self) -> u64 {
+        self.compose_id(self.name(), self.id_count.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Returns the ID that is number `serial` of `process`.
+    pub fn compose_id(&self, process: NodeName, serial: u64) -> u64 {
+        const PROCESS_BITS: u32 = 26;
+        let process_number = process.incarnation * self.plan().get_node_count() + process.identity;
+        assert!(process_number < 1 << PROCESS_BITS, "the IDs of {process} would not be unique");
+        serial << PROCESS_BITS | u64::from(process_number)
+    }
+
+    /// Creates a generator that depends only on the seed, `label` and this process's name.
+    pub fn create_rng(&self, label: &str) -> SmallRng {
+        SmallRng::from_rng(&mut self.plan().create_rng(label, self.compose_id(self.name(), 0)))
+    }
+
+    pub fn read_gauges(&self) -> Gauges {
+        let statistics = self.node.statistics();
+        let socket_bytes = statistics.counters.bytes_sent + statistics.counters.bytes_received;
+        Gauges { peer_count: statistics.session_count as u64, socket_bytes }
+    }
+
+    /// The only periodic task of an idle worker. It lets the checker tell a pause from a missed deadline.
+    async fn record_heartbeats(&self) {
+        loop {
+            self.recorder.record_heartbeat();
+            if let Some((_, meter)) = self.started.get() {
+                meter.sample_gauges(|| self.read_gauges());
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+}

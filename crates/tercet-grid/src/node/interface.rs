@@ -1,0 +1,189 @@
+//! The remote interfaces of a workload run, and their messages.
+//!
+//! Structs are encoded as tuples, so that the IDs which the checks need add little to the sizes in the workload.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
+use tercet::{ByteStream, Certificate};
+use tercet_check::{CallId, Digest, GiftId, NodeName, ObjectId, ReferenceId};
+use twox_hash::XxHash3_64;
+
+use super::schedule::Job;
+use crate::{
+    measure::{Class, JobTiming},
+    plan::NodeIndex,
+};
+
+/// The name under which every node publishes its [`Service`].
+pub const SERVICE_NAME: &str = "grid";
+
+/// The entry point of a node. Its calls are not part of the history.
+#[tercet::interface]
+pub trait Service {
+    /// Returns the name of the process.
+    async fn get_name(&self) -> NodeName;
+
+    /// On a shard: returns the long-lived objects with these indexes.
+    async fn open_objects(&self, indexes: Vec<u32>) -> Vec<ObjectRef>;
+
+    /// On a shard: creates an object that lives until its last reference is released.
+    async fn create_object(&self, id: ObjectId) -> ObjectRef;
+
+    /// On a worker: starts `job`, and returns when its first calls have ended. Returns `None` if one failed.
+    #[concurrent]
+    async fn assign(&self, job: Job, gifts: Vec<Gift>) -> Option<JobTiming>;
+
+    /// On a worker: waits until the job has ended or failed, and has no call in progress. Returns whether it succeeded.
+    #[concurrent]
+    async fn wait_for_job(&self, id: u64) -> bool;
+
+    /// Takes an onward gift for at least `hold_time`, and returns when the rest of its chain has ended.
+    #[concurrent]
+    async fn accept_gift(&self, class: Class, gift: Gift, hold_time: Duration);
+}
+
+/// An object of a shard. All its calls are part of the history.
+#[tercet::interface]
+pub trait Object {
+    /// Returns `request.byte_count` bytes after `request.service_us`.
+    #[concurrent]
+    async fn query(&self, request: Request) -> Reply;
+
+    /// Returns an artifact of `request.byte_count` bytes.
+    #[concurrent]
+    async fn get(&self, request: Request) -> (Reply, ByteStream);
+
+    /// Reads an artifact of `request.byte_count` bytes.
+    #[concurrent]
+    async fn put(&self, request: Request, artifact: ByteStream) -> (Reply, TransferOutcome);
+}
+
+/// A method of [`Object`]. The history identifies it by its discriminant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Query,
+    Get,
+    Put,
+}
+
+impl Method {
+    /// The methods that the gift of a job's input allows.
+    pub const READ_ONLY: [Self; 2] = [Self::Query, Self::Get];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Query => "query",
+            Self::Get => "get",
+            Self::Put => "put",
+        }
+    }
+}
+
+/// The argument of every [`Object`] method.
+#[derive(Debug, Serialize_tuple, Deserialize_tuple)]
+pub struct Request {
+    pub reference: ReferenceId,
+    pub position: u32,
+    /// The length of the reply's data, or of the artifact.
+    pub byte_count: u64,
+    pub service_us: u64,
+    pub data: Bytes,
+}
+
+impl Request {
+    pub fn call(&self) -> CallId {
+        CallId { reference: self.reference, position: self.position }
+    }
+
+    pub fn service_time(&self) -> Duration {
+        Duration::from_micros(self.service_us)
+    }
+
+    pub fn compute_digest(&self) -> Digest {
+        compute_digest([self.reference.0, self.position.into(), self.byte_count, self.service_us], &self.data)
+    }
+}
+
+/// Says which call ran, on which object, and when.
+#[derive(Debug, Serialize_tuple, Deserialize_tuple)]
+pub struct Reply {
+    pub reference: ReferenceId,
+    pub position: u32,
+    pub object: ObjectId,
+    /// The number of calls that the object ran before this one.
+    pub execution_index: u64,
+    pub data: Bytes,
+}
+
+impl Reply {
+    pub fn compute_digest(&self) -> Digest {
+        compute_digest([self.reference.0, self.position.into(), self.object.0, self.execution_index], &self.data)
+    }
+}
+
+fn compute_digest(fields: [u64; 4], data: &[u8]) -> Digest {
+    (XxHash3_64::oneshot(fields.map(u64::to_le_bytes).as_flattened()) ^ XxHash3_64::oneshot(data)) as Digest
+}
+
+/// How an artifact ended for its reader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferOutcome {
+    Intact,
+    /// The stream ended in this error.
+    Interrupted(String),
+    /// The stream ended normally, but with a wrong length or digest.
+    Corrupt,
+}
+
+/// The application's description of the object behind a reference.
+#[derive(Clone, Copy, Debug, Serialize_tuple, Deserialize_tuple)]
+pub struct ObjectDescriptor {
+    pub id: ObjectId,
+    pub host: NodeIndex,
+    /// Whether the object was made for one job.
+    pub is_fresh: bool,
+}
+
+/// One handoff.
+#[derive(Serialize_tuple, Deserialize_tuple)]
+pub struct Gift {
+    pub id: GiftId,
+    pub object: ObjectDescriptor,
+    /// The chain of givers, the most recent last.
+    pub givers: Vec<NodeIndex>,
+    pub capability: Capability,
+    /// Whether the recipient calls the object.
+    pub is_used: bool,
+    /// The onward gifts that follow, in order.
+    pub hops: Vec<Hop>,
+}
+
+/// The form in which a reference travels.
+#[derive(Serialize, Deserialize)]
+pub enum Capability {
+    /// The library redeems it on arrival.
+    Reference(ObjectRef),
+    /// The application redeems it, which lets a misbehaving recipient do so late, twice or never.
+    Certificate(Box<Certificate>),
+}
+
+/// One onward gift in a chain.
+#[derive(Serialize_tuple, Deserialize_tuple)]
+pub struct Hop {
+    /// Seeds the giver's wait and calls.
+    pub seed: u64,
+    /// The holder that continues the chain.
+    pub recipient: Peer,
+    /// A second recipient, which does not.
+    pub fork: Option<Peer>,
+}
+
+/// One process of a node.
+#[derive(Clone, Serialize_tuple, Deserialize_tuple)]
+pub struct Peer {
+    pub name: NodeName,
+    pub service: ServiceRef,
+}

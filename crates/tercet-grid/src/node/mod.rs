@@ -1,0 +1,61 @@
+//! What runs inside each process of a workload run.
+//!
+//! A [`scheduler`] follows its [`schedule`] and gives references to the objects of a [`shard`] to a [`worker`]. Every
+//! operation on such a reference goes through [`reference`], which records the history and checks the replies.
+//!
+//! A process has one thread. An event and the action that it records are therefore in the same order whenever no
+//! `await` separates them.
+
+mod artifact;
+mod behavior;
+mod driver;
+mod history;
+mod interface;
+mod link;
+mod probe;
+mod reference;
+mod regift;
+pub mod schedule;
+mod scheduler;
+mod service;
+mod shard;
+mod timer;
+mod traffic;
+mod worker;
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use self::{driver::Driver, schedule::WorkRates, scheduler::Scheduler};
+use crate::{
+    launch::NodeProcess,
+    plan::{Plan, Role},
+};
+
+/// Writes the part of the schedule that depends on every job to `directory`, so that no node has to compute it.
+pub fn prepare(plan: &Plan, directory: &Path) -> Result<()> {
+    WorkRates::compute(plan).save(directory)
+}
+
+/// Runs the node of `process` until the run ends.
+pub fn run(process: NodeProcess) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_node(process))
+}
+
+async fn run_node(process: NodeProcess) -> Result<()> {
+    let driver = Driver::start(process).await?;
+    let service = service::publish_service(driver)?;
+    probe::serve_plain_tcp(driver).await?;
+    driver.process.wait_for_peers().await;
+
+    if driver.role() == Role::Scheduler {
+        let scheduler = Scheduler::connect(driver, service).await?;
+        driver.spawn(scheduler.run());
+    }
+    probe::start_worker_probes(driver);
+    driver.start_clock().await?;
+    driver.drain().await;
+    driver.exit().await;
+    Ok(())
+}

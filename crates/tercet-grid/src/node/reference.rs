@@ -1,0 +1,130 @@
+//! A reference whose calls, gifts and release are recorded.
+//!
+//! As in the library, a call is submitted when its method is called. The returned future records its end, so it must be
+//! polled to completion, but it does not keep the reference alive.
+
+use std::{sync::Arc, time::Duration};
+
+use tercet::Remote;
+use tercet_check::{GiftId, NodeName};
+
+use super::{
+    artifact::{Artifact, Verifier},
+    behavior,
+    driver::Driver,
+    history::{ReferenceHistory, SentCall},
+    interface::{Capability, Gift, Method, ObjectDescriptor, ObjectRef, Request, TransferOutcome},
+    schedule::CallShape,
+};
+
+/// A reference to an object of a shard. Dropping it releases the reference.
+pub struct RecordedReference {
+    pub remote: ObjectRef,
+    pub history: Arc<ReferenceHistory>,
+}
+
+impl RecordedReference {
+    /// Takes a reference that the host of `object` returned.
+    pub fn acquire(driver: &'static Driver, object: ObjectDescriptor, remote: ObjectRef) -> Self {
+        Self { remote, history: ReferenceHistory::acquire(driver, object) }
+    }
+
+    /// Takes the reference in `gift`. [`Self::settle`] must follow.
+    pub fn receive(driver: &'static Driver, gift: &Gift) -> Self {
+        let history = ReferenceHistory::receive(driver, gift);
+        let remote = match &gift.capability {
+            Capability::Reference(remote) => remote.clone(),
+            Capability::Certificate(certificate) => driver.node.redeem(*certificate.clone()),
+        };
+        Self { remote, history }
+    }
+
+    /// Waits for the end of the handoff `gift`. Returns whether it was confirmed.
+    pub fn settle(&self, gift: GiftId) -> impl Future<Output = bool> + use<> {
+        let (remote, history) = (self.remote.clone(), self.history.clone());
+        async move { history.record_settle(gift, remote.ready().await) }
+    }
+
+    /// Creates a gift for `recipient`. The caller must send it before it yields.
+    pub fn give(&self, recipient: NodeName) -> Gift {
+        Gift {
+            id: self.history.record_give(recipient),
+            object: self.history.object,
+            givers: vec![self.history.driver.index()],
+            capability: Capability::Reference(self.remote.clone()),
+            is_used: true,
+            hops: Vec::new(),
+        }
+    }
+
+    /// Makes a small call. The future returns whether it succeeded.
+    pub fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
+        let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
+        let (sent, request) = history.record_send(Method::Query, shape, timeout);
+        let call = self.remote.query(request).timeout(timeout);
+        async move { history.record_end(sent, call.await.as_ref()) }
+    }
+
+    /// Makes a small call that counts toward the achieved rate, but has no latency limit of its own.
+    pub fn query_unscored(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
+        let (call, meter) = (self.query(shape), self.history.driver.meter());
+        async move {
+            let is_success = call.await;
+            if is_success {
+                meter.count_unscored_call();
+                meter.add_payload_bytes(shape.request_bytes as u64 + shape.byte_count);
+            }
+            is_success
+        }
+    }
+
+    /// Uploads an artifact. The future returns whether it arrived intact.
+    pub fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
+        let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Put, byte_count));
+        let artifact = Artifact::from_request(&request);
+        let call = self.remote.put(request, artifact.create_stream()).timeout(timeout);
+        async move {
+            let result = call.await;
+            history.record_end(sent, result.as_ref().map(|(reply, _)| reply))
+                && result.is_ok_and(|(_, outcome)| check_transfer(history.driver, sent, outcome))
+        }
+    }
+
+    /// Downloads an artifact. The future returns whether it arrived intact.
+    pub fn download(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
+        let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Get, byte_count));
+        let artifact = Artifact::from_request(&request);
+        let call = self.remote.get(request).timeout(timeout);
+        async move {
+            let result = call.await;
+            let is_correct = history.record_end(sent, result.as_ref().map(|(reply, _)| reply));
+            let Ok((_, stream)) = result else { return false };
+            let stream = behavior::throttle_download(history.driver, artifact, stream);
+            is_correct && check_transfer(history.driver, sent, Verifier::new(artifact).read_stream(stream).await)
+        }
+    }
+
+    fn start_transfer(&self, method: Method, byte_count: u64) -> (SentCall, Request, Duration) {
+        let timeout = Duration::from_secs_f64(self.history.driver.workload().artifacts.stall_deadline_s);
+        let (sent, request) =
+            self.history.record_send(method, CallShape { byte_count, ..CallShape::default() }, timeout);
+        (sent, request, timeout)
+    }
+}
+
+impl Drop for RecordedReference {
+    fn drop(&mut self) {
+        self.history.record_release();
+    }
+}
+
+fn check_transfer(driver: &Driver, call: SentCall, outcome: TransferOutcome) -> bool {
+    match &outcome {
+        TransferOutcome::Intact => {}
+        TransferOutcome::Interrupted(cause) => driver.log(format_args!("the artifact of {} failed: {cause}", call.id)),
+        TransferOutcome::Corrupt => {
+            driver.meter().record_wrong_answer(format!("the artifact of {} has a wrong length or digest", call.id));
+        }
+    }
+    outcome == TransferOutcome::Intact
+}

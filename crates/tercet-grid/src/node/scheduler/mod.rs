@@ -1,0 +1,188 @@
+//! Sends a scheduler's assignments at their scheduled times, and reissues the jobs that fail.
+
+mod chain;
+mod gifts;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures_util::future::{OptionFuture, join_all};
+use rand::{Rng, seq::IndexedRandom};
+use tercet::Call;
+
+use self::gifts::Revocation;
+use super::{
+    behavior,
+    driver::Driver,
+    interface::{Peer, ServiceRef},
+    link::Link,
+    probe,
+    schedule::{Assignment, WorkRates, draw_assignments},
+};
+use crate::{
+    measure::{AssignmentOutcome, AssignmentStart, Class},
+    plan::NodeIndex,
+    workload::Trigger,
+};
+
+/// The longest time for which an unreachable node delays the start of the run.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for the first job of a restarted scheduler.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that the node gets to transmit an assignment before `kill_giver` ends the process.
+const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
+/// The timeout of `wait_for_job`. A transfer can take any time, and the session's lease detects a dead worker.
+const JOB_TIMEOUT: Duration = Duration::from_hours(24);
+
+/// The links and the schedule of a scheduler process.
+pub struct Scheduler {
+    pub driver: &'static Driver,
+    service: ServiceRef,
+    rates: WorkRates,
+    /// The workers that get this scheduler's base jobs.
+    workers: Vec<NodeIndex>,
+    links: HashMap<NodeIndex, Link>,
+}
+
+/// An assignment whose first calls have ended.
+pub struct Attempt {
+    outcome: AssignmentOutcome,
+    /// The worker's report of the job's end, if it was requested.
+    completion: Option<Call<bool>>,
+    revocations: Vec<Revocation>,
+}
+
+impl Scheduler {
+    /// Connects to every node in this scheduler's schedule, and fetches the long-lived objects that it names.
+    pub async fn connect(driver: &'static Driver, service: ServiceRef) -> Result<&'static Self> {
+        let (plan, index) = (driver.plan(), driver.index());
+        let workers = if plan.is_base_node(index) { plan.get_scheduler_workers(index) } else { Vec::new() };
+        let mut objects: BTreeMap<_, BTreeSet<u32>> = workers.iter().map(|&worker| (worker, BTreeSet::new())).collect();
+        for assignment in
+            draw_assignments(plan, index).chain(probe::list_volume_assignments(driver).into_iter().flatten())
+        {
+            objects.entry(assignment.worker).or_default();
+            for handoff in assignment.handoffs {
+                objects.entry(handoff.shard).or_default().extend(handoff.object_index);
+            }
+        }
+        let start_link = |(node, indexes)| (node, Link::start(driver, node, Vec::from_iter(indexes)));
+        let (links, rates) =
+            (objects.into_iter().map(start_link).collect(), WorkRates::load(&driver.process.directory)?);
+        let scheduler = Box::leak(Box::new(Self { driver, service, rates, workers, links }));
+        // A restarted scheduler first needs the run time, which determines the addresses.
+        if driver.process.generation == 0 {
+            scheduler.wait_for_links(START_TIMEOUT).await;
+        }
+        Ok(scheduler)
+    }
+
+    /// Sends every assignment. A restarted scheduler omits those that were due while it was down.
+    pub async fn run(&'static self) {
+        let (driver, mut resume_time) = (self.driver, Duration::ZERO);
+        driver.wait_for_start().await;
+        if driver.process.generation > 0 {
+            self.wait_for_links(RESTART_TIMEOUT).await;
+            resume_time = driver.now();
+        }
+        let assignments = draw_assignments(driver.plan(), driver.index());
+        for assignment in assignments.skip_while(move |assignment| assignment.job.start() < resume_time) {
+            driver.sleep_until(assignment.job.start()).await;
+            driver.spawn(self.run_job(assignment));
+        }
+        probe::measure_volume_pair(self).await;
+    }
+
+    /// Sends `assignment` and waits for its first calls. With `awaits_completion`, also asks for the job's end.
+    pub async fn assign_job(&self, assignment: &Assignment, awaits_completion: bool) -> Attempt {
+        let (meter, &Assignment { job, worker, ref handoffs }) = (self.driver.meter(), assignment);
+        let hosts = handoffs.iter().map(|handoff| handoff.shard).collect();
+        let token = meter.start_assignment(AssignmentStart { class: job.class, scheduled: job.start(), worker, hosts });
+        let attempt = self.send_assignment(assignment, awaits_completion).await.unwrap_or_else(|node| {
+            self.driver.log(format_args!("an assignment to node {worker} failed: node {node} is unreachable"));
+            Attempt { outcome: AssignmentOutcome::Unanswered, completion: None, revocations: Vec::new() }
+        });
+        meter.end_assignment(token, attempt.outcome);
+        if matches!(attempt.outcome, AssignmentOutcome::Ready(_)) {
+            self.driver.process.trigger_kill_giver(Trigger::AfterComplete);
+        }
+        attempt
+    }
+
+    async fn run_job(&self, mut assignment: Assignment) {
+        let (driver, reissue) = (self.driver, self.driver.workload().reissue.as_ref());
+        for reissue in reissue.into_iter().flat_map(|reissue| std::iter::repeat_n(reissue, reissue.attempts as usize)) {
+            let mut attempt = self.assign_job(&assignment, true).await;
+            if attempt.wait_for_completion().await {
+                return;
+            }
+            // The first worker may be alive, and must not write after its replacement has started.
+            join_all(attempt.revocations.into_iter().map(|revocation| revocation.revoke(driver))).await;
+            let start = driver.now() + Duration::from_secs_f64(reissue.backoff_ms / 1e3);
+            if start >= driver.load_end() {
+                return;
+            }
+            self.redraw_assignment(&mut assignment, start);
+            driver.sleep_until(start).await;
+        }
+        self.assign_job(&assignment, false).await;
+    }
+
+    /// Fails with the index of a node to which there is no connection.
+    async fn send_assignment(&self, assignment: &Assignment, awaits_completion: bool) -> Result<Attempt, NodeIndex> {
+        let (driver, job) = (self.driver, assignment.job);
+        let worker = self.find_peer(assignment.worker).ok_or(assignment.worker)?;
+        let is_revocable = awaits_completion && driver.workload().reissue.is_some();
+        let (mut gifts, revocations) = self.prepare_gifts(assignment, &worker, is_revocable)?;
+        if behavior::needs_certificates(driver.plan(), assignment.worker) {
+            gifts::convert_to_certificates(&mut gifts, driver.plan().get_key(assignment.worker).id()).await?;
+        }
+        let call = worker.service.assign(job, gifts).timeout(driver.call_timeout());
+        let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
+        if driver.process.is_kill_giver_due(Trigger::AfterSend) {
+            tokio::task::yield_now().await;
+            driver.sleep_for(TRANSMIT_DELAY).await;
+            driver.process.trigger_kill_giver(Trigger::AfterSend);
+        }
+        let outcome = match call.await {
+            Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
+            Err(error) => {
+                driver.log(format_args!("an assignment to node {} failed: {error}", assignment.worker));
+                return Ok(Attempt { outcome: AssignmentOutcome::Unanswered, completion: None, revocations });
+            }
+        };
+        Ok(Attempt { outcome, completion, revocations })
+    }
+
+    /// Turns a failed `assignment` into a new job at `start`, on a newly drawn worker.
+    fn redraw_assignment(&self, assignment: &mut Assignment, start: Duration) {
+        let (rng, job) = (&mut assignment.job.create_rng("reissue"), &mut assignment.job);
+        (job.id, job.class, job.start_us) = (rng.random(), Class::Reissue, start.as_micros() as u64);
+        assignment.worker = *self.workers.choose(rng).unwrap_or(&assignment.worker);
+    }
+
+    fn find_peer(&self, node: NodeIndex) -> Option<Peer> {
+        if node == self.driver.index() {
+            return Some(Peer { name: self.driver.name(), service: self.service.clone() });
+        }
+        Some(self.links[&node].get_connection()?.peer.clone())
+    }
+
+    async fn wait_for_links(&self, timeout: Duration) {
+        let connections = join_all(self.links.values().map(Link::wait_for_connection));
+        if tokio::time::timeout(timeout, connections).await.is_err() {
+            self.driver.log(format_args!("some nodes are unreachable after {timeout:?}"));
+        }
+    }
+}
+
+impl Attempt {
+    /// Waits until the job has ended or failed. Returns whether it succeeded.
+    pub async fn wait_for_completion(&mut self) -> bool {
+        let completion = OptionFuture::from(self.completion.take()).await;
+        matches!((self.outcome, completion), (AssignmentOutcome::Ready(_), Some(Ok(true))))
+    }
+}

@@ -1,0 +1,65 @@
+//! Routes the calls of a node's published [`Service`] to its role.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tercet_check::{NodeName, ObjectId};
+
+use super::{
+    driver::Driver,
+    interface::{Gift, ObjectDescriptor, ObjectRef, SERVICE_NAME, Service, ServiceRef},
+    regift,
+    schedule::Job,
+    shard::{SharedObjects, host_object},
+    worker::Worker,
+};
+use crate::{
+    measure::{Class, JobTiming},
+    plan::Role,
+};
+
+/// Publishes this node's service, and returns a local reference to it.
+pub fn publish_service(driver: &'static Driver) -> Result<ServiceRef> {
+    let worker = (driver.role() == Role::Worker).then(|| Worker::start(driver)).transpose()?;
+    let service = ServiceRef::new(&driver.node, NodeService { driver, objects: SharedObjects::default(), worker });
+    driver.node.publish(SERVICE_NAME, &service)?;
+    Ok(service)
+}
+
+struct NodeService {
+    driver: &'static Driver,
+    objects: SharedObjects,
+    worker: Option<&'static Worker>,
+}
+
+impl Service for NodeService {
+    async fn get_name(&self) -> NodeName {
+        self.driver.name()
+    }
+
+    async fn open_objects(&self, indexes: Vec<u32>) -> Vec<ObjectRef> {
+        indexes.into_iter().map(|index| self.objects.open_object(self.driver, index)).collect()
+    }
+
+    async fn create_object(&self, id: ObjectId) -> ObjectRef {
+        self.driver.wait_for_start().await;
+        host_object(self.driver, ObjectDescriptor { id, host: self.driver.index(), is_fresh: true })
+    }
+
+    async fn assign(&self, job: Job, gifts: Vec<Gift>) -> Option<JobTiming> {
+        self.driver.wait_for_start().await;
+        self.worker?.accept_job(job, gifts).await
+    }
+
+    async fn wait_for_job(&self, id: u64) -> bool {
+        match self.worker.and_then(|worker| worker.find_job(id)) {
+            Some(group) => group.wait().await,
+            None => false,
+        }
+    }
+
+    async fn accept_gift(&self, class: Class, gift: Gift, hold_time: Duration) {
+        self.driver.wait_for_start().await;
+        regift::accept_gift(self.driver, class, gift, hold_time).await;
+    }
+}

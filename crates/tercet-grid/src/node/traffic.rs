@@ -1,0 +1,111 @@
+//! Scored work on a reference: its handoff, call bursts and artifacts.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use futures_util::FutureExt;
+use rand::Rng;
+use tokio::task::JoinHandle;
+use tokio_util::{either::Either, task::TaskTracker};
+
+use super::{
+    driver::Driver,
+    interface::Gift,
+    reference::RecordedReference,
+    schedule::{CallShape, Transfer},
+};
+use crate::{
+    measure::{Class, ReferenceStart, ReferenceToken},
+    plan::NodeIndex,
+};
+
+/// The operations in progress of one job, probe or onward gift.
+pub struct OperationGroup {
+    pub driver: &'static Driver,
+    pub class: Class,
+    operations: TaskTracker,
+    has_failed: AtomicBool,
+}
+
+impl OperationGroup {
+    pub fn new(driver: &'static Driver, class: Class) -> Arc<Self> {
+        Arc::new(Self { driver, class, operations: TaskTracker::new(), has_failed: AtomicBool::new(false) })
+    }
+
+    /// Runs `operation`, which returns whether it succeeded. A failure closes the group.
+    pub fn spawn(self: &Arc<Self>, operation: impl Future<Output = bool> + Send + 'static) -> JoinHandle<()> {
+        let group = self.clone();
+        self.driver.spawn(self.operations.track_future(operation.map(move |is_success| {
+            if !is_success {
+                group.has_failed.store(true, Ordering::Relaxed);
+                group.close();
+            }
+        })))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
+    }
+
+    /// Lets [`Self::wait`] return.
+    pub fn close(&self) {
+        self.operations.close();
+    }
+
+    /// Waits until the group is closed and has no operation in progress. Returns whether all succeeded.
+    pub async fn wait(&self) -> bool {
+        self.operations.wait().await;
+        !self.has_failed()
+    }
+}
+
+/// A reference whose operations are measured. Dropping it releases the reference.
+pub struct ScoredReference {
+    pub recorded: Arc<RecordedReference>,
+    pub group: Arc<OperationGroup>,
+    /// The chain of givers, the most recent last.
+    pub givers: Vec<NodeIndex>,
+    token: ReferenceToken,
+}
+
+impl ScoredReference {
+    pub fn new(group: &Arc<OperationGroup>, recorded: Arc<RecordedReference>, givers: Vec<NodeIndex>) -> Self {
+        let start = ReferenceStart { class: group.class, host: recorded.history.object.host, givers: givers.clone() };
+        Self { recorded, group: group.clone(), givers, token: group.driver.meter().start_reference(start) }
+    }
+
+    /// Takes the reference in `gift`, and measures its handoff.
+    pub fn receive(group: &Arc<OperationGroup>, gift: &Gift) -> Arc<Self> {
+        let reference = Self::new(group, RecordedReference::receive(group.driver, gift).into(), gift.givers.clone());
+        let (handoff, token, meter) = (reference.recorded.settle(gift.id), reference.token, group.driver.meter());
+        group.spawn(handoff.inspect(move |&is_confirmed| meter.settle_reference(token, is_confirmed)));
+        Arc::new(reference)
+    }
+
+    /// Sends `call_count` small calls back to back. Their latency counts from `scheduled`.
+    pub fn start_burst(&self, scheduled: Duration, call_count: u32, rng: &mut impl Rng) {
+        let (meter, calls) = (self.group.driver.meter(), &self.group.driver.workload().calls);
+        let burst = meter.start_burst(self.token, scheduled, call_count);
+        for _ in 0..call_count {
+            let shape = CallShape::draw(calls, rng);
+            let call = self.recorded.query(shape);
+            self.group.spawn(call.inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success)));
+        }
+    }
+
+    /// Starts an upload or a download.
+    pub fn start_transfer(&self, scheduled: Duration, transfer: Transfer) -> JoinHandle<()> {
+        let meter = self.group.driver.meter();
+        let token = meter.start_artifact(self.token, scheduled, transfer.byte_count);
+        let operation = match transfer.is_upload {
+            true => Either::Left(self.recorded.upload(transfer.byte_count)),
+            false => Either::Right(self.recorded.download(transfer.byte_count)),
+        };
+        self.group.spawn(operation.inspect(move |&is_success| meter.end_artifact(token, is_success)))
+    }
+}
