@@ -1,9 +1,12 @@
 //! A build grid on Tercet, with the load and fault driver that measures it.
 #![allow(dead_code, unused_imports)]
 
+mod app;
+mod demo;
 mod fault;
 mod launch;
 mod measure;
+mod monitoring;
 mod node;
 mod plan;
 mod report;
@@ -15,6 +18,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use launch::{Launch, NodeArguments, NodeProcess, RunArguments};
+use report::Verdict;
 
 const EXIT_BAD_INPUT: u8 = 2;
 const EXIT_VOID: u8 = 3;
@@ -51,6 +55,8 @@ enum Command {
     },
     #[command(hide = true)]
     Node(NodeArguments),
+    #[command(hide = true)]
+    DemoNode { directory: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -61,11 +67,14 @@ fn main() -> ExitCode {
 /// Returns the exit status. An error is the caller's bad input.
 fn run_command(command: Option<Command>) -> Result<u8> {
     match command {
-        None => todo!("app::run_demonstration"),
+        None => {
+            Ok(demo::run_demonstration().map_or_else(|error| report_error(&error, EXIT_VOID), Verdict::get_exit_code))
+        }
         Some(Command::Run(arguments)) => {
             let launch = Launch::prepare(&arguments)?;
             Ok(run_workload(&launch).unwrap_or_else(|error| report_error(&error, EXIT_VOID)))
         }
+        Some(Command::DemoNode { directory }) => demo::run_process(directory).map(|()| 0),
         Some(Command::Report { directories, output }) => {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }

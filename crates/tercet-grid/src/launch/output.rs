@@ -13,7 +13,10 @@ use super::{
 };
 use crate::{
     fault::FAULT_FILE,
+    measure::MEASUREMENT_DIRECTORY,
+    monitoring::TARGET_DIRECTORY,
     plan::{MANIFEST_FILE, Manifest},
+    report::{HISTORY_DIRECTORY, SUMMARY_DIRECTORY},
 };
 
 /// The standard error of every node.
@@ -21,7 +24,7 @@ pub(super) const NODE_LOG_FILE: &str = "nodes.log";
 
 const FILES: [&str; 7] =
     [MANIFEST_FILE, MACHINE_FILE, SAMPLE_FILE, FAULT_FILE, NODE_LOG_FILE, "report.json", "report.html"];
-const SUBDIRECTORIES: [&str; 3] = ["history", "measurements", "summary"];
+const SUBDIRECTORIES: [&str; 4] = [HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];
 
 /// Creates `directory`, and keeps other runs out of it until the returned file is closed.
 pub(super) fn lock_directory(directory: &Path) -> Result<File> {

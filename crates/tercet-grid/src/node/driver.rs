@@ -59,7 +59,9 @@ impl Driver {
         let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
         let name = NodeName { identity: process.index, incarnation: process.generation };
         let driver: &Self = Box::leak(Box::new(Self {
-            node: builder.start().await.with_context(|| format!("cannot start {} on {address}", process.name))?,
+            node: crate::monitoring::start_node(builder, &process)
+                .await
+                .with_context(|| format!("cannot start {} on {address}", process.name))?,
             config,
             fresh_objects: TaskTracker::new(),
             tasks: TaskTracker::new(),

@@ -34,7 +34,7 @@ impl<'a> Exposure<'a> {
             fault.nodes.iter().for_each(|&node| faults_by_node[node as usize].push(fault));
         }
         let recovery_time = get_recovery_time(&plan.workload);
-        let lease_duration = plan.workload.override_config(tercet_proto::Config::default())?.lease_duration;
+        let lease_duration = plan.workload.override_config(tercet::Config::default())?.lease_duration;
         Ok(Self { plan, recovery_time, lease_duration, faults_by_node })
     }
 

@@ -40,7 +40,7 @@ pub use verdict::Verdict;
 /// The subdirectory of an output directory that holds the histories.
 pub const HISTORY_DIRECTORY: &str = "history";
 /// The subdirectory of an output directory that holds all that the report needs from a machine of a fleet.
-const SUMMARY_DIRECTORY: &str = "summary";
+pub const SUMMARY_DIRECTORY: &str = "summary";
 const SUMMARY_FILE: &str = "measurements.bin";
 const COMPACT_HISTORY_FILE: &str = "history.bin";
 
@@ -112,7 +112,7 @@ fn find_directory_of(file_name: &str, directory: &Path) -> Option<PathBuf> {
 
 fn create_check_options(plan: &Plan) -> Result<tercet_check::Options> {
     Ok(tercet_check::Options {
-        handoff_timeout: plan.workload.override_config(tercet_proto::Config::default())?.handoff_timeout,
+        handoff_timeout: plan.workload.override_config(tercet::Config::default())?.handoff_timeout,
         shared_clock: !plan.is_fleet(),
         // A fleet can suffer faults that the workload does not declare.
         fault_free: !plan.is_fleet() && plan.faults.is_empty() && plan.workload.recipients.is_empty(),

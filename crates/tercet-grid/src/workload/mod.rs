@@ -50,6 +50,9 @@ pub struct Workload {
     /// Limits by metric name.
     #[serde(default)]
     pub pass: BTreeMap<String, Limit>,
+    /// Whether each node serves Prometheus metrics and a health check over HTTP.
+    #[serde(default)]
+    pub monitoring: bool,
     /// Settings of `tercet::Config` that replace every node's own.
     #[serde(default)]
     pub node: toml::Table,
