@@ -1,1 +1,66 @@
 //! Seeded simulator of the Tercet state machines.
+//!
+//! A seed determines a few nodes with their settings, a random program for each, a network and a sequence of
+//! faults. The nodes are production [`Endpoint`](tercet_proto::Endpoint)s; only clocks and sockets are simulated.
+//! `docs/testing.md` lists the faults and the checks.
+
+mod application;
+mod fault;
+mod ledger;
+mod network;
+mod process;
+mod random;
+mod scenario;
+mod simulation;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::panic;
+use std::sync::Mutex;
+
+use crate::simulation::Simulation;
+
+/// How often each outcome and fault occurred, by name.
+pub type Coverage = BTreeMap<String, u64>;
+
+/// The result of [`run_seeds`].
+#[derive(Debug, Default)]
+pub struct BatchReport {
+    /// A description of each failure, by seed.
+    pub failures: BTreeMap<u64, String>,
+    /// Totals of the seeds that passed.
+    pub coverage: Coverage,
+}
+
+/// Runs one seed, and prints every step if `is_traced`. The error describes a violated check or a panic.
+pub fn run_seed(seed: u64, is_traced: bool) -> Result<Coverage, String> {
+    panic::catch_unwind(|| Simulation::new(seed, is_traced).run_phases()).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
+        Err(format!("panic: {}", message.unwrap_or("no message")))
+    })
+}
+
+/// Runs `seeds` on `thread_count` threads, and stops early after `max_failures` failures.
+pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures: usize) -> BatchReport {
+    const UNPOISONED: &str = "no panic occurs while the lock is held";
+    let seeds = Mutex::new(seeds);
+    let take_seed = || seeds.lock().expect(UNPOISONED).next();
+    let report = Mutex::new(BatchReport::default());
+    let run_worker = || {
+        while let Some(seed) = take_seed() {
+            let result = run_seed(seed, false);
+            let mut report = report.lock().expect(UNPOISONED);
+            match result {
+                Ok(coverage) => {
+                    coverage.into_iter().for_each(|(name, count)| *report.coverage.entry(name).or_default() += count);
+                }
+                Err(failure) => _ = report.failures.insert(seed, failure),
+            }
+            if report.failures.len() >= max_failures {
+                break;
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_worker)));
+    report.into_inner().expect(UNPOISONED)
+}

@@ -1,0 +1,115 @@
+//! The caller's side of a call.
+
+use std::time::Duration;
+
+use tercet_check::{Event, Outcome, ReferenceId};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
+
+use super::message::{compute_digest, create_message};
+use super::reference::Origin;
+use super::{Application, Task};
+use crate::ledger::{Detail, Operation, to_gift_id};
+use crate::simulation::World;
+
+/// The methods differ only in the grants that allow them.
+pub const METHODS: [&str; 3] = ["read", "write", "delete"];
+
+#[derive(Debug)]
+pub struct PendingCall {
+    name: tercet_check::CallId,
+    returns_reference: bool,
+}
+
+impl Application {
+    pub fn call_each_reference(&mut self, world: &mut World) {
+        (0..self.references.len()).for_each(|index| self.start_call(world, index));
+    }
+
+    pub(super) fn start_random_call(&mut self, world: &mut World) {
+        let index = self.choose_reference(world);
+        self.start_call(world, index);
+    }
+
+    pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
+        let call = self.calls.remove(&id).expect("a call ends once");
+        self.record_end(world, call.name, result.as_ref());
+        if let Ok(mut message) = result {
+            let settlement = world.ledger.complete_event(Detail::Confirmation(call.name.reference));
+            if let Some(Event::Settle { confirmed, .. }) = settlement {
+                *confirmed = true;
+            }
+            if call.returns_reference {
+                // This is a second handle of the pipelined reference.
+                self.endpoint.release_reference(message.references.remove(0));
+            }
+            self.receive_attachments(world, message, None);
+        }
+    }
+
+    fn start_call(&mut self, world: &mut World, index: usize) {
+        let (target, program) = (self.references[index], world.scenario.program);
+        let name = tercet_check::CallId { reference: target.name, position: target.call_count };
+        self.references[index].call_count += 1;
+        let pipelined_name =
+            world.random.draw_bool(program.pipelining).then(|| ReferenceId(world.ledger.allocate_id()));
+        let call = self.create_call(world, name, pipelined_name);
+        self.recent_reference = Some(target.name);
+
+        let streams = call.message.streams.clone();
+        let (id, pipelined_id) = match self.endpoint.start_call(target.id, call) {
+            Ok(ids) => ids,
+            Err(reason) => {
+                streams.into_iter().for_each(|stream| self.close_stream(world, stream));
+                return self.record_end(world, name, Err(&CallError::NotExecuted(reason)));
+            }
+        };
+        self.calls.insert(id, PendingCall { name, returns_reference: pipelined_name.is_some() });
+        if let Some(reference) = pipelined_name {
+            world.record_event(self.node, Event::Pipeline { gift: to_gift_id(reference), reference, call: name });
+            world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
+            self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Gift);
+        }
+        if world.random.draw_bool(program.deliberate_failure) {
+            world.ledger.permit_failure(Operation::Call(name));
+            self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::CancelCall(id));
+        }
+        self.start_streams(world, &streams);
+    }
+
+    /// Builds a call, and records it after its gifts, since a fence excludes the call that carries the gift.
+    fn create_call(
+        &mut self,
+        world: &mut World,
+        call: tercet_check::CallId,
+        pipelined: Option<ReferenceId>,
+    ) -> OutgoingCall {
+        let mut message = create_message(world, call, pipelined);
+        self.add_attachments(world, &mut message, world.scenario.program.gift);
+        let method_index = world.random.draw_integer(0..=METHODS.len() - 1);
+        let timeout = world.random.draw_bool(world.scenario.program.deliberate_failure).then(|| {
+            world.ledger.permit_failure(Operation::Call(call));
+            world.random.draw_delay(Duration::from_millis(500))
+        });
+        world.timeline.write_trace(self.node, format_args!("{call} has {} bytes", message.payload.len()));
+        let event = Event::Send {
+            call,
+            method: method_index as u8,
+            digest: compute_digest(&message.payload),
+            deadline_ms: world.scenario.to_bound_ms(timeout.unwrap_or(world.scenario.timeouts().call_timeout)),
+            streaming: !message.streams.is_empty(),
+        };
+        world.record_event(self.node, event);
+        let method = METHODS[method_index].into();
+        OutgoingCall { method, message, timeout, returns_reference: pipelined.is_some(), ..OutgoingCall::default() }
+    }
+
+    fn record_end(&self, world: &mut World, call: tercet_check::CallId, result: Result<&IncomingMessage, &CallError>) {
+        let outcome = match result {
+            Ok(message) => Outcome::Result(compute_digest(&message.payload)),
+            Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
+            Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
+        };
+        world.record_event(self.node, Event::End { call, outcome });
+        self.record_outcome(world, Operation::Call(call), result.map(|_| ()));
+    }
+}

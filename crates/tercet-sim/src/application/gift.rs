@@ -1,0 +1,182 @@
+//! Gifts, grants, revocation and explicit certificates.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use tercet_check::{Event, ReferenceId};
+use tercet_proto::{Gift, Grant, ReferenceError, RevokerId};
+
+use super::call::METHODS;
+use super::reference::Origin;
+use super::{Application, Task};
+use crate::ledger::{Detail, Operation, StoredCertificate, to_gift_id};
+use crate::simulation::World;
+
+#[derive(Debug)]
+pub struct Revoker {
+    /// The reference through which the gifts were made.
+    source: ReferenceId,
+    gifts: Vec<ReferenceId>,
+}
+
+/// A pending redemption by the wrong node, or of a certificate that was presented before.
+#[derive(Debug)]
+pub struct Presentation {
+    id: tercet_proto::ReferenceId,
+    name: ReferenceId,
+}
+
+impl Application {
+    /// Prepares a gift of the reference at `index`, which its recipient will hold as `name`.
+    pub(super) fn create_gift(&mut self, world: &mut World, index: usize, name: ReferenceId) -> Gift {
+        let source = self.references[index];
+        let recipient = world.ledger.find_node_name(self.node);
+        world.record_event(self.node, Event::Give { gift: to_gift_id(name), reference: source.name, recipient });
+        world.ledger.mark_incomplete(self.node, Detail::Recipient(name));
+        world.ledger.gift_sources.insert(name, source.name);
+        if source.is_pending() {
+            world.timeline.count_variant("gift", &format_args!("Unconfirmed"));
+        }
+        let mut gift = Gift::from(source.id);
+        if world.random.draw_bool(world.scenario.program.grant) {
+            gift.grant = self.draw_grant(world, name);
+        }
+        if world.random.draw_bool(world.scenario.program.revocation) {
+            gift.revokers = self.attach_revokers(world, source.name, name);
+        }
+        gift
+    }
+
+    /// Records the arrival of a gift, and usually uses it at once.
+    pub(super) fn receive_gift(&mut self, world: &mut World, id: tercet_proto::ReferenceId, name: ReferenceId) {
+        set_recipient(world, name, self.node);
+        world.record_event(self.node, Event::Receive { gift: to_gift_id(name), reference: name });
+        self.insert_reference(world, id, name, Origin::Gift);
+        for _ in 0..world.random.choose_item([0, 0, 1, 1, 1, 2]) {
+            self.run_action(world);
+        }
+    }
+
+    pub(super) fn issue_certificate(&mut self, world: &mut World) {
+        let index = self.choose_reference(world);
+        let recipient = world.random.draw_integer(0..=world.scenario.nodes.len() - 1);
+        let reference = ReferenceId(world.ledger.allocate_id());
+        let gift = self.create_gift(world, index, reference);
+        set_recipient(world, reference, recipient);
+        let recipient_id = world.scenario.nodes[recipient].key.id();
+        if let Poll::Ready(Ok(certificate)) = self.endpoint.issue_certificate(&gift, recipient_id) {
+            let issue_time = world.timeline.now;
+            let stored = StoredCertificate { certificate, reference, recipient, issue_time, was_received: false };
+            world.ledger.certificates.push(stored);
+        }
+    }
+
+    pub(super) fn redeem_stored_certificates(&mut self, world: &mut World) {
+        for index in 0..world.ledger.certificates.len() {
+            let stored = &mut world.ledger.certificates[index];
+            if stored.recipient == self.node && !stored.was_received && world.random.draw_bool(0.8) {
+                stored.was_received = true;
+                let StoredCertificate { certificate, reference, issue_time, .. } = stored.clone();
+                if world.timeline.now > issue_time + certificate.ttl() * 3 / 4 {
+                    world.ledger.permit_failure(Operation::Handoff(reference));
+                }
+                let id = self.endpoint.redeem(certificate);
+                self.receive_gift(world, id, reference);
+            }
+        }
+    }
+
+    /// Presents a certificate that names another node or that was presented before.
+    pub(super) fn present_certificate(&mut self, world: &mut World) {
+        let Some(index) = world.random.draw_index(world.ledger.certificates.len()) else { return };
+        let stored = world.ledger.certificates[index].clone();
+        if stored.recipient == self.node {
+            if !stored.was_received {
+                return;
+            }
+            // This presentation may overtake the first one.
+            world.ledger.permit_failure(Operation::Handoff(stored.reference));
+        }
+        self.presentations.push(Presentation { id: self.endpoint.redeem(stored.certificate), name: stored.reference });
+        self.update_presentations(world);
+    }
+
+    pub(super) fn update_presentations(&mut self, world: &mut World) {
+        self.presentations.retain(|&Presentation { id, name }| {
+            let Poll::Ready(result) = self.endpoint.poll_reference(id) else { return true };
+            world.timeline.count_variant("improper presentation", &result);
+            world.record_event(self.node, Event::Present { gift: to_gift_id(name), accepted: result.is_ok() });
+            self.endpoint.release_reference(id);
+            false
+        });
+    }
+
+    /// Revokes the gifts of `revoker`, or sometimes gives up the right to do so.
+    pub(super) fn revoke_gifts(&mut self, world: &mut World, revoker: RevokerId) {
+        if world.random.draw_bool(0.7) {
+            world.timeline.write_trace(self.node, format_args!("revokes {:?}", self.revokers[&revoker]));
+            self.endpoint.revoke(revoker);
+        } else {
+            self.revokers.remove(&revoker);
+            self.endpoint.release_revoker(revoker);
+        }
+    }
+
+    pub(super) fn end_revocation(&mut self, world: &mut World, id: RevokerId, result: Result<(), ReferenceError>) {
+        let revoker = self.revokers.remove(&id).expect("a revocation ends once");
+        self.endpoint.release_revoker(id);
+        if result.is_ok() {
+            revoker
+                .gifts
+                .iter()
+                .for_each(|&name| world.record_event(self.node, Event::Revoke { gift: to_gift_id(name) }));
+        }
+        self.record_outcome(world, Operation::Revocation(revoker.source), result);
+    }
+
+    fn draw_grant(&mut self, world: &mut World, name: ReferenceId) -> Grant {
+        let mut grant = Grant::new();
+        let mut methods = u64::MAX;
+        match world.random.draw_integer(0..=2) {
+            0 => {
+                methods = world.random.draw_integer(0..=(1 << METHODS.len()) - 1) as u64;
+                let granted = METHODS.iter().enumerate().filter(|(index, _)| methods & (1 << index) != 0);
+                grant = grant.methods(granted.map(|(_, method)| method));
+            }
+            1 => grant = grant.lifetime(world.random.draw_delay(Duration::from_secs(40))),
+            _ => grant = grant.no_onward_gifts(),
+        }
+        let lifetime_ms = grant.max_lifetime().map(|lifetime| world.scenario.to_bound_ms(lifetime));
+        let onward_gifts = grant.allows_onward_gifts();
+        world.record_event(self.node, Event::Restrict { gift: to_gift_id(name), methods, lifetime_ms, onward_gifts });
+        world.ledger.permit_failure(Operation::Handoff(name));
+        grant
+    }
+
+    /// Returns some of the existing revokers of `source`, or a new one.
+    fn attach_revokers(&mut self, world: &mut World, source: ReferenceId, name: ReferenceId) -> Vec<RevokerId> {
+        world.ledger.permit_failure(Operation::Handoff(name));
+        let mut ids = Vec::new();
+        for (&id, revoker) in self.revokers.iter_mut().filter(|(_, revoker)| revoker.source == source).take(3) {
+            if world.random.draw_bool(0.5) {
+                revoker.gifts.push(name);
+                ids.push(id);
+            }
+        }
+        if ids.is_empty() {
+            let id = self.endpoint.create_revoker();
+            self.revokers.insert(id, Revoker { source, gifts: vec![name] });
+            self.schedule_task(world, 2 * world.scenario.program.max_burst_interval, Task::RevokeGifts(id));
+            ids.push(id);
+        }
+        ids
+    }
+}
+
+/// Sets the recipient of the gift that creates `reference`, unless it has one. The checker reports any other.
+pub fn set_recipient(world: &mut World, reference: ReferenceId, node: usize) {
+    let name = world.ledger.find_node_name(node);
+    if let Some(Event::Give { recipient, .. }) = world.ledger.complete_event(Detail::Recipient(reference)) {
+        *recipient = name;
+    }
+}

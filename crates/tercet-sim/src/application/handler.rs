@@ -1,0 +1,93 @@
+//! The host's side of a call.
+
+use tercet_check::Event;
+use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
+
+use super::gift::set_recipient;
+use super::message::{compute_digest, create_message, find_description};
+use super::reference::bind_uri_reference;
+use super::{Application, Task};
+use crate::ledger::{MessageDescription, Operation};
+use crate::simulation::World;
+
+pub struct Handler {
+    request: MessageDescription,
+    caller: usize,
+    reply: OutgoingMessage,
+    /// The number of calls of [`Application::resume_handler`] that precede the reply.
+    pending_step_count: usize,
+}
+
+impl Application {
+    pub(super) fn start_handler(&mut self, world: &mut World, request: Request) {
+        let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
+        let call = description.call;
+        let object = *self.objects.get(&request.object).expect("no call starts on a released object");
+        let caller = world.scenario.nodes.iter().position(|node| node.key.id() == request.caller);
+        let reply = create_message(world, call, None);
+        bind_uri_reference(world, call.reference, object);
+        let (digest, reply_digest) = (compute_digest(&request.message.payload), Some(compute_digest(&reply.payload)));
+        world.record_event(self.node, Event::Run { call, object, digest, reply_digest });
+
+        let is_slow = world.random.draw_bool(program.slow_handler);
+        let awaits_streams = world.random.draw_bool(0.8);
+        let stream_count = if awaits_streams { request.message.streams.len() } else { 0 };
+        let pending_step_count = 1 + usize::from(is_slow) + stream_count;
+        let caller = caller.expect("the caller is a simulated node");
+        self.handlers.insert(request.id, Handler { request: description, caller, reply, pending_step_count });
+        if is_slow {
+            self.schedule_task(world, program.max_handler_duration, Task::ResumeHandler(request.id));
+        }
+        self.receive_attachments(world, request.message, awaits_streams.then_some(request.id));
+        self.resume_handler(world, request.id);
+        if self.handlers.contains_key(&request.id) && world.random.draw_bool(program.concurrent_handler) {
+            self.endpoint.unblock_queue(request.id);
+        }
+    }
+
+    /// Completes one step of a handler, and replies after the last one.
+    pub(super) fn resume_handler(&mut self, world: &mut World, id: RequestId) {
+        let mut handler = self.handlers.remove(&id).expect("a handler with pending steps is running");
+        handler.pending_step_count -= 1;
+        if handler.pending_step_count > 0 {
+            self.handlers.insert(id, handler);
+        } else if world.random.draw_bool(world.scenario.program.deliberate_failure) {
+            world.timeline.write_trace(self.node, format_args!("{} panics", handler.request.call));
+            world.ledger.permit_failure(Operation::Call(handler.request.call));
+            self.endpoint.finish_request(id, Err(RequestError::HandlerPanicked("simulated panic".to_owned())));
+        } else {
+            self.send_reply(world, id, handler);
+        }
+    }
+
+    fn send_reply(&mut self, world: &mut World, id: RequestId, Handler { request, caller, mut reply, .. }: Handler) {
+        let mut temporary_index = None;
+        if let Some(name) = request.pipelined_reference {
+            if self.references.is_empty() || world.random.draw_bool(0.4) {
+                temporary_index = Some(self.create_object(world).0);
+            }
+            let index = temporary_index.unwrap_or_else(|| self.choose_reference(world));
+            let result = self.references[index];
+            if world.ledger.list_causes(Operation::Handoff(result.name)).contains(&Operation::Handoff(name)) {
+                // The promise resolves to a gift of itself. Without a `Give`, the checker requires that it never works.
+                world.ledger.permit_failure(Operation::Handoff(name));
+                reply.references.push(result.id.into());
+            } else {
+                reply.references.push(self.create_gift(world, index, name));
+                set_recipient(world, name, caller);
+            }
+        }
+        self.add_attachments(world, &mut reply, world.scenario.program.gift / 3.0);
+        // A returned reference inherits the restrictions of the reference that was called.
+        for name in find_description(world, &reply.payload).references {
+            world.ledger.add_dependency(Operation::Handoff(name), Operation::Handoff(request.call.reference));
+        }
+        world.timeline.write_trace(self.node, format_args!("{} returns {} bytes", request.call, reply.payload.len()));
+        let streams = reply.streams.clone();
+        self.endpoint.finish_request(id, Ok(reply));
+        if let Some(index) = temporary_index {
+            self.release_reference(world, index);
+        }
+        self.start_streams(world, &streams);
+    }
+}

@@ -1,0 +1,95 @@
+//! Building and receiving the arguments and results of calls.
+
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use tercet_check::{CallId, Digest, ReferenceId};
+use tercet_proto::{IncomingMessage, OutgoingMessage, RequestId};
+
+use super::Application;
+use super::stream::Direction;
+use crate::ledger::MessageDescription;
+use crate::random::Random;
+use crate::scenario::KIB;
+use crate::simulation::World;
+
+const MAX_ATTACHMENTS: usize = 4;
+
+/// The bytes from which payloads and streams are cut.
+static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut random = Random::new(0);
+    std::iter::repeat_with(|| random.draw_bytes()).flatten().take(1024 * KIB).collect()
+});
+
+impl Application {
+    /// Adds random gifts and streams to `message`. The streams start with [`Application::start_streams`].
+    pub(super) fn add_attachments(&mut self, world: &mut World, message: &mut OutgoingMessage, gift_probability: f64) {
+        let message_index = parse_message_index(&message.payload);
+        while message.references.len() < MAX_ATTACHMENTS
+            && !self.references.is_empty()
+            && world.random.draw_bool(gift_probability)
+        {
+            let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+            message.references.push(self.create_gift(world, index, name));
+            world.ledger.messages[message_index].references.push(name);
+        }
+        while message.streams.len() < MAX_ATTACHMENTS && world.random.draw_bool(world.scenario.program.stream) {
+            let max_length = world.random.choose_item([0, 100, 8 * KIB, 8 * KIB, 100 * KIB, 700 * KIB]);
+            let content = Bytes::from_static(draw_content(&mut world.random, max_length));
+            let description = &mut world.ledger.messages[message_index];
+            description.streams.push(content.clone());
+            let (id, call) = (self.endpoint.create_stream(), description.call);
+            self.insert_stream(world, id, call, content, Direction::Outgoing);
+            message.streams.push(id);
+        }
+    }
+
+    /// Takes ownership of the gifts and streams of `message`. The end of each stream resumes `handler`.
+    pub(super) fn receive_attachments(
+        &mut self,
+        world: &mut World,
+        message: IncomingMessage,
+        handler: Option<RequestId>,
+    ) {
+        let description = find_description(world, &message.payload);
+        let call = description.call;
+        assert_eq!(message.references.len(), description.references.len(), "reference count in a message of {call}");
+        assert_eq!(message.streams.len(), description.streams.len(), "stream count in a message of {call}");
+        for (id, name) in message.references.into_iter().zip(description.references) {
+            self.receive_gift(world, id, name);
+        }
+        for (&id, content) in message.streams.iter().zip(description.streams) {
+            self.insert_stream(world, id, call, content, Direction::Incoming { handler });
+        }
+        self.start_streams(world, &message.streams);
+    }
+}
+
+/// Creates the arguments or the result of `call`, without attachments.
+pub fn create_message(world: &mut World, call: CallId, pipelined_reference: Option<ReferenceId>) -> OutgoingMessage {
+    let max_length = match world.random.draw_bool(world.scenario.program.large_message) {
+        true => world.random.choose_item([3 * KIB, 3 * KIB, 20 * KIB, 70 * KIB, 160 * KIB]),
+        false => world.random.choose_item([0, 40, 40, 600]),
+    };
+    let payload = [&world.ledger.messages.len().to_le_bytes(), draw_content(&mut world.random, max_length)].concat();
+    world.ledger.messages.push(MessageDescription { call, references: vec![], streams: vec![], pipelined_reference });
+    OutgoingMessage { payload, ..OutgoingMessage::default() }
+}
+
+pub fn find_description(world: &World, payload: &[u8]) -> MessageDescription {
+    world.ledger.messages[parse_message_index(payload)].clone()
+}
+
+pub fn compute_digest(payload: &[u8]) -> Digest {
+    rustc_hash::FxBuildHasher.hash_one(payload) as Digest
+}
+
+fn parse_message_index(payload: &[u8]) -> usize {
+    usize::from_le_bytes(*payload.first_chunk().expect("a payload starts with its message index"))
+}
+
+fn draw_content(random: &mut Random, max_length: usize) -> &'static [u8] {
+    let length = random.draw_integer(max_length / 2..=max_length);
+    &CONTENT[random.draw_integer(0..=CONTENT.len() - length)..][..length]
+}

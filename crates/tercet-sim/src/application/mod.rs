@@ -1,0 +1,191 @@
+//! The random program that runs on each node, and records its history.
+
+mod call;
+mod gift;
+mod handler;
+mod message;
+mod reference;
+mod stream;
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::time::Duration;
+
+use tercet_proto::{CallId, Endpoint, Event, ObjectKey, RequestId, RevokerId, StreamId};
+
+use self::reference::HeldReference;
+use crate::ledger::Operation;
+use crate::simulation::World;
+
+/// The number of messages in a run after which the programs make no further calls.
+const MAX_MESSAGES: usize = 400;
+
+pub struct Application {
+    pub endpoint: Endpoint,
+    node: usize,
+    remaining_bursts: usize,
+    /// Timers in true time.
+    tasks: Vec<(Duration, Task)>,
+    objects: BTreeMap<ObjectKey, tercet_check::ObjectId>,
+    references: Vec<HeldReference>,
+    /// The most recently used reference. Reusing it makes calls race with gifts.
+    recent_reference: Option<tercet_check::ReferenceId>,
+    presentations: Vec<gift::Presentation>,
+    revokers: BTreeMap<RevokerId, gift::Revoker>,
+    calls: BTreeMap<CallId, call::PendingCall>,
+    handlers: BTreeMap<RequestId, handler::Handler>,
+    streams: BTreeMap<StreamId, stream::Stream>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Task {
+    RunBurst,
+    CancelCall(CallId),
+    ResumeHandler(RequestId),
+    ResumeStream(StreamId),
+    RevokeGifts(RevokerId),
+}
+
+impl Application {
+    pub fn start(world: &mut World, node: usize, endpoint: Endpoint) -> Self {
+        world.ledger.start_history(node);
+        let mut application = Self {
+            endpoint,
+            node,
+            remaining_bursts: world.scenario.program.bursts_per_process,
+            tasks: vec![(world.timeline.now, Task::RunBurst)],
+            objects: BTreeMap::new(),
+            references: Vec::new(),
+            recent_reference: None,
+            presentations: Vec::new(),
+            revokers: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            handlers: BTreeMap::new(),
+            streams: BTreeMap::new(),
+        };
+        application.publish_object(world);
+        application
+    }
+
+    pub fn stop_program(&mut self) {
+        self.remaining_bursts = 0;
+    }
+
+    pub fn is_program_finished(&self) -> bool {
+        self.remaining_bursts == 0
+    }
+
+    pub fn has_objects(&self) -> bool {
+        !self.objects.is_empty()
+    }
+
+    /// Returns whether every operation of this node has ended.
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+            && self.calls.is_empty()
+            && self.handlers.is_empty()
+            && self.streams.is_empty()
+            && self.revokers.is_empty()
+            && self.presentations.is_empty()
+            && !self.references.iter().any(HeldReference::is_pending)
+            && self.endpoint.statistics().incoming_call_count == 0
+    }
+
+    pub fn describe_state(&self) -> String {
+        let Self { calls, handlers, streams, revokers, presentations, .. } = self;
+        let handoffs: Vec<_> = self.references.iter().filter(|reference| reference.is_pending()).collect();
+        format!(
+            "calls {calls:?}, handlers {:?}, streams {:?}, handoffs {handoffs:?}, revokers {revokers:?}, \
+             presentations {presentations:?}, {:?}",
+            handlers.keys(),
+            streams.keys(),
+            self.endpoint.statistics(),
+        )
+    }
+
+    pub fn next_task_time(&self) -> Option<Duration> {
+        self.tasks.iter().map(|(time, _)| *time).min()
+    }
+
+    pub fn run_tasks(&mut self, world: &mut World) {
+        while let Some(index) = self.tasks.iter().position(|(time, _)| *time <= world.timeline.now) {
+            match self.tasks.remove(index).1 {
+                Task::RunBurst => self.run_burst(world),
+                Task::CancelCall(call) => self.endpoint.cancel_call(call),
+                Task::ResumeHandler(request) => self.resume_handler(world, request),
+                Task::ResumeStream(stream) => self.resume_stream(world, stream),
+                Task::RevokeGifts(revoker) => self.revoke_gifts(world, revoker),
+            }
+        }
+    }
+
+    pub fn handle_events(&mut self, world: &mut World) {
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                Event::Request(request) => self.start_handler(world, request),
+                Event::RequestCancelled(_) => world.timeline.count_variant("event", &event),
+                Event::CallEnded { call, result } => self.end_call(world, call, result),
+                Event::ReferenceChanged(reference) => {
+                    self.update_reference(world, reference);
+                    self.update_presentations(world);
+                }
+                Event::ObjectReleased(key) => {
+                    let object = self.objects.remove(&key).expect("an object is released once");
+                    world.record_event(self.node, tercet_check::Event::Drop { object });
+                }
+                Event::StreamReady(stream) => self.poll_stream(world, stream),
+                Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
+            }
+        }
+    }
+
+    fn run_burst(&mut self, world: &mut World) {
+        let Some(remaining_bursts) = self.remaining_bursts.checked_sub(1) else { return };
+        self.redeem_stored_certificates(world);
+        for _ in 0..world.random.draw_integer(1..=6) {
+            self.run_action(world);
+        }
+        self.remaining_bursts = remaining_bursts;
+        self.schedule_task(world, world.scenario.program.max_burst_interval, Task::RunBurst);
+    }
+
+    fn run_action(&mut self, world: &mut World) {
+        let program = world.scenario.program;
+        if self.references.len() < 2 || world.random.draw_bool(0.06) {
+            let node = world.random.draw_integer(0..=world.scenario.nodes.len() - 1);
+            if world.scenario.nodes[node].is_dialable && (node != self.node || world.random.draw_bool(0.2)) {
+                self.connect_node(world, node);
+            } else {
+                self.create_object(world);
+            }
+        } else if world.random.draw_bool(program.release) {
+            let index = self.choose_reference(world);
+            self.release_reference(world, index);
+        } else if world.random.draw_bool(program.explicit_certificate) {
+            self.issue_certificate(world);
+        } else if world.random.draw_bool(program.explicit_certificate / 2.0) {
+            self.present_certificate(world);
+        } else if world.ledger.messages.len() < MAX_MESSAGES {
+            self.start_random_call(world);
+        }
+    }
+
+    fn schedule_task(&mut self, world: &mut World, max_delay: Duration, task: Task) {
+        self.tasks.push((world.timeline.now + world.random.draw_delay(max_delay), task));
+    }
+
+    fn record_outcome<E: Debug>(&self, world: &mut World, operation: Operation, result: Result<(), E>) {
+        world.timeline.write_trace(self.node, format_args!("{operation:?} is {result:?}"));
+        let category = match operation {
+            Operation::Handoff(_) => "handoff",
+            Operation::Hold(_) => "confirmed reference",
+            Operation::Revocation(_) => "revocation",
+            Operation::Call(_) => "call",
+            Operation::Streams(_) => "stream",
+        };
+        world.timeline.count_variant(category, &result);
+        if let Err(error) = result {
+            world.ledger.record_failure(operation, format!("{error:?}"));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Acquiring, observing and releasing references.
+
+use std::task::Poll;
+
+use tercet_check::{Event, ObjectId};
+use tercet_proto::{ReferenceError, ReferenceId, Uri};
+
+use super::Application;
+use crate::ledger::{Detail, Operation, to_gift_id};
+use crate::simulation::World;
+
+const PUBLISHED_NAME: &str = "root";
+
+#[derive(Clone, Copy, Debug)]
+pub struct HeldReference {
+    pub id: ReferenceId,
+    pub name: tercet_check::ReferenceId,
+    pub call_count: u32,
+    origin: Origin,
+    state: State,
+}
+
+impl HeldReference {
+    pub fn is_pending(&self) -> bool {
+        self.state == State::Pending
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Origin {
+    LocalObject,
+    Uri,
+    Gift,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Pending,
+    Confirmed,
+    Broken,
+}
+
+impl Application {
+    pub fn publish_object(&mut self, world: &mut World) {
+        let (index, object) = self.create_object(world);
+        let id = self.references[index].id;
+        self.endpoint.publish(PUBLISHED_NAME, id.into()).expect("a local object can be published");
+        world.ledger.published_objects.insert(self.endpoint.object_id(id).expect("the object is local"), object);
+        self.release_reference(world, index);
+    }
+
+    pub fn connect_node(&mut self, world: &mut World, host: usize) {
+        let uri = Uri::new(&world.scenario.nodes[host].key, PUBLISHED_NAME, world.list_addresses(host));
+        let reference = tercet_check::ReferenceId(world.ledger.allocate_id());
+        world.timeline.write_trace(self.node, format_args!("{reference} connects to n{host}"));
+        // The object depends on the incarnation of the host that answers.
+        world.record_event(self.node, Event::Acquire { reference, object: ObjectId(0) });
+        world.ledger.mark_incomplete(self.node, Detail::Object(reference));
+        let id = self.endpoint.connect(&uri);
+        self.insert_reference(world, id, reference, Origin::Uri);
+    }
+
+    pub fn release_all(&mut self, world: &mut World) {
+        self.endpoint.unpublish(PUBLISHED_NAME);
+        while let Some(index) = world.random.draw_index(self.references.len()) {
+            self.release_reference(world, index);
+        }
+    }
+
+    /// Returns the index of the reference to the new object, and the name of the object.
+    pub(super) fn create_object(&mut self, world: &mut World) -> (usize, ObjectId) {
+        let number = world.ledger.allocate_id();
+        let (object, reference) = (ObjectId(number), tercet_check::ReferenceId(number));
+        world.record_event(self.node, Event::Create { object });
+        world.record_event(self.node, Event::Acquire { reference, object });
+        if !world.scenario.nodes[self.node].is_dialable {
+            world.ledger.permit_failure(Operation::Handoff(reference));
+        }
+        let (key, id) = self.endpoint.create_object();
+        self.objects.insert(key, object);
+        self.insert_reference(world, id, reference, Origin::LocalObject);
+        (self.references.len() - 1, object)
+    }
+
+    pub(super) fn insert_reference(
+        &mut self,
+        world: &mut World,
+        id: ReferenceId,
+        name: tercet_check::ReferenceId,
+        origin: Origin,
+    ) {
+        self.references.push(HeldReference { id, name, call_count: 0, origin, state: State::Pending });
+        self.recent_reference = Some(name);
+        self.update_reference(world, id);
+    }
+
+    /// Returns the index of a reference. At least one must be held.
+    pub(super) fn choose_reference(&mut self, world: &mut World) -> usize {
+        let recent_index = self.references.iter().position(|held| Some(held.name) == self.recent_reference);
+        let random_index = world.random.draw_integer(0..=self.references.len() - 1);
+        recent_index.filter(|_| world.random.draw_bool(0.6)).unwrap_or(random_index)
+    }
+
+    pub(super) fn release_reference(&mut self, world: &mut World, index: usize) {
+        let reference = self.references.swap_remove(index);
+        if reference.is_pending() && reference.origin == Origin::Gift {
+            world.record_event(self.node, Event::Settle { gift: to_gift_id(reference.name), confirmed: false });
+            world.ledger.mark_incomplete(self.node, Detail::Confirmation(reference.name));
+        }
+        world.record_event(self.node, Event::Release { reference: reference.name });
+        self.endpoint.release_reference(reference.id);
+    }
+
+    /// Records the confirmation or the failure of the reference `id`.
+    pub(super) fn update_reference(&mut self, world: &mut World, id: ReferenceId) {
+        let Some(reference) = self.references.iter_mut().find(|reference| reference.id == id) else { return };
+        let HeldReference { name, origin, state: previous, .. } = *reference;
+        let Poll::Ready(result) = self.endpoint.poll_reference(id) else {
+            return assert_eq!(previous, State::Pending, "reference {name} became pending again");
+        };
+        reference.state = if result.is_ok() { State::Confirmed } else { State::Broken };
+        match (previous, reference.state) {
+            (State::Pending, _) => {
+                if origin == Origin::Gift {
+                    world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed: result.is_ok() });
+                    if let Err(ReferenceError::Session(_) | ReferenceError::Revoked | ReferenceError::GiftExpired) =
+                        result
+                    {
+                        world.ledger.mark_incomplete(self.node, Detail::Confirmation(name));
+                    }
+                } else if origin == Origin::Uri && result.is_ok() {
+                    let object_id = self.endpoint.object_id(id).expect("a confirmed reference has an object ID");
+                    bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
+                }
+                self.record_outcome(world, Operation::Handoff(name), result);
+            }
+            (State::Confirmed, State::Broken) => self.record_outcome(world, Operation::Hold(name), result),
+            (previous, current) => assert_eq!(previous, current, "broken reference {name} recovered"),
+        }
+    }
+}
+
+/// Sets the object of the URI lookup from which `reference` derives, once. The checker reports any other object.
+pub fn bind_uri_reference(world: &mut World, mut reference: tercet_check::ReferenceId, observed: ObjectId) {
+    while let Some(&source) = world.ledger.gift_sources.get(&reference) {
+        reference = source;
+    }
+    if world.ledger.published_objects.values().any(|published| *published == observed)
+        && let Some(Event::Acquire { object, .. }) = world.ledger.complete_event(Detail::Object(reference))
+    {
+        *object = observed;
+    }
+}

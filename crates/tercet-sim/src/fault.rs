@@ -1,0 +1,157 @@
+//! Faults of processes, links and addresses. Faults of single datagrams are in [`crate::network`].
+
+use std::time::Duration;
+
+use crate::scenario::Profile;
+use crate::simulation::Simulation;
+use crate::timeline::Event;
+
+/// A fault of one node, or of its relation to `peer`.
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Isolation {
+        duration: Duration,
+    },
+    EdgePartition {
+        peer: usize,
+        duration: Duration,
+    },
+    OneWayPartition {
+        peer: usize,
+        duration: Duration,
+    },
+    UdpBlock {
+        peer: usize,
+        duration: Duration,
+    },
+    TcpBlock {
+        peer: usize,
+        duration: Duration,
+    },
+    TcpReset,
+    TcpCorruption,
+    Pause {
+        duration: Duration,
+    },
+    Crash {
+        is_power_loss: bool,
+        duration: Duration,
+    },
+    /// Both nodes restart, each at the other's address.
+    AddressSwap {
+        peer: usize,
+    },
+    Eviction {
+        peer: usize,
+    },
+    GracefulRestart,
+}
+
+impl Simulation {
+    pub fn inject_fault(&mut self) {
+        let node = self.world.random.draw_integer(0..=self.processes.len() - 1);
+        let fault = self.draw_fault(node);
+        let world = &mut self.world;
+        world.timeline.write_trace(node, format_args!("FAULT {fault:?}"));
+        world.timeline.count_variant("fault", &fault);
+        match fault {
+            Fault::Isolation { duration } => {
+                self.block_links((0..self.processes.len()).flat_map(|peer| [(node, peer), (peer, node)]), duration);
+            }
+            Fault::EdgePartition { peer, duration } => self.block_links([(node, peer), (peer, node)], duration),
+            Fault::OneWayPartition { peer, duration } => self.block_links([(node, peer)], duration),
+            Fault::UdpBlock { peer, duration } => {
+                self.world.network.links[node][peer].udp_blocked_until = self.extend_fault_period(duration);
+            }
+            Fault::TcpBlock { peer, duration } => {
+                self.world.network.links[node][peer].tcp_blocked_until = self.extend_fault_period(duration);
+            }
+            Fault::TcpReset => world.network.reset_connections(&mut world.timeline, node),
+            Fault::TcpCorruption => world.network.corrupt_connections(node),
+            Fault::Pause { duration } => {
+                let end = self.extend_fault_period(duration);
+                if let Some(process) = &mut self.processes[node] {
+                    process.pause_until(&mut self.world, end);
+                }
+            }
+            Fault::Crash { is_power_loss, duration } => self.restart_node(node, is_power_loss, duration),
+            Fault::AddressSwap { peer } => {
+                let interfaces = &mut world.network.interfaces;
+                (interfaces[node].address, interfaces[peer].address) =
+                    (interfaces[peer].address, interfaces[node].address);
+                self.restart_node(node, false, Duration::ZERO);
+                self.restart_node(peer, false, Duration::ZERO);
+            }
+            Fault::Eviction { peer } => {
+                if let Some(process) = self.processes[node].as_mut().and_then(|process| process.resume(world)) {
+                    process.endpoint().evict(world.scenario.nodes[peer].key.id());
+                    self.wake_node(node);
+                }
+            }
+            Fault::GracefulRestart => {
+                let deadline = self.extend_fault_period(self.world.scenario.timeouts().shutdown_timeout);
+                if let Some(process) = self.processes[node].as_mut().and_then(|process| process.resume(&mut self.world))
+                {
+                    process.start_shutdown(deadline);
+                    self.wake_node(node);
+                }
+            }
+        }
+    }
+
+    /// Terminates the process of `node`, and starts another after `downtime`.
+    pub fn restart_node(&mut self, node: usize, is_power_loss: bool, downtime: Duration) {
+        if let Some(process) = self.processes[node].take() {
+            process.terminate(&mut self.world, is_power_loss);
+            let start_time = self.extend_fault_period(downtime);
+            self.world.timeline.schedule_event(start_time, Event::StartNode(node));
+        }
+    }
+
+    fn draw_fault(&mut self, node: usize) -> Fault {
+        let (random, node_count) = (&mut self.world.random, self.processes.len());
+        let lease = self.world.scenario.timeouts().lease_duration;
+        let peer = (node + random.draw_integer(1..=node_count - 1)) % node_count;
+        let shortest = random.choose_item([Duration::from_millis(1), lease / 16]);
+        let duration = random.draw_duration(shortest..=3 * lease);
+        let is_power_loss = random.draw_bool(0.5);
+        match self.world.scenario.profile {
+            Profile::MaskedFaults => Fault::TcpReset,
+            Profile::ShortPause => Fault::Pause { duration: lease * random.choose_item([5, 30, 70, 90, 99]) / 100 },
+            _ => random.choose_item([
+                Fault::Isolation { duration },
+                Fault::EdgePartition { peer, duration },
+                Fault::EdgePartition { peer, duration },
+                Fault::OneWayPartition { peer, duration },
+                Fault::OneWayPartition { peer, duration },
+                Fault::OneWayPartition { peer, duration },
+                Fault::UdpBlock { peer, duration },
+                Fault::TcpBlock { peer, duration },
+                Fault::TcpReset,
+                Fault::TcpCorruption,
+                Fault::Pause { duration },
+                Fault::Pause { duration },
+                Fault::Crash { is_power_loss, duration },
+                Fault::Crash { is_power_loss, duration: Duration::ZERO },
+                Fault::AddressSwap { peer },
+                Fault::Eviction { peer },
+                Fault::GracefulRestart,
+            ]),
+        }
+    }
+
+    fn block_links(&mut self, links: impl IntoIterator<Item = (usize, usize)>, duration: Duration) {
+        let end = self.extend_fault_period(duration);
+        for (sender, receiver) in links {
+            let link = &mut self.world.network.links[sender][receiver];
+            (link.udp_blocked_until, link.tcp_blocked_until) = (end, end);
+        }
+    }
+
+    /// Returns the end of a fault that starts now and lasts for `duration`.
+    fn extend_fault_period(&mut self, duration: Duration) -> Duration {
+        let end = self.world.timeline.now + duration;
+        self.fault_period_end = self.fault_period_end.max(end);
+        end
+    }
+}

@@ -1,0 +1,179 @@
+//! What the simulated applications did: their histories, their messages, and the failures that they observed.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tercet_check::{CallId, Event, GiftId, History, NodeName, ObjectId, ReferenceId};
+use tercet_proto::Certificate;
+
+use crate::scenario::Profile;
+
+/// The meaning of a message. A payload holds only an index into [`Ledger::messages`] and random bytes.
+#[derive(Clone)]
+pub struct MessageDescription {
+    pub call: CallId,
+    /// The name that each passed reference has at its recipient. Its gift has the same number.
+    pub references: Vec<ReferenceId>,
+    /// The content of each stream.
+    pub streams: Vec<bytes::Bytes>,
+    /// The name of the caller's pipelined reference.
+    pub pipelined_reference: Option<ReferenceId>,
+}
+
+/// An explicit certificate, stored where every node can read it.
+#[derive(Clone)]
+pub struct StoredCertificate {
+    pub certificate: Certificate,
+    pub reference: ReferenceId,
+    pub recipient: usize,
+    pub issue_time: Duration,
+    pub was_received: bool,
+}
+
+/// An operation that a random program can make fail, or on which such an operation depends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Operation {
+    Handoff(ReferenceId),
+    /// Holding a reference after its confirmation.
+    Hold(ReferenceId),
+    /// Revoking gifts that were made through a reference.
+    Revocation(ReferenceId),
+    Call(CallId),
+    Streams(CallId),
+}
+
+/// A field of an event that its node does not know when it records the event.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Detail {
+    /// The object behind a URI.
+    Object(ReferenceId),
+    /// The recipient of a gift, which may travel in a call on an unresolved reference.
+    Recipient(ReferenceId),
+    /// Whether the host confirmed a reference that was released or broken before its holder saw a confirmation.
+    Confirmation(ReferenceId),
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub messages: Vec<MessageDescription>,
+    pub certificates: Vec<StoredCertificate>,
+    /// The objects that were published, by their ID in the library.
+    pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
+    /// For each reference that is a gift, the reference that was given.
+    pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
+    histories: Vec<History>,
+    last_id: u64,
+    /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
+    incomplete_events: FxHashMap<Detail, (usize, usize)>,
+    /// The operations whose failure explains a failure of the key.
+    dependencies: FxHashMap<Operation, Vec<Operation>>,
+    /// The operations that the program restricted, cancelled or aborted.
+    permitted_failures: Vec<Operation>,
+    failures: Vec<(Operation, String)>,
+    /// The length of `failures` when success became mandatory.
+    final_failure_count: Option<usize>,
+}
+
+impl Ledger {
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn histories(&self) -> &[History] {
+        &self.histories
+    }
+
+    pub fn start_history(&mut self, node: usize) {
+        let incarnation = self.find_history(node).map_or(0, |index| self.histories[index].node.incarnation + 1);
+        self.histories.push(History::new(NodeName { identity: node as u32, incarnation }));
+    }
+
+    pub fn find_node_name(&self, node: usize) -> NodeName {
+        let first_name = NodeName { identity: node as u32, incarnation: 0 };
+        self.find_history(node).map_or(first_name, |index| self.histories[index].node)
+    }
+
+    pub fn append_event(&mut self, node: usize, time: Duration, event: Event) {
+        let index = self.find_history(node).expect("the node has started");
+        self.histories[index].push(time.as_micros() as u64, event);
+    }
+
+    /// Marks the last event of `node` as lacking `detail`.
+    pub fn mark_incomplete(&mut self, node: usize, detail: Detail) {
+        let index = self.find_history(node).expect("the node has started");
+        self.incomplete_events.insert(detail, (index, self.histories[index].records.len() - 1));
+    }
+
+    /// Returns the event that lacks `detail`, at most once.
+    pub fn complete_event(&mut self, detail: Detail) -> Option<&mut Event> {
+        let (history_index, record_index) = self.incomplete_events.remove(&detail)?;
+        Some(&mut self.histories[history_index].records[record_index].event)
+    }
+
+    pub fn add_dependency(&mut self, operation: Operation, dependency: Operation) {
+        self.dependencies.entry(operation).or_default().push(dependency);
+    }
+
+    pub fn permit_failure(&mut self, operation: Operation) {
+        self.permitted_failures.push(operation);
+    }
+
+    pub fn record_failure(&mut self, operation: Operation, cause: String) {
+        self.failures.push((operation, cause));
+    }
+
+    /// Makes every later failure an error, in any profile.
+    pub fn require_success(&mut self) {
+        self.final_failure_count = Some(self.failures.len());
+    }
+
+    /// Checks that each failure has a cause in the program or in the faults of `profile`.
+    pub fn check_failures(&self, profile: Profile) -> Result<(), String> {
+        if let Some((operation, cause)) = self.final_failure_count.and_then(|count| self.failures.get(count)) {
+            return Err(format!("no recovery after the faults ended: {cause} in {operation:?}"));
+        }
+        let is_explained = |operation| match (profile, operation) {
+            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::ShortPause, Operation::Hold(_)) => {
+                self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
+            }
+            _ => true,
+        };
+        match self.failures.iter().find(|(operation, _)| !is_explained(*operation)) {
+            Some((operation, cause)) => {
+                Err(format!("unexpected failure in profile {profile:?}: {cause} in {operation:?}"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns `operation` and every operation whose failure explains its own.
+    pub fn list_causes(&self, operation: Operation) -> Vec<Operation> {
+        let mut causes = vec![operation];
+        let mut index = 0;
+        while let Some(&cause) = causes.get(index) {
+            let implicit_dependency = match cause {
+                Operation::Handoff(reference) => self.gift_sources.get(&reference).copied().map(Operation::Handoff),
+                Operation::Hold(reference) | Operation::Revocation(reference) => Some(Operation::Handoff(reference)),
+                Operation::Call(call) => Some(Operation::Handoff(call.reference)),
+                Operation::Streams(call) => Some(Operation::Call(call)),
+            };
+            for &dependency in self.dependencies.get(&cause).into_iter().flatten().chain(&implicit_dependency) {
+                if !causes.contains(&dependency) {
+                    causes.push(dependency);
+                }
+            }
+            index += 1;
+        }
+        causes
+    }
+
+    fn find_history(&self, node: usize) -> Option<usize> {
+        self.histories.iter().rposition(|history| history.node.identity == node as u32)
+    }
+}
+
+/// Returns the name of the gift that creates `reference`.
+pub fn to_gift_id(reference: ReferenceId) -> GiftId {
+    GiftId(reference.0)
+}

@@ -1,0 +1,207 @@
+//! The event loop, and the phases of a run with their checks.
+
+use std::time::Duration;
+
+use tercet_check::{Options, Verdict};
+use tercet_proto::{Address, Statistics};
+
+use crate::Coverage;
+use crate::application::Application;
+use crate::ledger::Ledger;
+use crate::network::{Network, PORT};
+use crate::process::Process;
+use crate::random::Random;
+use crate::scenario::{Impairments, Profile, ProgramSettings, Scenario};
+use crate::timeline::{Event, Timeline};
+
+/// A run that exceeds this is a livelock. A typical run has under 1,000 steps.
+const MAX_STEPS: usize = 200_000;
+const PHASE_TIMEOUT: Duration = Duration::from_hours(2);
+
+/// Everything outside the processes.
+pub struct World {
+    pub scenario: Scenario,
+    pub random: Random,
+    pub timeline: Timeline,
+    pub network: Network,
+    pub ledger: Ledger,
+}
+
+impl World {
+    /// Returns the addresses that `node` advertises.
+    pub fn list_addresses(&self, node: usize) -> Vec<Address> {
+        let settings = &self.scenario.nodes[node];
+        let text = match settings.has_host_name {
+            true => format!("{}:{PORT}", format_host_name(node)),
+            false => self.network.interfaces[node].address.to_string(),
+        };
+        settings.is_dialable.then(|| text.parse().expect("the address is well-formed")).into_iter().collect()
+    }
+
+    /// Appends `event` to the history of the current process of `node`.
+    pub fn record_event(&mut self, node: usize, event: tercet_check::Event) {
+        self.timeline.write_trace(node, format_args!("{event:?}"));
+        self.ledger.append_event(node, self.timeline.now, event);
+    }
+}
+
+pub fn format_host_name(node: usize) -> String {
+    format!("node{node}.test")
+}
+
+pub struct Simulation {
+    pub world: World,
+    /// The current process of each node, or `None` while the node is down.
+    pub processes: Vec<Option<Process>>,
+    pub fault_period_end: Duration,
+    remaining_faults: usize,
+    step_count: usize,
+}
+
+impl Simulation {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let mut random = Random::new(seed);
+        let scenario = Scenario::generate(&mut random);
+        if is_traced {
+            println!("{scenario:?}");
+        }
+        let mut timeline = Timeline::new(is_traced);
+        timeline.count_variant("profile", &scenario.profile);
+        (0..scenario.nodes.len()).for_each(|node| timeline.schedule_event(Duration::ZERO, Event::StartNode(node)));
+        let network = Network::new(&scenario, Random::new(!seed));
+        Self {
+            processes: scenario.nodes.iter().map(|_| None).collect(),
+            fault_period_end: Duration::ZERO,
+            remaining_faults: scenario.max_faults,
+            step_count: 0,
+            world: World { scenario, random, timeline, network, ledger: Ledger::default() },
+        }
+    }
+
+    pub fn run_phases(mut self) -> Result<Coverage, String> {
+        let liveness = self.run_program().and_then(|()| self.drain_tables()).and_then(|()| self.check_recovery());
+        // A safety violation often causes a liveness failure, and is the more useful report.
+        self.check_histories(liveness.is_ok())?;
+        liveness?;
+        self.world.ledger.check_failures(self.world.scenario.profile)?;
+        Ok(self.world.timeline.coverage)
+    }
+
+    pub fn wake_node(&mut self, node: usize) {
+        if let Some(process) = self.processes[node].as_mut().and_then(|process| process.resume(&mut self.world)) {
+            process.run_step(&mut self.world);
+            if process.has_exited() {
+                self.restart_node(node, false, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Runs the random programs under faults, ends the faults, and calls each remaining reference once.
+    fn run_program(&mut self) -> Result<(), String> {
+        self.wait_until("the program ends", PHASE_TIMEOUT, |process| process.application.is_program_finished())?;
+        self.remaining_faults = 0;
+        self.world.network.settings.impairments = Impairments::default();
+        while self.run_step(self.fault_period_end.max(self.world.network.last_replay_time))? {}
+        self.wait_for_operations()?;
+        self.world.scenario.program = ProgramSettings::default();
+        (0..self.processes.len()).for_each(|node| self.run_command(node, Application::call_each_reference));
+        self.wait_for_operations()
+    }
+
+    /// Releases everything. Every gauge of every node must return to zero within the documented bounds.
+    fn drain_tables(&mut self) -> Result<(), String> {
+        (0..self.processes.len()).for_each(|node| self.run_command(node, Application::release_all));
+        let config = self.world.scenario.timeouts();
+        let bound = 2 * config.lease_duration + config.certificate_ttl + config.handoff_timeout;
+        let timeout = self.world.scenario.scale_to_slowest_clock(bound + Duration::from_secs(30));
+        self.wait_until("every table is empty", timeout, |process| {
+            let mut statistics = process.application.endpoint.statistics();
+            statistics.counters = Default::default();
+            statistics == Statistics::default() && !process.application.has_objects()
+        })
+    }
+
+    /// Whatever happened before, one node can now connect to another and call it.
+    fn check_recovery(&mut self) -> Result<(), String> {
+        let host = self.world.random.draw_integer(0..=1);
+        let caller = (host + self.world.random.draw_integer(1..=self.processes.len() - 1)) % self.processes.len();
+        self.world.ledger.require_success();
+        self.run_command(host, Application::publish_object);
+        self.run_command(caller, |application, world| {
+            application.connect_node(world, host);
+            application.call_each_reference(world);
+        });
+        self.wait_for_operations()?;
+        self.drain_tables()?;
+        (0..self.processes.len()).for_each(|node| self.world.record_event(node, tercet_check::Event::Exit));
+        Ok(())
+    }
+
+    fn check_histories(&mut self, is_complete: bool) -> Result<(), String> {
+        let scenario = &self.world.scenario;
+        let options = Options {
+            handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
+            slack: Duration::from_secs(1),
+            shared_clock: true,
+            fault_free: scenario.profile == Profile::FaultFree,
+            ..Options::default()
+        };
+        let report = tercet_check::check_histories(self.world.ledger.histories(), &options);
+        self.world.timeline.coverage.insert("order races".to_owned(), report.counts.order_races);
+        match report.violations.first() {
+            Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
+            None if is_complete && report.verdict != Verdict::Pass => Err(format!("inconclusive history: {report}")),
+            None => Ok(()),
+        }
+    }
+
+    fn run_command(&mut self, node: usize, command: impl FnOnce(&mut Application, &mut World)) {
+        let process = self.processes[node].as_mut().and_then(|process| process.resume(&mut self.world));
+        command(&mut process.expect("every process runs after the faults end").application, &mut self.world);
+        self.wake_node(node);
+    }
+
+    fn wait_for_operations(&mut self) -> Result<(), String> {
+        self.wait_until("every operation ends", PHASE_TIMEOUT, Process::is_idle)
+    }
+
+    /// Runs until `condition` holds for every node at once.
+    fn wait_until(&mut self, name: &str, timeout: Duration, condition: fn(&Process) -> bool) -> Result<(), String> {
+        let deadline = self.world.timeline.now + timeout;
+        while let Some(node) = self.processes.iter().position(|process| !process.as_ref().is_some_and(condition)) {
+            if !self.run_step(deadline)? {
+                let state = self.processes[node].as_ref().map(|process| process.application.describe_state());
+                return Err(format!("timed out waiting until {name}: n{node} has {}", state.unwrap_or_default()));
+            }
+        }
+        if self.world.timeline.is_traced {
+            println!("PHASE COMPLETE: {name}");
+        }
+        Ok(())
+    }
+
+    /// Handles one event. Returns whether there was one before `deadline`.
+    fn run_step(&mut self, deadline: Duration) -> Result<bool, String> {
+        let Some(event) = self.world.timeline.pop_event(deadline) else { return Ok(false) };
+        let world = &mut self.world;
+        match event {
+            Event::Network(event) => {
+                let node = world.network.handle_event(&mut world.timeline, event);
+                // A scheduling delay lets several datagrams arrive in one batch.
+                let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500]));
+                world.timeline.schedule_event(world.timeline.now + delay, Event::WakeNode(node));
+            }
+            Event::WakeNode(node) => self.wake_node(node),
+            Event::StartNode(node) => {
+                self.processes[node] = Some(Process::start(world, node));
+                self.wake_node(node);
+            }
+        }
+        if self.remaining_faults > 0 && self.world.random.draw_bool(self.world.scenario.fault_probability) {
+            self.remaining_faults -= 1;
+            self.inject_fault();
+        }
+        self.step_count += 1;
+        if self.step_count > MAX_STEPS { Err(format!("livelock: more than {MAX_STEPS} steps")) } else { Ok(true) }
+    }
+}
