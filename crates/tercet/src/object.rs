@@ -11,7 +11,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::dynamic::DESCRIBE_METHOD;
 use crate::payload::{Encoded, Received};
-use crate::shared::Phase;
 use crate::{Context, InterfaceDescription, Node, NodeId, Reference, RequestError};
 
 pub(crate) type HandlerResult = Result<Encoded, RequestError>;
@@ -46,10 +45,7 @@ pub fn host_object(node: &Node, object: impl Object) -> Reference {
     let hosted = Arc::new(HostedObject { object: Arc::new(object), is_slow: AtomicBool::new(false) });
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object();
-        // A stopped driver would never remove the entry.
-        if state.phase != Phase::Stopped {
-            state.objects.insert(key, hosted.clone());
-        }
+        state.objects.insert(key, hosted);
         id
     });
     Reference::new(node, id)

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use tercet_proto::RevokerId;
 use tokio::sync::oneshot;
 
-use crate::shared::Phase;
 use crate::{Node, ReferenceError, SessionError};
 
 /// Revokes the gifts that were made through the reference that [`revocable`](crate::Remote::revocable) returned.
@@ -49,10 +48,8 @@ impl Revoker {
         let RevokerHandle { node, id } = &*self.handle;
         let (sender, receiver) = oneshot::channel();
         node.shared().update(|state| {
-            if state.phase != Phase::Stopped {
-                state.revocations.entry(*id).or_default().push(sender);
-                state.endpoint.revoke(*id);
-            }
+            state.revocations.entry(*id).or_default().push(sender);
+            state.endpoint.revoke(*id);
         });
         // The endpoint reports no confirmation for a released revoker.
         let handle = self.handle.clone();

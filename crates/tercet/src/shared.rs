@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::call::CallTable;
-use crate::driver::ConnectionState;
+use crate::driver::{ConnectionState, deliver_final_events};
 use crate::object::HostedObject;
 use crate::telemetry::Histograms;
 use crate::{Address, Config, NodeId, ReferenceError};
@@ -53,6 +53,8 @@ pub(crate) struct State {
     pub objects: SecondaryMap<ObjectKey, Arc<HostedObject>>,
     /// The running requests whose handlers can observe cancellation.
     pub cancellations: FxHashMap<RequestId, CancellationToken>,
+    /// The requests that were moved to a task whose handler has not started.
+    pub offloaded_request_count: usize,
     pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
     pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
@@ -84,6 +86,7 @@ impl Shared {
             calls: CallTable::default(),
             objects: SecondaryMap::new(),
             cancellations: FxHashMap::default(),
+            offloaded_request_count: 0,
             reference_waiters: FxHashMap::default(),
             stream_wakers: FxHashMap::default(),
             revocations: FxHashMap::default(),
@@ -119,6 +122,10 @@ impl Shared {
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, _) = self.lock_and_set_time();
         let output = change(&mut state);
+        if state.phase == Phase::Stopped {
+            deliver_final_events(self, state);
+            return output;
+        }
         state.is_dirty = true;
         let driver_waker = state.driver_waker.take();
         drop(state);

@@ -1,20 +1,18 @@
 //! Delivers the endpoint's events to handlers and waiting tasks.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::Poll;
 use std::time::Duration;
 
-use tercet_proto::{Event, IncomingMessage, Request, RequestId};
+use tercet_proto::{Event, Request};
 use tokio::runtime::RuntimeFlavor;
-use tokio::sync::{Notify, oneshot};
 
+use super::action::{Action, convert_event};
 use super::request::{Reply, start_request};
+use crate::Node;
 use crate::node::WeakNode;
-use crate::object::HostedObject;
 use crate::payload::{Encoded, Received};
-use crate::shared::{Phase, Shared, State};
-use crate::{Node, ReferenceError};
+use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
 const TIME_SLICE: Duration = Duration::from_micros(500);
@@ -30,17 +28,6 @@ pub(super) struct Dispatcher {
     submitted: Vec<Encoded>,
     /// How often to let other tasks run before sending.
     yield_count: usize,
-}
-
-/// The part of an event's handling that happens without the lock.
-enum Action {
-    Start(Request, Arc<HostedObject>),
-    Cancel(RequestId),
-    Wake(Waker),
-    Notify(Arc<Notify>),
-    ConfirmRevocation(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
-    DiscardReply(IncomingMessage),
-    DropObject(Arc<HostedObject>),
 }
 
 impl Dispatcher {
@@ -66,12 +53,6 @@ impl Dispatcher {
             self.run_time_slice();
             self.yield_count = 0;
         }
-    }
-
-    /// Schedules another iteration if polling for packets has produced events.
-    pub(super) fn collect_late_events(&mut self, state: &mut State) {
-        collect_actions(state, &mut self.actions, &mut self.yield_count);
-        state.is_dirty |= !self.actions.is_empty();
     }
 
     fn run_time_slice(&mut self) {
@@ -103,46 +84,21 @@ impl Dispatcher {
                 Action::Start(request, object) => {
                     self.replies.extend(start_request(node, request, object, self.is_multi_threaded));
                 }
-                Action::Cancel(id) => {
-                    let cancellation = self.shared.lock().cancellations.remove(&id);
-                    cancellation.inspect(|token| token.cancel());
-                }
-                Action::Wake(waker) => waker.wake(),
-                Action::Notify(waiters) => waiters.notify_waiters(),
-                Action::ConfirmRevocation(senders, result) => {
-                    senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
-                }
                 Action::DiscardReply(message) => drop(Received::new(node, message)),
-                Action::DropObject(object) => _ = catch_unwind(AssertUnwindSafe(|| drop(object))),
+                Action::Notify(notification) => notification.deliver(&self.shared),
             }
         }
-    }
-}
-
-/// Ends everything that still waits, also when the runtime drops the driver while other threads use the node.
-impl Drop for Dispatcher {
-    fn drop(&mut self) {
-        let mut state = self.shared.lock();
-        let was_open = matches!(state.phase, Phase::Running | Phase::Draining { .. });
-        state.phase = Phase::Stopped;
-        // A panic in the endpoint leaves it inconsistent, and a second one would abort the process.
-        if !std::thread::panicking() {
-            if was_open {
-                state.endpoint.close();
-            }
-            collect_actions(&mut state, &mut self.actions, &mut self.yield_count);
-        }
-        self.actions.retain(|action| !matches!(action, Action::Start(..) | Action::DiscardReply(_)));
-        self.actions.extend(state.cancellations.keys().copied().map(Action::Cancel));
-        self.actions.extend(state.objects.drain().map(|(_, object)| Action::DropObject(object)));
-        state.connections.clear();
-        drop(state);
-        self.run_actions(&self.node.upgrade());
     }
 }
 
 fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &mut usize) {
-    while let Some(event) = state.endpoint.poll_event() {
+    loop {
+        // No handler may start after a revocation is confirmed, and a connection's task can send that at any time.
+        let has_unstarted_handlers = !actions.is_empty() || state.offloaded_request_count > 0;
+        if has_unstarted_handlers && state.endpoint.is_confirming_revocation() {
+            return;
+        }
+        let Some(event) = state.endpoint.poll_event() else { return };
         *yield_count = count_yields(&event).max(*yield_count);
         actions.extend(convert_event(state, event));
     }
@@ -160,24 +116,6 @@ fn count_yields(event: &Event) -> usize {
         Event::CallEnded { .. } | Event::ReferenceChanged(_) | Event::StreamReady(_) => 1,
         _ => 0,
     }
-}
-
-fn convert_event(state: &mut State, event: Event) -> Option<Action> {
-    Some(match event {
-        Event::Request(request) => {
-            let object = state.objects.get(request.object)?.clone();
-            Action::Start(request, object)
-        }
-        Event::RequestCancelled(id) => Action::Cancel(id),
-        Event::CallEnded { call, result } => match state.calls.complete(call, result) {
-            Ok(waker) => Action::Wake(waker),
-            Err(outcome) => Action::DiscardReply(outcome.ok()?),
-        },
-        Event::ReferenceChanged(id) => Action::Notify(state.reference_waiters.remove(&id)?),
-        Event::ObjectReleased(key) => Action::DropObject(state.objects.remove(key)?),
-        Event::StreamReady(id) => Action::Wake(state.stream_wakers.remove(&id)?),
-        Event::Revoked { revoker, result } => Action::ConfirmRevocation(state.revocations.remove(&revoker)?, result),
-    })
 }
 
 /// Moves the task to the end of the run queue. Unlike `yield_now`, this makes no system call.

@@ -3,6 +3,7 @@
 //! Each iteration receives datagrams, runs handlers, sends datagrams and performs at most one handshake. An idle driver
 //! waits without periodic wake-ups. TCP connections have tasks of their own.
 
+mod action;
 mod connection;
 mod datagram;
 mod dispatch;
@@ -17,9 +18,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tercet_proto::{HandshakeJob, IoEvent, SessionId, Time};
-use tokio::task::{JoinHandle, yield_now};
+use tokio::task::yield_now;
 use tokio::time::Sleep;
+use tokio_util::sync::DropGuard;
 
+pub(crate) use self::action::deliver_final_events;
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
 use self::datagram::DatagramSocket;
@@ -38,7 +41,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
     let shared = node.shared().clone();
     let acceptor =
         sockets.listener.map(|listener| tokio::spawn(listener::accept_connections(shared.clone(), listener)));
-    let stop_guard = shared.stopped.clone().drop_guard();
+    let stop_guard = StopGuard { shared: shared.clone(), _stopped: shared.stopped.clone().drop_guard() };
     let driver = Driver {
         dispatcher: Dispatcher::new(node),
         socket: sockets.datagram_socket,
@@ -48,17 +51,32 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         expired_deadline: None,
         shared,
     };
+    let driver = tokio::spawn(driver.run());
     tokio::spawn(async move {
-        driver.run().await;
-        stop_task(acceptor).await;
+        if driver.await.is_err_and(|error| error.is_panic()) {
+            tracing::error!("the node's driver panicked; the node stops");
+        }
+        if let Some(acceptor) = acceptor {
+            acceptor.abort();
+            _ = acceptor.await;
+        }
         drop(stop_guard);
     });
 }
 
-async fn stop_task(task: Option<JoinHandle<()>>) {
-    if let Some(task) = task {
-        task.abort();
-        _ = task.await;
+/// Ends everything that still waits, also when the runtime drops the driver while other threads use the node.
+struct StopGuard {
+    shared: Arc<Shared>,
+    _stopped: DropGuard,
+}
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        self.shared.update(|state| {
+            state.phase = Phase::Stopped;
+            state.connections.clear();
+            state.endpoint.close();
+        });
     }
 }
 
@@ -122,7 +140,6 @@ impl Driver {
         // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
         self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
         state.is_dirty |= self.expired_deadline.is_some();
-        self.dispatcher.collect_late_events(&mut state);
         let phase = state.phase;
         drop(state);
 

@@ -71,16 +71,23 @@ pub(super) fn start_request(
     if !object.is_slow.load(Relaxed) || !request.message.references.is_empty() {
         return start_timed_handler(node, request, &object, cancellation);
     }
-    // Order holds, because the endpoint starts the reference's next call only after this handler's first poll.
-    let cancellation = cancellation.unwrap_or_default();
-    node.shared().lock().cancellations.insert(request.id, cancellation.clone());
-    let node = node.clone();
+    offload_request(node.clone(), request, object, cancellation.unwrap_or_default());
+    None
+}
+
+/// Order holds, because the endpoint starts the reference's next call only after this handler's first poll.
+fn offload_request(node: Node, request: Request, object: Arc<HostedObject>, cancellation: CancellationToken) {
+    let mut state = node.shared().lock();
+    state.cancellations.insert(request.id, cancellation.clone());
+    state.offloaded_request_count += 1;
+    drop(state);
     tokio::spawn(async move {
-        if let Some(reply) = start_timed_handler(&node, request, &object, Some(cancellation)) {
+        let reply = start_timed_handler(&node, request, &object, Some(cancellation));
+        node.shared().update(|state| state.offloaded_request_count -= 1);
+        if let Some(reply) = reply {
             reply.send(&node);
         }
     });
-    None
 }
 
 fn start_timed_handler(

@@ -94,6 +94,13 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Whether [`Endpoint::poll_event`] is about to confirm a revocation. If so, the driver must first
+    /// start the handler of every request that it has already polled.
+    pub fn is_confirming_revocation(&mut self) -> bool {
+        self.run_tasks();
+        !self.unconfirmed_revocations.is_empty()
+    }
+
     /// Runs when no event is queued, so that every handler that a revocation did not stop has started.
     pub(in crate::rpc) fn confirm_revocations(&mut self) {
         while let Some((session, revoker)) = self.unconfirmed_revocations.pop() {
