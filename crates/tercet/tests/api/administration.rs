@@ -1,0 +1,34 @@
+//! The administration object and the health check.
+
+use anyhow::Result;
+use tercet::{AdministrationRef, Config, Health, ReferenceError, Remote, SessionError};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn operator_lists_and_evicts_peers() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let child = host.service.create_child().await?;
+    let uri = host.node.publish_administration("administration")?;
+    let administration: AdministrationRef = start_node().await.connect(&uri).await?;
+    assert_eq!(administration.health().await?, Health::Serving);
+    assert_eq!(administration.statistics().await?.object_count, 3);
+    let peers = administration.peers().await?;
+    assert_eq!(peers.iter().find(|peer| peer.node_id == client.id()).unwrap().hosted_reference_count, 2);
+
+    assert_eq!(administration.evict(client.id()).await?, 1);
+    assert_eq!(child.closed().await, ReferenceError::Session(SessionError::Evicted));
+    wait_until(|| host.node.statistics().object_count == 2).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn health_names_the_exhausted_limit() -> Result<()> {
+    let host = start_node_with(Config { max_sessions: 2, max_sessions_per_peer: 2, ..Config::default() }).await;
+    let uri = publish_server(&host);
+    let _first: ServiceRef = start_node().await.connect(&uri).await?;
+    assert_eq!(host.check_health(), Health::Serving);
+    let _second: ServiceRef = start_node().await.connect(&uri).await?;
+    assert_eq!(host.check_health().to_string(), "overloaded: 2 of max_sessions = 2");
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Reflection, dynamic calls and dynamic objects.
+
+use anyhow::Result;
+use tercet::{
+    ByteStream, Context, DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, Reference,
+    Remote, RequestError, Value,
+};
+
+use crate::support::*;
+
+struct Echo;
+
+impl DynamicObject for Echo {
+    fn describe(&self) -> InterfaceDescription {
+        let wait = MethodDescription { name: "wait".into(), is_concurrent: true, ..Default::default() };
+        InterfaceDescription { name: "Echo".into(), methods: vec![wait], ..Default::default() }
+    }
+
+    async fn call(&self, _: Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
+        match (method, arguments.get("entry")) {
+            ("wait", _) => std::future::pending().await,
+            ("echo", _) => Ok(arguments),
+            ("append", Some(&Value::Integer(entry))) => Ok(Value::Integer(entry + 1)),
+            _ => Err(RequestError::UnknownMethod),
+        }
+    }
+}
+
+#[tokio::test]
+async fn description_matches_the_trait() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let description = host.service.as_reference().describe().await?;
+    let find_method = |name| description.methods.iter().find(|method| method.name == name).unwrap();
+    let expected = MethodDescription {
+        name: "append".into(),
+        documentation: "Appends `entry` to the log, and returns the log's length.".into(),
+        parameters: vec![ParameterDescription { name: "entry".into(), type_name: "u64".into() }],
+        return_type: "usize".into(),
+        is_concurrent: false,
+    };
+    assert_eq!(description.name, "Service");
+    assert_eq!(description.methods[0], expected);
+    assert!(find_method("append_then_wait").is_concurrent);
+    assert_eq!(find_method("inspect_context").parameters, []);
+    assert_eq!(find_method("inspect_context").return_type, "(NodeId, Option<Duration>)");
+    Ok(())
+}
+
+#[tokio::test]
+async fn dynamic_calls_pass_references_and_streams() -> Result<()> {
+    let (_client, host, recipient) = start_triple().await;
+    let (call, child) = host.service.as_reference().call_dynamic_pipelined("create_child", Value::Map(Vec::new()));
+    let arguments = Value::from_fields([("target", child.into()), ("entry", 7.into())]);
+    let result = recipient.service.as_reference().call_dynamic("append_to", arguments).await?;
+    assert_eq!(result, Value::from_fields([("Ok", 1.into())]));
+    let Value::Reference(child) = call.await? else { panic!("expected a reference") };
+    assert_eq!(child.cast::<ServiceRef>().read_log().await?, [7]);
+
+    let download = child.call_dynamic("download", Value::from_fields([("length", 300.into())])).await?;
+    let Value::Stream(download) = download else { panic!("expected a stream") };
+    let result = child.call_dynamic("upload", Value::from_fields([("data", ByteStream::from_stream(download).into())]));
+    assert_eq!(result.await?.get("Ok"), Some(&Value::Bytes(generate_bytes(300).into())));
+    Ok(())
+}
+
+#[tokio::test]
+async fn dynamic_object_serves_typed_and_dynamic_callers() -> Result<()> {
+    let (_host, echo) = host_remotely(|node| Reference::new_dynamic(node, Echo)).await;
+    echo.call_dynamic("wait", Value::Null).detach()?;
+    let create_value = || {
+        let map = Value::Map(vec![(1.into(), vec![0, 255].into())]);
+        Value::Array(vec![Value::Null, true.into(), u64::MAX.into(), i64::MIN.into(), 0.5.into(), "é".into(), map])
+    };
+    assert_eq!(echo.call_dynamic("echo", create_value()).await?, create_value());
+    assert_eq!(echo.cast::<ServiceRef>().append(7).await?, 8);
+    assert_contains(expect_not_executed(echo.cast::<ServiceRef>().read_log().await), "no method \"read_log\"");
+    assert_eq!(echo.describe().await?, Echo.describe());
+    Ok(())
+}
+
+#[tokio::test]
+async fn dynamic_result_is_pipelined_only_through_ok() -> Result<()> {
+    let (_host, echo) = host_remotely(|node| Reference::new_dynamic(node, Echo)).await;
+    for (variant, is_usable) in [("Ok", true), ("Err", false)] {
+        let (_, pipelined) = echo.call_dynamic_pipelined("echo", Value::from_fields([(variant, echo.clone().into())]));
+        assert_eq!(pipelined.describe().await.is_ok(), is_usable, "variant = {variant}");
+    }
+    Ok(())
+}

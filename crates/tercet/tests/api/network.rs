@@ -1,0 +1,88 @@
+//! Addresses, start-up errors and the connection pool.
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use tercet::{Address, Config, Node};
+
+use crate::support::*;
+
+test_matrix!(
+    client_without_listener_receives_callbacks,
+    advertised_host_name_is_resolved,
+    more_streaming_peers_than_connections_all_finish,
+);
+
+/// Uses both a small call and a stream, and thus both paths.
+async fn assert_reachable(client: &Node, host: &Node) {
+    let service: ServiceRef = client.connect(&publish_server(host)).await.unwrap();
+    let download = service.download(1_000_000).await.unwrap();
+    assert!(read_to_end(download).await.unwrap() == generate_bytes(1_000_000));
+}
+
+async fn client_without_listener_receives_callbacks() -> Result<()> {
+    let client = Node::builder().config(create_config()).start().await?;
+    assert_eq!((client.addresses(), client.local_address()), (&[][..], None));
+    let host = Host::start(&client).await;
+    let callback = host.receive_gift(&ServiceRef::new(&client, Server::default())).await;
+    let data = generate_bytes(1_000_000);
+    assert!(callback.upload(data.clone().into()).await?.unwrap() == data);
+    Ok(())
+}
+
+async fn advertised_host_name_is_resolved() -> Result<()> {
+    let host = create_builder().advertise(Address::Name { host: "localhost".into(), port: 0 }).start().await?;
+    assert_eq!(host.addresses()[0].to_string(), format!("localhost:{}", host.local_address().unwrap().port()));
+    assert_reachable(&start_node().await, &host).await;
+    Ok(())
+}
+
+async fn more_streaming_peers_than_connections_all_finish() -> Result<()> {
+    let host = start_node_with(Config { max_connections: 4, ..create_config() }).await;
+    let uri = publish_server(&host);
+    let download = async |_| {
+        let service: ServiceRef = start_node().await.connect(&uri).await?;
+        let data = read_to_end(service.download(1_000_000).await?).await?;
+        assert!(host.statistics().connection_count <= 4);
+        anyhow::Ok(data.len())
+    };
+    assert_eq!(try_join_all((0..20).map(download)).await?, [1_000_000; 20]);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "requires an IPv6 loopback address"]
+async fn ipv6_host_is_reachable_from_any_client() -> Result<()> {
+    let host = Node::bind("[::1]:0").await?;
+    for client in [Node::builder().start().await?, Node::bind("[::1]:0").await?, start_node().await] {
+        assert_reachable(&client, &host).await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn wildcard_listener_advertises_interface_addresses() -> Result<()> {
+    let host = Node::bind("0.0.0.0:0").await?;
+    let port = host.local_address().unwrap().port();
+    assert!(!host.addresses().is_empty());
+    for address in host.addresses() {
+        assert!(matches!(address, Address::Ip(ip) if !ip.ip().is_unspecified() && ip.port() == port), "{address}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn start_errors_name_the_cause() -> Result<()> {
+    let node = start_node().await;
+    let address = node.local_address().unwrap();
+    assert_contains(Node::bind(address).await.unwrap_err(), &format!("cannot bind to {address}"));
+    assert_contains(Node::bind("no port").await.unwrap_err(), "\"no port\"");
+    let cases = [
+        (Node::builder().config(Config { max_connections: 0, ..Config::default() }), "`max_connections`: 0"),
+        (Node::builder().advertise(address.into()), "without `listen`"),
+        (Node::builder().metrics_interval(std::time::Duration::ZERO), "`metrics_interval`"),
+    ];
+    for (builder, expected) in cases {
+        assert_contains(builder.start().await.unwrap_err(), expected);
+    }
+    Ok(())
+}

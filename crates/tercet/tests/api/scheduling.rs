@@ -1,0 +1,78 @@
+//! Handlers that compute for a long time on a multi-threaded runtime.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Deserializer};
+use tercet::Remote;
+use tokio::task::block_in_place;
+
+use crate::support::*;
+
+#[tercet::interface]
+trait Calculator {
+    /// Its argument takes `_delay` to decode, which is between the call's dispatch and the method's start.
+    async fn start_late(&self, #[serde(deserialize_with = "decode_slowly")] _delay: Duration);
+    /// Blocks until another thread runs this method too, and returns false after a timeout.
+    async fn wait_for_second_thread(&self) -> bool;
+}
+
+fn decode_slowly<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Duration::deserialize(deserializer).inspect(|&delay| block_in_place(|| std::thread::sleep(delay)))
+}
+
+#[derive(Default)]
+struct SlowCalculator {
+    start_count: AtomicUsize,
+    thread_count: Mutex<usize>,
+    thread_count_changed: Condvar,
+}
+
+impl Calculator for SlowCalculator {
+    async fn start_late(&self, _delay: Duration) {
+        self.start_count.fetch_add(1, SeqCst);
+    }
+
+    async fn wait_for_second_thread(&self) -> bool {
+        block_in_place(|| {
+            let mut count = self.thread_count.lock().unwrap();
+            *count += 1;
+            self.thread_count_changed.notify_all();
+            let result =
+                self.thread_count_changed.wait_timeout_while(count, Duration::from_secs(10), |count| *count < 2);
+            !result.unwrap().1.timed_out()
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn slow_handlers_of_different_references_run_in_parallel() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    let object = CalculatorRef::new(&host, SlowCalculator::default());
+    let (first, second) = (connect(&client, &host, &object).await, connect(&client, &host, &object).await);
+    first.start_late(Duration::from_millis(1)).await?;
+    assert_eq!(tokio::try_join!(first.wait_for_second_thread(), second.wait_for_second_thread())?, (true, true));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn revocation_waits_until_dispatched_calls_have_started() -> Result<()> {
+    let (giver, host, recipient) = (start_node().await, start_node().await, start_node().await);
+    let calculator = Arc::new(SlowCalculator::default());
+    let local = CalculatorRef::new(&host, calculator.clone());
+    for (reference, expected_count) in [(connect(&giver, &host, &local).await, 2), (local, 4)] {
+        let (revocable, revoker) = reference.revocable();
+        let gift: CalculatorRef = recipient.redeem(revocable.issue_certificate(recipient.id()).await?);
+        gift.start_late(Duration::from_millis(1)).await?;
+        let dispatched = gift.start_late(Duration::from_millis(300));
+        wait_until(|| host.statistics().counters.calls_handled == expected_count as u64).await;
+
+        revoker.revoke().await?;
+        assert_eq!(calculator.start_count.load(SeqCst), expected_count);
+        dispatched.await?;
+    }
+    Ok(())
+}

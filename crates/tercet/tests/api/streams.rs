@@ -1,0 +1,182 @@
+//! Byte streams in arguments and results.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::stream;
+use tercet::{ByteStream, Bytes, Node, StreamError};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::mpsc;
+
+use crate::support::*;
+
+test_matrix!(
+    streams_arrive_intact_in_both_directions,
+    source_is_read_only_as_fast_as_receiver_reads,
+    source_failure_is_an_error_at_the_receiver,
+    failed_stream_never_reports_end_of_file,
+    pipe_is_interactive_and_ignores_empty_writes,
+    writer_fails_after_receiver_drops_stream,
+    timeout_does_not_limit_a_stream_that_progresses,
+    stalled_stream_times_out,
+    received_stream_is_not_relayed_implicitly,
+);
+
+#[tercet::interface]
+trait Relay {
+    async fn deliver(&self, data: ByteStream);
+
+    async fn return_implicitly(&self, data: ByteStream) -> ByteStream {
+        data
+    }
+
+    async fn return_explicitly(&self, data: ByteStream) -> ByteStream {
+        ByteStream::from_stream(data)
+    }
+}
+
+impl Relay for mpsc::UnboundedSender<ByteStream> {
+    async fn deliver(&self, data: ByteStream) {
+        self.send(data).unwrap();
+    }
+}
+
+struct RelayHost {
+    node: Node,
+    relay: RelayRef,
+    delivered: mpsc::UnboundedReceiver<ByteStream>,
+}
+
+impl RelayHost {
+    async fn start() -> Self {
+        let (sender, delivered) = mpsc::unbounded_channel();
+        let (node, relay) = host_remotely(|node| RelayRef::new(node, sender)).await;
+        Self { node, relay, delivered }
+    }
+
+    /// Sends `stream`, and returns the receiving end.
+    async fn transfer_stream(&mut self, stream: ByteStream) -> ByteStream {
+        self.relay.deliver(stream).await.unwrap();
+        self.delivered.recv().await.unwrap()
+    }
+}
+
+fn extract_stream_error(error: io::Error) -> StreamError {
+    error.downcast().unwrap()
+}
+
+async fn streams_arrive_intact_in_both_directions() -> Result<()> {
+    let (client, host) = start_pair().await;
+    for service in [host.service, ServiceRef::new(&client, Server::default())] {
+        for length in [0, 1, 5_000, 100_000, 10_000_000] {
+            let expected = generate_bytes(length);
+            assert!(service.upload(expected.clone().into()).await?.unwrap() == expected, "length = {length}");
+            assert!(read_to_end(service.download(length).await?).await? == expected, "length = {length}");
+        }
+    }
+    Ok(())
+}
+
+async fn source_is_read_only_as_fast_as_receiver_reads() -> Result<()> {
+    let mut host = RelayHost::start().await;
+    let produced_bytes = Arc::new(AtomicUsize::new(0));
+    let counter = produced_bytes.clone();
+    let chunk = generate_bytes(1 << 16);
+    let source = stream::repeat_with(move || {
+        counter.fetch_add(chunk.len(), Relaxed);
+        Ok(chunk.clone())
+    });
+    let mut received = host.transfer_stream(ByteStream::from_stream(source)).await;
+    let consumed_bytes = received.chunk().await?.unwrap().len();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert!(produced_bytes.load(Relaxed) - consumed_bytes <= host.node.config().max_stream_window_bytes);
+
+    drop(received);
+    wait_until(|| Arc::strong_count(&produced_bytes) == 1).await;
+    Ok(())
+}
+
+async fn source_failure_is_an_error_at_the_receiver() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let failing = stream::iter([Ok(Bytes::from("partial")), Err(io::Error::other("disk failure"))]);
+    assert_contains(host.service.upload(ByteStream::from_stream(failing)).await?.unwrap_err(), "disk failure");
+
+    let panicking = stream::repeat_with(|| panic!("requested panic"));
+    assert_contains(host.service.upload(ByteStream::from_stream(panicking)).await?.unwrap_err(), "aborted");
+
+    let (mut writer, unfinished) = ByteStream::pipe();
+    writer.write_all(b"partial").await?;
+    drop(writer);
+    assert_contains(host.service.upload(unfinished).await?.unwrap_err(), "dropped before `shutdown`");
+    Ok(())
+}
+
+async fn failed_stream_never_reports_end_of_file() -> Result<()> {
+    let mut host = RelayHost::start().await;
+    let create_stream = || ByteStream::from_stream(stream::iter([Err(io::Error::other("disk failure"))]));
+    for mut stream in [create_stream(), host.transfer_stream(create_stream()).await] {
+        assert!(stream.chunk().await.is_err());
+        assert!(stream.chunk().await.is_err());
+    }
+    Ok(())
+}
+
+async fn pipe_is_interactive_and_ignores_empty_writes() -> Result<()> {
+    let host = RelayHost::start().await;
+    let (mut writer, stream) = ByteStream::pipe();
+    let mut echo = host.relay.return_explicitly(stream).await?;
+    for byte in 0..10 {
+        writer.write_chunk(Bytes::new()).await?;
+        writer.write_u8(byte).await?;
+        assert_eq!(echo.chunk().await?.unwrap()[..], [byte]);
+    }
+    writer.shutdown().await?;
+    assert_eq!(echo.chunk().await?, None);
+    assert_eq!(echo.chunk().await?, None);
+    Ok(())
+}
+
+async fn writer_fails_after_receiver_drops_stream() -> Result<()> {
+    let mut host = RelayHost::start().await;
+    let (mut writer, stream) = ByteStream::pipe();
+    drop(host.transfer_stream(stream).await);
+    let error = tokio::io::copy(&mut tokio::io::repeat(0), &mut writer).await.unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::BrokenPipe);
+    Ok(())
+}
+
+async fn timeout_does_not_limit_a_stream_that_progresses() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let (mut writer, stream) = ByteStream::pipe();
+    let call = host.service.upload(stream).timeout(Duration::from_secs(2));
+    for _ in 0..30 {
+        writer.write_all(b"x").await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    writer.shutdown().await?;
+    assert_eq!(call.await?.unwrap().len(), 30);
+    Ok(())
+}
+
+async fn stalled_stream_times_out() -> Result<()> {
+    let mut host = RelayHost::start().await;
+    let (_writer, stream) = ByteStream::pipe();
+    let timeout = Duration::from_millis(200);
+    host.relay.deliver(stream).timeout(timeout).detach()?;
+    let error = read_to_end(host.delivered.recv().await.unwrap()).await.unwrap_err();
+    assert_eq!(extract_stream_error(error), StreamError::Timeout { timeout });
+    Ok(())
+}
+
+async fn received_stream_is_not_relayed_implicitly() -> Result<()> {
+    let host = RelayHost::start().await;
+    let result = host.relay.return_implicitly(generate_bytes(10).into()).await;
+    assert_contains(expect_unknown(result), "cannot be passed on");
+    let received = host.relay.return_explicitly(generate_bytes(10).into()).await?;
+    assert_contains(expect_not_executed(host.relay.deliver(received).await), "cannot be passed on");
+    Ok(())
+}
