@@ -6,10 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tercet::{Config, Node, NodeKey, Reference};
 
+use crate::exit::Failure;
 use crate::target::{Target, read_argument};
-
-/// After a failure, there is nothing to drain; this is time enough to tell the host.
-const SHUTDOWN_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
@@ -38,6 +36,13 @@ impl Client {
     pub async fn connect(&self) -> Result<Reference> {
         self.target.acquire_reference(&self.node).await
     }
+
+    /// Cancels the calls and fails the uploads that a shutdown would wait for.
+    fn abort_sessions(&self) {
+        for peer in self.node.peers() {
+            self.node.evict(peer.node_id);
+        }
+    }
 }
 
 impl ClientOptions {
@@ -53,9 +58,10 @@ impl ClientOptions {
         let result = runtime.block_on(async {
             let client = Client { node: Node::builder().key(key).config(config).start().await?, target };
             let result = command(&client).await;
-            let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
-            // If this times out, the host releases the session when its lease ends.
-            let _ = tokio::time::timeout(timeout, client.node.shutdown()).await;
+            if result.as_ref().is_err_and(|error| !matches!(error.downcast_ref(), Some(Failure::ApplicationError))) {
+                client.abort_sessions();
+            }
+            client.node.shutdown().await;
             result
         });
         // A read of standard input cannot be interrupted.
