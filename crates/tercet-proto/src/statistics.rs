@@ -61,6 +61,8 @@ pub struct Counters {
     pub leases_expired: u64,
     /// Handlers started.
     pub calls_handled: u64,
+    /// Incoming calls that were refused because of a limit or a shutdown.
+    pub calls_refused: u64,
     /// Calls of this node that returned a result.
     pub calls_completed: u64,
     /// Calls of this node that were not executed.

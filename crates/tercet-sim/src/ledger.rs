@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use tercet_check::{CallId, Event, GiftId, History, NodeName, ObjectId, ReferenceId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tercet_check::{CallId, Event, GiftId, History, NodeName, ObjectId, Outcome, Record, ReferenceId};
 use tercet_proto::Certificate;
 
 use crate::scenario::Profile;
@@ -61,6 +61,8 @@ pub struct Ledger {
     pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
     /// For each reference that is a gift, the reference that was given.
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
+    /// Whether a host refused a call because of a limit or a shutdown.
+    pub has_refused_calls: bool,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
@@ -80,7 +82,10 @@ impl Ledger {
         self.last_id
     }
 
-    pub fn histories(&self) -> &[History] {
+    pub fn finish_histories(&mut self) -> &[History] {
+        if self.has_refused_calls {
+            self.infer_refusals();
+        }
         &self.histories
     }
 
@@ -166,6 +171,27 @@ impl Ledger {
             index += 1;
         }
         causes
+    }
+
+    /// A later call may follow a refused one, but a caller that has stopped waiting never records the refusal.
+    /// Records one for each call without a result that never ran, so that the checker does not see a gap.
+    fn infer_refusals(&mut self) {
+        let events = self.histories.iter().flat_map(|history| &history.records).map(|record| record.event);
+        let executed_calls: FxHashSet<_> =
+            events.filter_map(|event| if let Event::Run { call, .. } = event { Some(call) } else { None }).collect();
+        for history in &mut self.histories {
+            for Record { time_us, event } in std::mem::take(&mut history.records) {
+                match event {
+                    Event::Send { call, .. } if !executed_calls.contains(&call) => {
+                        history.push(time_us, event);
+                        history.push(time_us, Event::End { call, outcome: Outcome::NotExecuted });
+                    }
+                    Event::End { call, outcome: Outcome::NotExecuted | Outcome::Unknown }
+                        if !executed_calls.contains(&call) => {}
+                    _ => history.push(time_us, event),
+                }
+            }
+        }
     }
 
     fn find_history(&self, node: usize) -> Option<usize> {

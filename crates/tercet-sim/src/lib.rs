@@ -15,7 +15,7 @@ mod simulation;
 mod timeline;
 
 use std::collections::BTreeMap;
-use std::panic;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::Mutex;
 
 use crate::simulation::Simulation;
@@ -32,12 +32,17 @@ pub struct BatchReport {
     pub coverage: Coverage,
 }
 
-/// Runs one seed, and prints every step if `is_traced`. The error describes a violated check or a panic.
-pub fn run_seed(seed: u64, is_traced: bool) -> Result<Coverage, String> {
-    panic::catch_unwind(|| Simulation::new(seed, is_traced).run_phases()).unwrap_or_else(|payload| {
-        let message = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
-        Err(format!("panic: {}", message.unwrap_or("no message")))
-    })
+/// Runs one seed. The error describes a violated check or a panic.
+pub fn run_seed(seed: u64) -> Result<Coverage, String> {
+    let mut simulation = Simulation::new(seed, false);
+    run_simulation(&mut simulation).map(|()| simulation.world.timeline.coverage)
+}
+
+/// Like [`run_seed`], and also returns a line for each event, packet and fault.
+pub fn trace_seed(seed: u64) -> (String, Result<(), String>) {
+    let mut simulation = Simulation::new(seed, true);
+    let result = run_simulation(&mut simulation);
+    (simulation.world.timeline.trace.unwrap_or_default(), result)
 }
 
 /// Runs `seeds` on `thread_count` threads, and stops early after `max_failures` failures.
@@ -48,7 +53,7 @@ pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures:
     let report = Mutex::new(BatchReport::default());
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            let result = run_seed(seed, false);
+            let result = run_seed(seed);
             let mut report = report.lock().expect(UNPOISONED);
             match result {
                 Ok(coverage) => {
@@ -63,4 +68,11 @@ pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures:
     };
     std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_worker)));
     report.into_inner().expect(UNPOISONED)
+}
+
+fn run_simulation(simulation: &mut Simulation) -> Result<(), String> {
+    panic::catch_unwind(AssertUnwindSafe(|| simulation.run_phases())).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
+        Err(format!("panic: {}", message.unwrap_or("no message")))
+    })
 }

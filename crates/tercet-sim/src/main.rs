@@ -1,5 +1,6 @@
 //! Command line of the simulator.
 
+use std::io::Write;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::process::ExitCode;
 use std::time::Instant;
@@ -32,20 +33,21 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let failures = match Command::parse() {
+    let (mut output, failures) = match Command::parse() {
         Command::Run { seed_count, first_seed, threads, max_failures } => {
             let start = Instant::now();
             let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
             let seeds = first_seed..first_seed.saturating_add(seed_count.get());
             let report = tercet_sim::run_seeds(seeds, thread_count, max_failures.get());
-            report.coverage.iter().for_each(|(name, count)| println!("{count:>12}  {name}"));
-            println!("{} failures in {:.1?}", report.failures.len(), start.elapsed());
-            report.failures
+            let counts: String = report.coverage.iter().map(|(name, count)| format!("{count:>12}  {name}\n")).collect();
+            (format!("{counts}{} failures in {:.1?}\n", report.failures.len(), start.elapsed()), report.failures)
         }
         Command::Trace { seed } => {
-            tercet_sim::run_seed(seed, true).err().map(|error| (seed, error)).into_iter().collect()
+            let (trace, result) = tercet_sim::trace_seed(seed);
+            (trace, result.err().map(|failure| (seed, failure)).into_iter().collect())
         }
     };
-    failures.iter().for_each(|(seed, failure)| println!("seed {seed} failed: {failure}"));
-    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    output.extend(failures.iter().map(|(seed, failure)| format!("seed {seed} failed: {failure}\n")));
+    let is_written = std::io::stdout().write_all(output.as_bytes()).is_ok();
+    if is_written && failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

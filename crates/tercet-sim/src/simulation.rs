@@ -5,13 +5,12 @@ use std::time::Duration;
 use tercet_check::{Options, Verdict};
 use tercet_proto::{Address, Statistics};
 
-use crate::Coverage;
 use crate::application::Application;
 use crate::ledger::Ledger;
 use crate::network::{Network, PORT};
 use crate::process::Process;
 use crate::random::Random;
-use crate::scenario::{Impairments, Profile, ProgramSettings, Scenario};
+use crate::scenario::{Impairments, ProgramSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 /// A run that exceeds this is a livelock. A typical run has under 1,000 steps.
@@ -62,12 +61,13 @@ impl Simulation {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut random = Random::new(seed);
         let scenario = Scenario::generate(&mut random);
-        if is_traced {
-            println!("{scenario:?}");
-        }
         let mut timeline = Timeline::new(is_traced);
         timeline.count_variant("profile", &scenario.profile);
-        (0..scenario.nodes.len()).for_each(|node| timeline.schedule_event(Duration::ZERO, Event::StartNode(node)));
+        timeline.write_trace(0, format_args!("{:?} {:?} {:?}", scenario.profile, scenario.network, scenario.program));
+        for (node, settings) in scenario.nodes.iter().enumerate() {
+            timeline.write_trace(node, format_args!("{settings:?}"));
+            timeline.schedule_event(Duration::ZERO, Event::StartNode(node));
+        }
         let network = Network::new(&scenario, Random::new(!seed));
         Self {
             processes: scenario.nodes.iter().map(|_| None).collect(),
@@ -78,13 +78,12 @@ impl Simulation {
         }
     }
 
-    pub fn run_phases(mut self) -> Result<Coverage, String> {
+    pub fn run_phases(&mut self) -> Result<(), String> {
         let liveness = self.run_program().and_then(|()| self.drain_tables()).and_then(|()| self.check_recovery());
         // A safety violation often causes a liveness failure, and is the more useful report.
         self.check_histories(liveness.is_ok())?;
         liveness?;
-        self.world.ledger.check_failures(self.world.scenario.profile)?;
-        Ok(self.world.timeline.coverage)
+        self.world.ledger.check_failures(self.world.scenario.profile)
     }
 
     pub fn wake_node(&mut self, node: usize) {
@@ -138,15 +137,15 @@ impl Simulation {
     }
 
     fn check_histories(&mut self, is_complete: bool) -> Result<(), String> {
+        self.processes.drain(..).flatten().for_each(|process| process.terminate(&mut self.world, true));
         let scenario = &self.world.scenario;
         let options = Options {
             handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
             slack: Duration::from_secs(1),
             shared_clock: true,
-            fault_free: scenario.profile == Profile::FaultFree,
             ..Options::default()
         };
-        let report = tercet_check::check_histories(self.world.ledger.histories(), &options);
+        let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);
         self.world.timeline.coverage.insert("order races".to_owned(), report.counts.order_races);
         match report.violations.first() {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
@@ -174,9 +173,7 @@ impl Simulation {
                 return Err(format!("timed out waiting until {name}: n{node} has {}", state.unwrap_or_default()));
             }
         }
-        if self.world.timeline.is_traced {
-            println!("PHASE COMPLETE: {name}");
-        }
+        self.world.timeline.write_trace(0, format_args!("PHASE COMPLETE: {name}"));
         Ok(())
     }
 

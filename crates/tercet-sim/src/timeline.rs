@@ -18,7 +18,7 @@ pub enum Event {
 pub struct Timeline {
     /// The true time since the start. Each process has a clock of its own.
     pub now: Duration,
-    pub is_traced: bool,
+    pub trace: Option<String>,
     pub coverage: Coverage,
     events: BTreeMap<(Duration, u64), Event>,
     next_sequence: u64,
@@ -26,7 +26,7 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn new(is_traced: bool) -> Self {
-        Self { is_traced, ..Self::default() }
+        Self { trace: is_traced.then(String::new), ..Self::default() }
     }
 
     pub fn schedule_event(&mut self, time: Duration, event: Event) {
@@ -41,9 +41,9 @@ impl Timeline {
         entry.map(|entry| entry.remove())
     }
 
-    pub fn write_trace(&self, node: usize, message: fmt::Arguments<'_>) {
-        if self.is_traced {
-            println!("{:>11.6} n{node} {message}", self.now.as_secs_f64());
+    pub fn write_trace(&mut self, node: usize, message: fmt::Arguments<'_>) {
+        if let Some(trace) = &mut self.trace {
+            trace.push_str(&format!("{:>11.6} n{node} {message}\n", self.now.as_secs_f64()));
         }
     }
 

@@ -77,6 +77,7 @@ impl Endpoint {
             Frame::SetTimeout { call, timeout } => self.handle_set_timeout(session, call, timeout),
             Frame::Release { reference, certificates } => self.handle_release(session, reference, certificates),
             Frame::Revoke { revoker, last_expiry } => self.handle_revoke(session, revoker, last_expiry)?,
+            Frame::KeepOpen(is_kept_open) => self.peers[session].hosted.is_kept_open = is_kept_open,
             Frame::Confirm { reference, object_number, is_open } => {
                 self.handle_confirm(session, reference, object_number, is_open)
             }

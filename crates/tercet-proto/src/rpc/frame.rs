@@ -46,6 +46,8 @@ pub(super) enum Frame<'a> {
         revoker: RevokerId,
         last_expiry: Time,
     },
+    /// Whether the giver holds revokers, so that the session is in use even without references.
+    KeepOpen(bool),
 
     // From the host to the holder.
     Confirm {
@@ -116,6 +118,7 @@ wire_enum!(Frame<'a> {
     15 => StreamAbort { channel, error },
     16 => StreamCredit { channel, limit },
     17 => StreamStop { channel, error },
+    18 => KeepOpen(is_kept_open),
 });
 
 impl<'a> Frame<'a> {

@@ -57,6 +57,8 @@ pub(super) struct HeldTable {
     pub owed_gift_count: usize,
     /// Revokers of gifts of the peer's objects.
     pub revokers: BTreeSet<RevokerId>,
+    /// The value of the last `KeepOpen` frame that was sent.
+    pub keeps_open: bool,
     pub next_serial: u64,
     number_count: u64,
 }
@@ -73,6 +75,8 @@ pub(super) struct HostedTable {
     pub call_count: usize,
     pub running_count: usize,
     pub ledger: Ledger,
+    /// The peer can still revoke gifts, which it can do only in this session.
+    pub is_kept_open: bool,
     pub highest_holder_number: u64,
     number_count: u64,
 }
@@ -112,6 +116,7 @@ impl Peer {
         self.held.references.is_empty()
             && self.held.placeholders.is_empty()
             && self.held.revokers.is_empty()
+            && !self.hosted.is_kept_open
             && self.held.owed_gift_count + self.hosted.unreleased_count + self.hosted.call_count + self.streams.len()
                 == 0
     }

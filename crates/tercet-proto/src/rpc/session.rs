@@ -20,6 +20,9 @@ impl Endpoint {
             self.peers.insert(session, Peer::new(info.node_id, None));
         }
         self.peers[session].info = Some(info);
+        for queue in self.peers[session].hosted.queues.values().copied().collect::<Vec<_>>() {
+            self.send_confirmation(queue);
+        }
         self.schedule_peer(session);
         if let Err(reason) = result {
             self.close_session(session, reason);
@@ -85,6 +88,7 @@ impl Endpoint {
         let Some(peer) = self.peers.get_live(session) else { return };
         tracing::debug!(peer = ?peer.node_id, %error, "session ended");
         peer.partial_frame = Vec::new();
+        peer.hosted.is_kept_open = false;
         let evidence = match error {
             _ if peer.info.is_some() => Evidence::None,
             ReferenceError::Session(SessionError::NoUsableAddress) => Evidence::StartedCount(0),
@@ -180,7 +184,7 @@ impl Endpoint {
     fn update_idleness(&mut self, session: SessionId) {
         let (now, peer) = (self.now(), &mut self.peers[session]);
         let Some(info) = peer.info.as_ref().filter(|_| session != SessionId::LOOPBACK) else { return };
-        if peer.is_idle() && !peer.is_ended {
+        if peer.is_idle() && !peer.is_ended && self.transport.get_buffer_usage(session).message_bytes == 0 {
             let lease = info.lease_duration;
             let linger = if peer.dial.is_some() { self.config.session_linger.min(lease / 2) } else { 2 * lease };
             let since = *peer.idle_since.get_or_insert(now);

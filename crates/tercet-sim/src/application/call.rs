@@ -96,7 +96,8 @@ impl Application {
             method: method_index as u8,
             digest: compute_digest(&message.payload),
             deadline_ms: world.scenario.to_bound_ms(timeout.unwrap_or(world.scenario.timeouts().call_timeout)),
-            streaming: !message.streams.is_empty(),
+            // The transfer of a large argument or result postpones the timeout, as that of a stream does.
+            streaming: !message.streams.is_empty() || world.scenario.program.large_message > 0.0,
         };
         world.record_event(self.node, event);
         let method = METHODS[method_index].into();

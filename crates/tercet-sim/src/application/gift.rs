@@ -52,6 +52,9 @@ impl Application {
         set_recipient(world, name, self.node);
         world.record_event(self.node, Event::Receive { gift: to_gift_id(name), reference: name });
         self.insert_reference(world, id, name, Origin::Gift);
+        if !self.keeps_gifts {
+            return self.release_reference(world, self.references.len() - 1);
+        }
         for _ in 0..world.random.choose_item([0, 0, 1, 1, 1, 2]) {
             self.run_action(world);
         }
@@ -166,7 +169,8 @@ impl Application {
         if ids.is_empty() {
             let id = self.endpoint.create_revoker();
             self.revokers.insert(id, Revoker { source, gifts: vec![name] });
-            self.schedule_task(world, 2 * world.scenario.program.max_burst_interval, Task::RevokeGifts(id));
+            let max_delay = world.random.choose_item([1, 1, 1, 10]) * world.scenario.program.max_burst_interval;
+            self.schedule_task(world, max_delay, Task::RevokeGifts(id));
             ids.push(id);
         }
         ids

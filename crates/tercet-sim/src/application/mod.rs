@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::time::Duration;
 
-use tercet_proto::{CallId, Endpoint, Event, ObjectKey, RequestId, RevokerId, StreamId};
+use tercet_proto::{CallId, Endpoint, Event, ObjectKey, RequestId, RevokerId, Statistics, StreamId};
 
 use self::reference::HeldReference;
 use crate::ledger::Operation;
@@ -24,6 +24,8 @@ pub struct Application {
     pub endpoint: Endpoint,
     node: usize,
     remaining_bursts: usize,
+    /// Cleared once the run releases everything, since a call of a dead sender can arrive at any time.
+    keeps_gifts: bool,
     /// Timers in true time.
     tasks: Vec<(Duration, Task)>,
     objects: BTreeMap<ObjectKey, tercet_check::ObjectId>,
@@ -53,6 +55,7 @@ impl Application {
             endpoint,
             node,
             remaining_bursts: world.scenario.program.bursts_per_process,
+            keeps_gifts: true,
             tasks: vec![(world.timeline.now, Task::RunBurst)],
             objects: BTreeMap::new(),
             references: Vec::new(),
@@ -88,7 +91,7 @@ impl Application {
             && self.revokers.is_empty()
             && self.presentations.is_empty()
             && !self.references.iter().any(HeldReference::is_pending)
-            && self.endpoint.statistics().incoming_call_count == 0
+            && matches!(self.endpoint.statistics(), Statistics { incoming_call_count: 0, outgoing_call_count: 0, .. })
     }
 
     pub fn describe_state(&self) -> String {

@@ -3,7 +3,8 @@
 use std::task::Poll;
 
 use tercet_check::{Event, ObjectId};
-use tercet_proto::{ReferenceError, ReferenceId, Uri};
+use tercet_proto::ReferenceError::{GiftExpired, PipelineFailed, Revoked, Session};
+use tercet_proto::{ReferenceId, Uri};
 
 use super::Application;
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -61,6 +62,7 @@ impl Application {
     }
 
     pub fn release_all(&mut self, world: &mut World) {
+        self.keeps_gifts = false;
         self.endpoint.unpublish(PUBLISHED_NAME);
         while let Some(index) = world.random.draw_index(self.references.len()) {
             self.release_reference(world, index);
@@ -123,9 +125,7 @@ impl Application {
             (State::Pending, _) => {
                 if origin == Origin::Gift {
                     world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed: result.is_ok() });
-                    if let Err(ReferenceError::Session(_) | ReferenceError::Revoked | ReferenceError::GiftExpired) =
-                        result
-                    {
+                    if let Err(Session(_) | Revoked | GiftExpired | PipelineFailed) = result {
                         world.ledger.mark_incomplete(self.node, Detail::Confirmation(name));
                     }
                 } else if origin == Origin::Uri && result.is_ok() {

@@ -264,6 +264,7 @@ impl Endpoint {
         if (is_unused || matches!(reference.status, Status::Broken(_)))
             && let Some(route) = self.remove_route(id)
         {
+            self.announce_revokers(route.session);
             self.send_frame(route.session, &Frame::Release { reference: route.number, certificates });
         }
         if is_unused {

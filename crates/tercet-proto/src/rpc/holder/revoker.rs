@@ -68,6 +68,15 @@ impl Endpoint {
         }
     }
 
+    /// Tells the host whether revokers remain. A gift sends the host nothing, so this precedes a release instead.
+    pub(super) fn announce_revokers(&mut self, session: SessionId) {
+        let table = &mut self.peers[session].held;
+        let has_revokers = !table.revokers.is_empty();
+        if std::mem::replace(&mut table.keeps_open, has_revokers) != has_revokers {
+            self.send_frame(session, &Frame::KeepOpen(has_revokers));
+        }
+    }
+
     pub(in crate::rpc) fn handle_revoked(&mut self, session: SessionId, id: RevokerId) {
         if self.revokers.get(&id).is_some_and(|revoker| revoker.is_revoked && revoker.session == Some(session)) {
             self.unbind_revoker(id, Ok(()));
@@ -91,6 +100,9 @@ impl Endpoint {
         }
         if let Some(session) = session {
             self.peers[session].held.revokers.remove(&id);
+            if self.peers[session].held.keeps_open {
+                self.announce_revokers(session);
+            }
             self.schedule_peer(session);
         }
     }

@@ -108,11 +108,19 @@ impl Endpoint {
             self.queues[parent].unconfirmed_forks.remove(&(fence, id));
             self.queues[parent].unopened_forks.insert((fence, id));
         }
-        let queue = &mut self.queues[id];
-        queue.state = if is_open { State::Open } else { State::Confirmed };
-        let object_number = queue.object.map_or(0, |object| self.objects[object].number);
-        let (session, reference) = (queue.session, queue.number);
-        self.send_frame(session, &Frame::Confirm { reference, object_number, is_open });
+        self.queues[id].state = if is_open { State::Open } else { State::Confirmed };
+        self.send_confirmation(id);
         self.schedule_queue(id);
+    }
+
+    /// Does nothing during the handshake: the holder could issue a certificate that arrives before the key to
+    /// verify it.
+    pub(in crate::rpc) fn send_confirmation(&mut self, id: QueueId) {
+        let queue = &self.queues[id];
+        if matches!(queue.state, State::Confirmed | State::Open) && self.peers[queue.session].info.is_some() {
+            let object_number = queue.object.map_or(0, |object| self.objects[object].number);
+            let (session, reference, is_open) = (queue.session, queue.number, matches!(queue.state, State::Open));
+            self.send_frame(session, &Frame::Confirm { reference, object_number, is_open });
+        }
     }
 }

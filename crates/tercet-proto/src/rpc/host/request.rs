@@ -70,6 +70,7 @@ impl Endpoint {
                 if matches!(self.queues[id].state, State::Promised) {
                     self.discard_queue(id);
                 } else {
+                    self.counters().calls_refused += u64::from(!matches!(reason, RejectReason::NotGranted { .. }));
                     let name = CallName { reference: call.reference, position };
                     self.send_frame(session, &Frame::Failure { call: name, error: CallError::NotExecuted(reason) });
                 }
