@@ -42,8 +42,9 @@ impl Node {
                 held_reference_count, hosted_reference_count, outgoing_call_count, incoming_call_count, stream_count,
                 certificate_record_count, buffered_bytes;
             counters: bytes_sent, bytes_received, packets_dropped, retransmissions, handshakes_completed,
-                handshakes_deferred, connections_evicted, leases_expired, calls_handled, calls_completed,
-                calls_not_executed, calls_unknown, certificates_issued, certificates_accepted, certificates_refused
+                handshakes_deferred, connections_evicted, leases_expired, calls_handled, calls_refused,
+                calls_completed, calls_not_executed, calls_unknown, certificates_issued, certificates_accepted,
+                certificates_refused
         }
     }
 }
