@@ -61,8 +61,8 @@ impl Scenario {
         Self {
             profile,
             nodes: (0..node_count).map(|node| NodeSettings::generate(random, profile, node, config.clone())).collect(),
-            network: NetworkSettings::generate(random, profile),
-            program: ProgramSettings::generate(random, profile),
+            network: NetworkSettings::generate(random, profile, &config),
+            program: ProgramSettings::generate(random, profile, &config),
             max_faults: match profile {
                 FaultFree => 0,
                 ShortPause => 1,
@@ -150,6 +150,7 @@ fn reduce_limits(random: &mut Random, config: &mut Config) {
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkSettings {
     pub max_latency: Duration,
+    pub max_replay_delay: Duration,
     pub socket_buffer_bytes: usize,
     pub impairments: Impairments,
 }
@@ -165,7 +166,7 @@ pub struct Impairments {
 }
 
 impl NetworkSettings {
-    fn generate(random: &mut Random, profile: Profile) -> Self {
+    fn generate(random: &mut Random, profile: Profile, config: &Config) -> Self {
         let mut impairments = Impairments::default();
         if profile.has_masked_faults() {
             impairments.duplication = random.draw_probability(0.05);
@@ -178,6 +179,7 @@ impl NetworkSettings {
         }
         Self {
             max_latency: Duration::from_micros(random.choose_item([100, 2_000, 40_000])),
+            max_replay_delay: 2 * config.lease_duration + config.certificate_ttl,
             socket_buffer_bytes: random.choose_item([16 * KIB, 256 * KIB]),
             impairments,
         }
@@ -205,12 +207,13 @@ pub struct ProgramSettings {
 }
 
 impl ProgramSettings {
-    fn generate(random: &mut Random, profile: Profile) -> Self {
+    fn generate(random: &mut Random, profile: Profile, config: &Config) -> Self {
         let has_long_handlers = profile.has_all_faults() && random.draw_bool(0.2);
         Self {
             bursts_per_process: random.draw_integer(2..=12),
-            max_burst_interval: Duration::from_millis(random.choose_item([10, 300, 300, 5_000, 60_000])),
-            max_handler_duration: Duration::from_millis(if has_long_handlers { 40_000 } else { 200 }),
+            max_burst_interval: Duration::from_millis(random.choose_item([10, 300, 300, 5_000, 60_000]))
+                .min(2 * config.lease_duration),
+            max_handler_duration: if has_long_handlers { config.lease_duration } else { Duration::from_millis(200) },
             gift: random.choose_item([0.2, 0.35, 0.5]),
             pipelining: random.draw_probability(0.15),
             explicit_certificate: random.draw_probability(0.08),

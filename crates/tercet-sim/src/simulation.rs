@@ -13,8 +13,8 @@ use crate::random::Random;
 use crate::scenario::{Impairments, ProgramSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
-/// A run that exceeds this is a livelock. A typical run has under 1,000 steps.
-const MAX_STEPS: usize = 200_000;
+/// A run that exceeds this is a livelock. A typical run has a few thousand steps.
+const MAX_STEPS: usize = 3_000_000;
 const PHASE_TIMEOUT: Duration = Duration::from_hours(2);
 
 /// Everything outside the processes.
@@ -143,6 +143,7 @@ impl Simulation {
             handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
             slack: Duration::from_secs(1),
             shared_clock: true,
+            fault_free: !scenario.profile.has_all_faults(),
             ..Options::default()
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);

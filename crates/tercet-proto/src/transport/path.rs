@@ -115,7 +115,7 @@ impl ConnectionPath {
     }
 
     pub fn validate(&mut self, id: ConnectionId) {
-        (self.state, self.dial_failure_count) = (ConnectionState::Validated(id), 0);
+        (self.state, self.dial_failure_count, self.next_dial_at) = (ConnectionState::Validated(id), 0, Time::ZERO);
         (self.is_dial_requested, self.is_unavailable) = (false, false);
     }
 

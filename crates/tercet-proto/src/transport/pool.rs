@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::Rng;
 
 use super::path::{ConnectionPath, ConnectionState};
 use super::record::{Record, RecordPacket};
@@ -20,6 +21,8 @@ const TURN_DURATION: Duration = Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
+/// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
+const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
 /// Eviction considers only this many of the oldest connections.
 const MAX_EVICTION_CANDIDATES: usize = 256;
 
@@ -273,6 +276,9 @@ impl Transport {
 
     /// Closes up to an eighth of the pool at once, since a drain takes a round trip or longer.
     fn evict_connections(&mut self) {
+        if let Some(id) = self.find_deadlocked_dial() {
+            return self.abort_connection(id);
+        }
         let batch_size = self.context.config.max_connections.div_ceil(8);
         let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
         let mut candidates: Vec<_> = open_connections
@@ -292,6 +298,31 @@ impl Transport {
             self.context.counters.connections_evicted += 1;
             if rank == Rank::Unauthenticated { self.abort_connection(id) } else { self.drain_connection(id) }
         }
+    }
+
+    /// Nodes deadlock if each fills its pool with dials that wait in the others' accept queues. Returns the newest
+    /// dial if an accept waits and every connection is such a dial.
+    fn find_deadlocked_dial(&mut self) -> Option<ConnectionId> {
+        let is_unanswered = |connection: &Connection| {
+            // The first packet was written one round trip after the dial.
+            let round_trip = connection.active_at - connection.changed_at;
+            let state = connection.session.and_then(|id| match self.sessions.get(&id) {
+                Some(session) => Some(session.connection.state),
+                None => self.initiators.get(&id).map(|initiator| initiator.connection.state),
+            });
+            matches!(state, Some(ConnectionState::Connected(_)))
+                && !connection.is_draining
+                && self.context.now - connection.changed_at > (3 * round_trip + MIN_ACCEPT_WAIT).min(TURN_DURATION * 2)
+        };
+        let is_deadlocked =
+            self.pool.accept_state == AcceptState::Waiting && self.pool.connections.values().all(is_unanswered);
+        // A random delay lets one of two nodes yield first.
+        self.pool
+            .connections
+            .keys()
+            .next_back()
+            .copied()
+            .filter(|_| is_deadlocked && self.context.rng.random_ratio(1, 8))
     }
 
     fn rank_for_eviction(&self, connection: &Connection) -> Option<Rank> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tercet_check::{Event, Outcome, ReferenceId};
 use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
 
-use super::message::{compute_digest, create_message};
+use super::message::{Role, compute_digest, create_message};
 use super::reference::Origin;
 use super::{Application, Task};
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -34,6 +34,9 @@ impl Application {
         let call = self.calls.remove(&id).expect("a call ends once");
         self.record_end(world, call.name, result.as_ref());
         if let Ok(mut message) = result {
+            if let Some(target) = self.references.iter().find(|held| held.name == call.name.reference) {
+                self.update_reference(world, target.id);
+            }
             let settlement = world.ledger.complete_event(Detail::Confirmation(call.name.reference));
             if let Some(Event::Settle { confirmed, .. }) = settlement {
                 *confirmed = true;
@@ -42,7 +45,7 @@ impl Application {
                 // This is a second handle of the pipelined reference.
                 self.endpoint.release_reference(message.references.remove(0));
             }
-            self.receive_attachments(world, message, None);
+            self.receive_attachments(world, message, Role::Result);
         }
     }
 

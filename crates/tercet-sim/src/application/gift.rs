@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_check::{Event, ReferenceId};
+use tercet_check::{CallId, Event, ReferenceId};
 use tercet_proto::{Gift, Grant, ReferenceError, RevokerId};
 
 use super::call::METHODS;
@@ -48,9 +48,21 @@ impl Application {
     }
 
     /// Records the arrival of a gift, and usually uses it at once.
-    pub(super) fn receive_gift(&mut self, world: &mut World, id: tercet_proto::ReferenceId, name: ReferenceId) {
+    pub(super) fn receive_gift(
+        &mut self,
+        world: &mut World,
+        id: tercet_proto::ReferenceId,
+        name: ReferenceId,
+        returning_call: Option<CallId>,
+    ) {
         set_recipient(world, name, self.node);
-        world.record_event(self.node, Event::Receive { gift: to_gift_id(name), reference: name });
+        let (gift, program) = (to_gift_id(name), world.scenario.program);
+        // The checker applies inherited restrictions only after `Pipeline`, and the time bound only after `Receive`.
+        let event = match returning_call.filter(|_| program.grant + program.revocation > 0.0) {
+            Some(call) => Event::Pipeline { gift, reference: name, call },
+            None => Event::Receive { gift, reference: name },
+        };
+        world.record_event(self.node, event);
         self.insert_reference(world, id, name, Origin::Gift);
         if !self.keeps_gifts {
             return self.release_reference(world, self.references.len() - 1);
@@ -84,7 +96,7 @@ impl Application {
                     world.ledger.permit_failure(Operation::Handoff(reference));
                 }
                 let id = self.endpoint.redeem(certificate);
-                self.receive_gift(world, id, reference);
+                self.receive_gift(world, id, reference, None);
             }
         }
     }

@@ -4,7 +4,7 @@ use tercet_check::Event;
 use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
 
 use super::gift::set_recipient;
-use super::message::{compute_digest, create_message, find_description};
+use super::message::{Role, compute_digest, create_message, find_description};
 use super::reference::bind_uri_reference;
 use super::{Application, Task};
 use crate::ledger::{MessageDescription, Operation};
@@ -38,7 +38,11 @@ impl Application {
         if is_slow {
             self.schedule_task(world, program.max_handler_duration, Task::ResumeHandler(request.id));
         }
-        self.receive_attachments(world, request.message, awaits_streams.then_some(request.id));
+        self.receive_attachments(
+            world,
+            request.message,
+            Role::Arguments { handler: awaits_streams.then_some(request.id) },
+        );
         self.resume_handler(world, request.id);
         if self.handlers.contains_key(&request.id) && world.random.draw_bool(program.concurrent_handler) {
             self.endpoint.unblock_queue(request.id);

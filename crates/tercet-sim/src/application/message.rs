@@ -22,6 +22,15 @@ static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     std::iter::repeat_with(|| random.draw_bytes()).flatten().take(1024 * KIB).collect()
 });
 
+#[derive(Clone, Copy)]
+pub enum Role {
+    /// The end of each stream resumes `handler`.
+    Arguments {
+        handler: Option<RequestId>,
+    },
+    Result,
+}
+
 impl Application {
     /// Adds random gifts and streams to `message`. The streams start with [`Application::start_streams`].
     pub(super) fn add_attachments(&mut self, world: &mut World, message: &mut OutgoingMessage, gift_probability: f64) {
@@ -45,19 +54,18 @@ impl Application {
         }
     }
 
-    /// Takes ownership of the gifts and streams of `message`. The end of each stream resumes `handler`.
-    pub(super) fn receive_attachments(
-        &mut self,
-        world: &mut World,
-        message: IncomingMessage,
-        handler: Option<RequestId>,
-    ) {
+    /// Takes ownership of the gifts and streams of `message`.
+    pub(super) fn receive_attachments(&mut self, world: &mut World, message: IncomingMessage, role: Role) {
         let description = find_description(world, &message.payload);
         let call = description.call;
         assert_eq!(message.references.len(), description.references.len(), "reference count in a message of {call}");
         assert_eq!(message.streams.len(), description.streams.len(), "stream count in a message of {call}");
+        let (handler, returning_call) = match role {
+            Role::Arguments { handler } => (handler, None),
+            Role::Result => (None, Some(call)),
+        };
         for (id, name) in message.references.into_iter().zip(description.references) {
-            self.receive_gift(world, id, name);
+            self.receive_gift(world, id, name, returning_call);
         }
         for (&id, content) in message.streams.iter().zip(description.streams) {
             self.insert_stream(world, id, call, content, Direction::Incoming { handler });

@@ -11,8 +11,6 @@ use crate::scenario::{NetworkSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 pub const PORT: u16 = 7000;
-/// Exceeds the lease and the certificate TTL together.
-const MAX_REPLAY_DELAY: Duration = Duration::from_secs(150);
 
 pub enum NetworkEvent {
     DeliverDatagram { node: usize, datagram: Datagram },
@@ -122,7 +120,8 @@ impl Network {
             1 | 2 => datagram.source = self.interfaces[other_node].address,
             _ => {}
         }
-        let time = timeline.now + self.random.draw_duration(10 * self.settings.max_latency..=MAX_REPLAY_DELAY);
+        let time =
+            timeline.now + self.random.draw_duration(10 * self.settings.max_latency..=self.settings.max_replay_delay);
         self.last_replay_time = self.last_replay_time.max(time);
         timeline.schedule_event(time, Event::Network(NetworkEvent::DeliverDatagram { node, datagram }));
     }

@@ -123,9 +123,10 @@ impl Session {
         }
     }
 
-    /// A blocked path is still tried until a connection replaces it.
+    /// A blocked or unvalidated path is still tried until a connection replaces it.
     pub fn uses_datagrams(&self) -> bool {
-        self.datagram.address.is_some() && !(self.datagram.is_blocked && self.connection.is_validated())
+        let is_unproven = self.datagram.is_blocked || self.datagram.allowance.is_some();
+        self.datagram.address.is_some() && !(is_unproven && self.connection.is_validated())
     }
 
     pub fn needs_connection(&self) -> bool {
