@@ -1,7 +1,7 @@
 //! A build grid on Tercet, with the load and fault driver that measures it.
-#![allow(dead_code, unused_imports)]
 
 mod app;
+mod baseline;
 mod demo;
 mod fault;
 mod launch;
@@ -57,6 +57,8 @@ enum Command {
     Node(NodeArguments),
     #[command(hide = true)]
     DemoNode { directory: PathBuf },
+    #[command(hide = true)]
+    PlainNode(NodeArguments),
 }
 
 fn main() -> ExitCode {
@@ -79,6 +81,7 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }
         Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
+        Some(Command::PlainNode(arguments)) => baseline::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
         Some(Command::Node(arguments)) => node::run(NodeProcess::attach(arguments)?).map(|()| 0),
     }
 }
@@ -86,7 +89,7 @@ fn run_command(command: Option<Command>) -> Result<u8> {
 fn run_workload(launch: &Launch) -> Result<u8> {
     let directory = &launch.directory;
     node::prepare(&launch.plan, directory)?;
-    if launch.run_nodes(&["node"])? {
+    if launch.run_nodes()? {
         tercet_check::seal_directory(&directory.join(report::HISTORY_DIRECTORY))?;
     }
     report::summarize_machine(directory)?;

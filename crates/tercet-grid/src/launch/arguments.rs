@@ -29,6 +29,9 @@ pub struct RunArguments {
     /// Overrides a dotted key, such as duration_s=20, fault.0.share=0.5 or node.paths=tcp_only
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Sends the same schedule over plain UDP and TCP, to measure the machines and the network without Tercet
+    #[arg(long)]
+    pub(super) plain_sockets: bool,
     /// The machines of the run, one "HOST[:PORT] [cores=N] [role=ROLE]" a line
     #[arg(long, value_name = "FILE", requires_all = ["host_index", "start_at"])]
     hosts: Option<PathBuf>,
@@ -43,7 +46,10 @@ pub struct RunArguments {
 impl RunArguments {
     /// Reads the input files. Without `--hosts`, the one machine has a placeholder for its address.
     pub(super) fn build_manifest(&self) -> Result<Manifest> {
-        let workload = Workload::load(&self.workload, &self.overrides)?;
+        let mut workload = Workload::load(&self.workload, &self.overrides)?;
+        if self.plain_sockets {
+            crate::baseline::adapt_workload(&mut workload)?;
+        }
         let machines = match &self.hosts {
             Some(path) => load_machines(path)?,
             None => vec![Machine { address: ([127, 0, 0, 1], 0).into(), cores: None, role: None }],

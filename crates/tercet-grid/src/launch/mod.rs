@@ -33,6 +33,8 @@ pub use storage::{Log, load_json, save_json};
 pub struct Launch {
     pub plan: Arc<Plan>,
     pub directory: PathBuf,
+    /// The subcommand of a node process.
+    node_command: &'static str,
     network: NetworkFaults,
     /// The record of an earlier launcher of the same run, which this one continues.
     previous_record: Option<MachineRecord>,
@@ -63,15 +65,16 @@ impl Launch {
             }
             output::reset_directory(&directory, &manifest)?;
         }
-        Ok(Self { plan, directory, network, previous_record, _directory_lock: directory_lock })
+        let node_command = if arguments.plain_sockets { "plain-node" } else { "node" };
+        Ok(Self { plan, directory, node_command, network, previous_record, _directory_lock: directory_lock })
     }
 
-    /// Runs this executable with `node_command` once for each local node, until the run ends or is interrupted.
+    /// Runs this executable once for each local node, until the run ends or is interrupted.
     /// Returns whether this launcher ran from the start, so that no file can have lost data.
-    pub fn run_nodes(&self, node_command: &[&str]) -> Result<bool> {
+    pub fn run_nodes(&self) -> Result<bool> {
         let is_first_launch = self.previous_record.is_none();
         if !self.previous_record.as_ref().is_some_and(|record| record.completed) {
-            supervisor::Supervisor::new(self, node_command)?.run()?;
+            supervisor::Supervisor::new(self)?.run()?;
         }
         Ok(is_first_launch)
     }

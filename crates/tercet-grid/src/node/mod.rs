@@ -19,7 +19,7 @@ pub mod schedule;
 mod scheduler;
 mod service;
 mod shard;
-mod timer;
+pub mod timer;
 mod traffic;
 mod worker;
 

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tercet_proto::NodeKey;
+use tercet::NodeKey;
 
 use crate::workload::{Recipients, Scale, ScaleName, Workload};
 pub use events::{PlannedFault, PlannedProbe, PlannedStampede};

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
-use tercet_proto::Config;
+use tercet::Config;
 use toml::{Table, Value};
 
 use super::Workload;

@@ -46,7 +46,7 @@ impl Workload {
         validate_each("recipients", &self.recipients, validate_recipients)?;
         validate_each("probe", &self.probes, |probe| self.validate_probe(probe))?;
         validate_each("fault", &self.faults, |fault| self.validate_fault(fault))?;
-        self.override_config(tercet_proto::Config::default()).context("in [node]")?;
+        self.override_config(tercet::Config::default()).context("in [node]")?;
         self.pass.iter().try_for_each(|(name, limit)| validate_limit(name, *limit)).context("in [pass]")
     }
 

@@ -62,8 +62,8 @@ pub(super) struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(launch: &'a Launch, node_command: &[&str]) -> Result<Self> {
-        let Launch { plan, directory, network, previous_record, .. } = launch;
+    pub fn new(launch: &'a Launch) -> Result<Self> {
+        let Launch { plan, directory, node_command, network, previous_record, .. } = launch;
         let is_interrupted = Arc::<AtomicBool>::default();
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;

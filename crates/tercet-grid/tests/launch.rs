@@ -1,0 +1,170 @@
+//! The launcher, through the command line: its input errors, its processes' lifetimes, and fleets on loopback.
+
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const GRID: &str = env!("CARGO_BIN_EXE_tercet-grid");
+const NODE_COUNT: usize = 7;
+
+fn create_run_command(output_directory: &Path) -> Command {
+    let mut command = Command::new(GRID);
+    command
+        .args(["run", concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml"), "--output"])
+        .arg(output_directory);
+    let scale = "scale.one_machine={ seed = 1, workers = 4, shards = 2, schedulers = 1, \
+                 handoffs_per_min = 3000, calls_per_s = 300, artifacts_per_s = 0 }";
+    for assignment in [scale, "duration_s=4", "drain_s=2", "fault=[]", "pass={}"] {
+        command.args(["--set", assignment]);
+    }
+    command.stdout(Stdio::null()).stderr(Stdio::piped());
+    command
+}
+
+/// Counts the processes that have `output_directory` as their second argument, as nodes do.
+fn count_nodes(output_directory: &Path) -> usize {
+    let command_lines =
+        fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
+    command_lines.filter(|line| line.split('\0').nth(2) == output_directory.to_str()).count()
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn wait_for_first_sample(output_directory: &Path) {
+    wait_until(|| fs::metadata(output_directory.join("samples.jsonl")).is_ok_and(|metadata| metadata.len() > 0));
+}
+
+fn assert_exit(launcher: Child, expected_status: i32, expected_message: &str) {
+    let output = launcher.wait_with_output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(expected_status) && message.contains(expected_message),
+        "{}: {message}",
+        output.status
+    );
+}
+
+/// Three machines on loopback addresses that no other test process uses.
+struct Fleet {
+    directory: TempDir,
+    start_at: u64,
+}
+
+impl Fleet {
+    fn new(fleet_index: u32) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 4) + 4 * fleet_index;
+        let hosts: String = (0..3).map(|index| format!("{}\n", Ipv4Addr::from_bits(first_ip + index))).collect();
+        fs::write(directory.path().join("hosts"), hosts).unwrap();
+        Self { directory, start_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 5 }
+    }
+
+    fn get_output(&self, machine_index: usize) -> PathBuf {
+        self.directory.path().join(machine_index.to_string())
+    }
+
+    fn start_machine(&self, machine_index: usize, options: &[&str]) -> Child {
+        let mut command = create_run_command(&self.get_output(machine_index));
+        command.arg("--hosts").arg(self.directory.path().join("hosts")).args(options);
+        command
+            .args([format!("--host-index={machine_index}"), format!("--start-at={}", self.start_at)])
+            .spawn()
+            .unwrap()
+    }
+
+    fn merge_outputs(&self, machine_indexes: &[usize]) -> Value {
+        let mut command = Command::new(GRID);
+        command.arg("report").args(machine_indexes.iter().map(|&index| self.get_output(index).join("summary")));
+        let output = command.arg("--output").arg(self.directory.path()).output().unwrap();
+        assert_ne!(output.status.code(), Some(2), "{output:?}");
+        serde_json::from_slice(&fs::read(self.directory.path().join("report.json")).unwrap()).unwrap()
+    }
+}
+
+#[test]
+fn nodes_end_with_the_launcher_even_while_paused() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let pause = "--set=fault=[{ at_s = 0, kind = 'pause', length_s = 60 }]";
+        let mut command = create_run_command(directory.path());
+        let mut launcher = command.args(["--set=warmup_s=0", "--set=duration_s=60", pause]).spawn().unwrap();
+        wait_for_first_sample(directory.path());
+        assert_eq!(count_nodes(directory.path()), NODE_COUNT);
+        assert_exit(command.spawn().unwrap(), 2, "another run is using the output directory");
+
+        kill_process(Pid::from_child(&launcher), signal).unwrap();
+        assert_eq!(launcher.wait().unwrap().code(), (signal == Signal::INT).then_some(3));
+        wait_until(|| count_nodes(directory.path()) == 0);
+    }
+}
+
+#[test]
+fn plain_sockets_carry_the_schedule() {
+    let directory = tempfile::tempdir().unwrap();
+    let options =
+        ["--plain-sockets", "--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
+    assert_exit(create_run_command(directory.path()).args(options).spawn().unwrap(), 0, "");
+    let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!([&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]], [1.0; 2]);
+}
+
+#[test]
+fn fleet_passes_only_with_the_output_of_every_machine() {
+    let fleet = Fleet::new(0);
+    [0, 1, 2]
+        .map(|index| fleet.start_machine(index, &[]))
+        .into_iter()
+        .for_each(|launcher| assert_exit(launcher, 0, ""));
+    let report = fleet.merge_outputs(&[0, 1, 2]);
+    assert_eq!(report["verdict"], "pass", "{report:#}");
+    assert_eq!(report["process_count"], NODE_COUNT);
+    assert!(report["checked"]["calls"].as_u64() > Some(500), "{report:#}");
+    assert_eq!(fleet.merge_outputs(&[0, 2])["verdict"], "void");
+}
+
+#[test]
+fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
+    let fleet = Fleet::new(1);
+    let [scheduler_launcher, mut shard_launcher, worker_launcher] =
+        [0, 1, 2].map(|index| fleet.start_machine(index, &[]));
+    wait_for_first_sample(&fleet.get_output(1));
+    thread::sleep(Duration::from_secs(1));
+    shard_launcher.kill().unwrap();
+    shard_launcher.wait().unwrap();
+    wait_until(|| count_nodes(&fleet.get_output(1)) == 0);
+    for launcher in [fleet.start_machine(1, &[]), scheduler_launcher, worker_launcher] {
+        assert_exit(launcher, 0, "");
+    }
+    let report = fleet.merge_outputs(&[0, 1, 2]);
+    assert_eq!(report["verdict"], "void", "{report:#}");
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert_eq!([&report["checked"]["histories"], &report["checked"]["truncated_histories"]], [NODE_COUNT + 2, 2]);
+}
+
+#[test]
+fn fleet_refuses_what_it_cannot_do() {
+    let mut fleet = Fleet::new(2);
+    assert_exit(fleet.start_machine(3, &[]), 2, "--host-index is 3");
+    assert_exit(
+        fleet.start_machine(0, &["--set=fault=[{ at_s = 0, kind = 'cut', length_s = 1 }]"]),
+        2,
+        "cannot inject",
+    );
+    fleet.start_at = 1;
+    assert_exit(fleet.start_machine(0, &[]), 2, "--start-at is 1");
+}
