@@ -13,12 +13,10 @@ use crate::wire::Wire;
 use crate::{Certificate, Limit, LimitError, NodeId, ReferenceError, ReferenceId, SessionError, SessionId, Uri};
 
 pub(in crate::rpc) enum Invitation {
-    Uri(Uri),
+    /// `is_session_reused`: the lookup was sent on a session that was already established, and may be stale.
+    Uri { uri: Uri, is_session_reused: bool },
     /// `giver` is the session that delivered the certificate, if one did.
-    Certificate {
-        certificate: Box<Certificate>,
-        giver: Option<SessionId>,
-    },
+    Certificate { certificate: Box<Certificate>, giver: Option<SessionId> },
 }
 
 /// Who vouches for a handshake's credential. Invitations of one origin succeed or fail together.
@@ -38,7 +36,7 @@ enum Selection {
 impl Endpoint {
     /// Starts the lookup of a published object. Calls wait until the host confirms it.
     pub fn connect(&mut self, uri: &Uri) -> ReferenceId {
-        self.create_invited_reference(Invitation::Uri(uri.clone()))
+        self.create_invited_reference(Invitation::Uri { uri: uri.clone(), is_session_reused: false })
     }
 
     /// Starts the redemption of a certificate.
@@ -58,7 +56,7 @@ impl Endpoint {
     }
 
     pub(super) fn present_invitation(&mut self, id: ReferenceId) {
-        let Some(invitation) = self.references[id].invitation.take() else { return };
+        let Some(mut invitation) = self.references[id].invitation.take() else { return };
         let (host, dial) = invitation.describe_dial(self.node_id());
         let session = match self.select_session(host, &dial) {
             Selection::Use(session) => session,
@@ -75,7 +73,8 @@ impl Endpoint {
         let reference = self.add_route(id, session, None);
         match *invitation {
             // Unlike a certificate, a URI works twice, so its calls must stay out of the first message.
-            Invitation::Uri(Uri { ref secret, .. }) => {
+            Invitation::Uri { uri: Uri { ref secret, .. }, ref mut is_session_reused } => {
+                *is_session_reused = self.peers[session].info.is_some();
                 let (publication, proof) =
                     (compute_publication_id(secret), compute_lookup_proof(secret, self.node_id()));
                 self.references[id].invitation = Some(invitation);
@@ -93,9 +92,12 @@ impl Endpoint {
 
     /// Moves an unconfirmed lookup off a session that turned out to be stale. No call was sent on it.
     pub(in crate::rpc) fn repeat_lookup(&mut self, id: ReferenceId, error: &ReferenceError) -> bool {
-        use SessionError::{Idle, LeaseExpired, Reset};
-        let is_repeatable = matches!(error, ReferenceError::Session(Reset | Idle | LeaseExpired { .. }))
-            && self.references[id].invitation.is_some();
+        use SessionError::{Idle, LeaseExpired, Reset, Shutdown};
+        let is_repeatable = match (error, self.references[id].invitation.as_deref()) {
+            (ReferenceError::Session(Reset | Idle | LeaseExpired { .. }), Some(_)) => true,
+            (ReferenceError::Session(Shutdown), Some(&Invitation::Uri { is_session_reused, .. })) => is_session_reused,
+            _ => false,
+        };
         if is_repeatable {
             self.remove_route(id);
             self.schedule_reference(id);
@@ -168,7 +170,7 @@ impl Endpoint {
 impl Invitation {
     fn describe_dial(&self, node_id: NodeId) -> (NodeId, Dial) {
         let (host, addresses, origin) = match self {
-            Self::Uri(uri) => {
+            Self::Uri { uri, .. } => {
                 (uri.node_id(), uri.addresses(), Origin::Publication(compute_publication_id(&uri.secret)))
             }
             Self::Certificate { certificate, giver } => {
@@ -184,7 +186,7 @@ impl Invitation {
 
     fn create_credential(&self, node_id: NodeId) -> Credential {
         let (identifier, key) = match self {
-            Self::Uri(Uri { secret, .. }) => (
+            Self::Uri { uri: Uri { secret, .. }, .. } => (
                 CredentialIdentifier::Publication(compute_publication_id(secret)),
                 compute_lookup_proof(secret, node_id),
             ),
