@@ -10,8 +10,8 @@
 //!
 //! # Guarantees
 //!
-//! - **At most once.** A call ends in its result, in [`CallError::NotExecuted`] or in [`CallError::OutcomeUnknown`]. The
-//!   library never retries it.
+//! - **At most once.** A call ends in its result, in [`CallError::NotExecuted`] or in [`CallError::OutcomeUnknown`].
+//!   The library never retries it.
 //! - **Reference order.** Calls on one reference, and on its clones, run in the order in which they were made.
 //! - **Gift order.** Calls that the giver made before it passed a reference run before any call through that gift.
 //! - **Bounded handoff.** A handoff ends within [`Config::handoff_timeout`], in a working reference or a
@@ -89,7 +89,8 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 ///
 /// Each method is an `async fn` that takes `&self`, optionally a [`Context`], and owned serde values. References and
 /// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. Use [`Bytes`] for binary
-/// data; serde encodes a `Vec<u8>` one element at a time. A panic fails only its own call.
+/// data; serde encodes a `Vec<u8>` one element at a time. As in JSON, `Some(None)` and `Some(())` arrive as `None`.
+/// A panic fails only its own call.
 ///
 /// # Order
 ///

@@ -71,9 +71,9 @@ impl Node {
         &self.shared().settings.config
     }
 
-    /// Makes an object of this node available to everyone who has the returned URI, replacing any object of that `name`.
+    /// Makes a local object available to everyone who has the returned URI, replacing any object of that `name`.
     ///
-    /// The URI's secret derives from the node's key and `name`, so the URI stays valid after a restart with the same key.
+    /// The URI's secret derives from the node's key and `name`, so the URI survives a restart with the same key.
     ///
     /// # Errors
     ///
@@ -122,9 +122,9 @@ impl Node {
 
     /// Shuts the node down gracefully.
     ///
-    /// The node refuses new work and waits up to [`Config::shutdown_timeout`] for calls and streams in progress. Then it
-    /// notifies its peers, breaks all references, drops its objects and closes its sockets. A handler must spawn this
-    /// future, since the shutdown waits for the handler.
+    /// The node refuses new work and waits up to [`Config::shutdown_timeout`] for calls and streams in progress.
+    /// Then it notifies its peers, breaks all references, drops its objects and closes its sockets. A handler must
+    /// spawn this future, since the shutdown waits for the handler.
     pub async fn shutdown(&self) {
         self.shared().start_shutdown();
         self.shared().stopped.cancelled().await;

@@ -83,7 +83,7 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
             // Typically the descriptor limit. The connection stays in the backlog.
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!(%error, "cannot accept connections; max_connections must be below the descriptor limit");
+                    tracing::warn!(%error, "cannot accept connections; is max_connections above the descriptor limit?");
                 }
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }

@@ -20,7 +20,7 @@ use crate::shared::State;
 use crate::telemetry::Observation;
 use crate::{Node, RequestError};
 
-/// On a multi-threaded runtime, an object whose handler computes for longer than this runs its next call on another task.
+/// On a multi-threaded runtime, an object whose handler computes for longer runs its next call on another task.
 const SLOW_POLL_THRESHOLD: Duration = Duration::from_micros(25);
 
 pub(super) struct Reply {
