@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{CallError, NodeId, Reference, Value};
+use tercet::{Call, CallError, NodeId, Reference, Value};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::build_arguments;
 use crate::client::{Client, ClientOptions};
@@ -63,7 +64,7 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
             Some(next_method) => {
                 call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments)).await
             }
-            None => Ok(target.call_dynamic(&options.method, arguments).await?),
+            None => Ok(CancelOnDrop(target.call_dynamic(&options.method, arguments)).wait_for_result().await?),
         }
     };
     let mut result = run_until_interrupted(call, Failure::OutcomeUnknown).await?;
@@ -81,22 +82,38 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
 /// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
 async fn call_pipelined(target: &Reference, first: (&str, Value), second: (&str, Value)) -> Result<Value> {
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let second_call = reference.call_dynamic(second.0, second.1);
-    let first_result = first_call.await?;
+    let second_call = CancelOnDrop(reference.call_dynamic(second.0, second.1));
+    let first_result = CancelOnDrop(first_call).wait_for_result().await?;
     if is_application_error(&first_result) {
         return Ok(first_result);
     }
-    match second_call.await {
+    match second_call.wait_for_result().await {
         // Repeating the command would repeat the first call, so its exit status must not say "not executed".
         Err(error @ CallError::NotExecuted(_)) => Err(error).context("--then").context(Failure::IncompleteResult),
         result => result.context("--then"),
     }
 }
 
-/// Ends `step` with `failure` on SIGINT. Dropping the step removes its temporary files.
+struct CancelOnDrop(Call<Value>);
+
+impl CancelOnDrop {
+    async fn wait_for_result(mut self) -> Result<Value, CallError> {
+        (&mut self.0).await
+    }
+}
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+/// Ends `step` with `failure` on SIGINT or SIGTERM. Dropping it cancels its calls and removes its temporary files.
 async fn run_until_interrupted<T>(step: impl Future<Output = Result<T>>, failure: Failure) -> Result<T> {
+    let mut termination = signal(SignalKind::terminate())?;
     tokio::select! {
         biased;
+        _ = termination.recv() => Err(anyhow!("terminated").context(failure)),
         Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted").context(failure)),
         result = step => result,
     }

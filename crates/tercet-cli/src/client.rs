@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tercet::{Config, Node, NodeKey, Reference};
 
-use crate::exit::Failure;
 use crate::target::{Target, read_argument};
+
+/// Enough to tell a live host. A failed command does not wait for a dead one, or for its uploads.
+const SHUTDOWN_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
@@ -36,13 +38,6 @@ impl Client {
     pub async fn connect(&self) -> Result<Reference> {
         self.target.acquire_reference(&self.node).await
     }
-
-    /// Cancels the calls and fails the uploads that a shutdown would wait for.
-    fn abort_sessions(&self) {
-        for peer in self.node.peers() {
-            self.node.evict(peer.node_id);
-        }
-    }
 }
 
 impl ClientOptions {
@@ -58,10 +53,9 @@ impl ClientOptions {
         let result = runtime.block_on(async {
             let client = Client { node: Node::builder().key(key).config(config).start().await?, target };
             let result = command(&client).await;
-            if result.as_ref().is_err_and(|error| !matches!(error.downcast_ref(), Some(Failure::ApplicationError))) {
-                client.abort_sessions();
-            }
-            client.node.shutdown().await;
+            let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
+            // If this times out, the host releases the session when its lease ends.
+            let _ = tokio::time::timeout(timeout, client.node.shutdown()).await;
             result
         });
         // A read of standard input cannot be interrupted.
