@@ -5,6 +5,7 @@
 use std::{hash::Hasher, io};
 
 use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tercet::ByteStream;
 use twox_hash::XxHash3_64;
 
@@ -15,13 +16,21 @@ pub const CHUNK_BYTES: usize = 128 << 10;
 const DIGEST_BYTES: usize = size_of::<u64>();
 
 /// Returns `length` incompressible bytes that depend only on `seed`.
+///
+/// The compiler vectorizes these independent xorshift generators. A scalar one is five times slower, and would hide
+/// the cost of the transport in bulk measurements (`journal/fault-workloads.md`).
 pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
-    let mut rng = fastrand::Rng::with_seed(seed);
-    let word_count = length.div_ceil(size_of::<u64>());
-    // The extra capacity is for a digest.
-    let mut words = Vec::with_capacity(word_count + 1);
-    words.extend((0..word_count).map(|_| rng.u64(..).to_le_bytes()));
-    let mut bytes = words.into_flattened();
+    let mut states: [u64; 16] = SmallRng::seed_from_u64(seed).random();
+    let block_count = (length + DIGEST_BYTES).div_ceil(size_of_val(&states));
+    let generate_block = move |_| {
+        for state in &mut states {
+            *state ^= *state << 7;
+            *state ^= *state >> 9;
+        }
+        states.map(u64::to_le_bytes)
+    };
+    let mut bytes = (0..block_count).map(generate_block).collect::<Vec<_>>().into_flattened().into_flattened();
+    // The remaining capacity fits a digest.
     bytes.truncate(length);
     bytes
 }
@@ -42,10 +51,10 @@ impl Artifact {
     /// Generates the artifact on demand. The last chunk ends with the digest.
     pub fn generate_chunks(self) -> impl Iterator<Item = Bytes> + Send {
         let mut hasher = XxHash3_64::new();
-        let mut rng = fastrand::Rng::with_seed(self.seed);
+        let mut rng = SmallRng::seed_from_u64(self.seed);
         (0..self.byte_count.max(1)).step_by(CHUNK_BYTES).map(move |offset| {
             let remaining_bytes = self.byte_count - offset;
-            let mut chunk = generate_bytes(rng.u64(..), remaining_bytes.min(CHUNK_BYTES as u64) as usize);
+            let mut chunk = generate_bytes(rng.random(), remaining_bytes.min(CHUNK_BYTES as u64) as usize);
             hasher.write(&chunk);
             if chunk.len() as u64 == remaining_bytes {
                 chunk.extend(self.finish_digest(&hasher));

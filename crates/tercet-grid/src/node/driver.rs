@@ -131,6 +131,11 @@ impl Driver {
         SocketAddr::new(self.process.address.ip(), 0)
     }
 
+    /// Looks up the current address of `node`.
+    pub fn get_address(&self, node: NodeIndex) -> SocketAddr {
+        self.plan().get_address(node, self.now())
+    }
+
     /// Opens a connection outside the node, from [`Self::ephemeral_address`].
     pub async fn connect_tcp(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -220,7 +225,7 @@ impl Driver {
             if let Some((_, meter)) = self.started.get() {
                 meter.sample_gauges(|| self.read_gauges());
             }
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            self.sleep_for(HEARTBEAT_INTERVAL).await;
         }
     }
 }

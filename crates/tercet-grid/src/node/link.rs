@@ -1,6 +1,6 @@
 //! Keeps references to a node's service and objects, and fetches new ones after the node restarts.
 
-use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::pending, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tercet::{Remote, Uri};
@@ -21,6 +21,7 @@ use crate::plan::NodeIndex;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 const OBJECTS_PER_CALL: usize = 256;
 
 /// The current references to one node.
@@ -38,13 +39,18 @@ impl Link {
     pub fn start(driver: &'static Driver, node: NodeIndex, object_indexes: Vec<u32>) -> Self {
         let (sender, receiver) = watch::channel(None);
         tokio::spawn(async move {
+            if driver.process.generation > 0 {
+                // Addresses depend on the run time.
+                driver.wait_for_start().await;
+            }
             while !sender.is_closed() {
+                let address = driver.get_address(node);
                 if let Ok(connection) = connect(driver, node, &object_indexes).await {
-                    let service = connection.peer.service.clone();
+                    let peer = connection.peer.clone();
                     sender.send_replace(Some(Arc::new(connection)));
                     tokio::select! {
-                        _ = service.closed() => {}
-                        () = check_health(driver, &service) => {}
+                        _ = peer.service.closed() => {}
+                        () = wait_for_move(driver, &peer, address) => {}
                     }
                     sender.send_replace(None);
                 }
@@ -75,7 +81,7 @@ impl Link {
 
 /// Returns the URI of the service of `node` at its current address.
 pub fn create_service_uri(driver: &Driver, node: NodeIndex) -> Uri {
-    Uri::new(&driver.plan().get_key(node), SERVICE_NAME, [driver.plan().get_address(node, driver.now()).into()])
+    Uri::new(&driver.plan().get_key(node), SERVICE_NAME, [driver.get_address(node).into()])
 }
 
 async fn connect(driver: &'static Driver, node: NodeIndex, object_indexes: &[u32]) -> Result<Connection> {
@@ -92,14 +98,18 @@ async fn connect(driver: &'static Driver, node: NodeIndex, object_indexes: &[u32
     Ok(Connection { peer: Peer { name, service }, objects })
 }
 
-/// Calls `service` periodically if the workload has faults. An idle session would learn of a restart only at its next
-/// lease renewal, or by losing a job.
-async fn check_health(driver: &Driver, service: &ServiceRef) {
+/// Calls `peer` periodically if the workload has faults, and returns when it is silent and has left `address`.
+///
+/// An idle session would learn of a restart only at its next lease renewal, or by losing a job. A node that restarts at
+/// another address cannot even reset the session.
+async fn wait_for_move(driver: &Driver, peer: &Peer, address: SocketAddr) {
     while !driver.plan().faults.is_empty() && driver.now() < driver.load_end() {
         // The jitter keeps the checks of a scheduler's links apart.
         sleep(HEALTH_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
-        // A restart breaks `service`, so the outcome is not needed.
-        let _ = service.get_name().timeout(HEALTH_CHECK_INTERVAL).detach();
+        let is_silent = peer.service.get_name().timeout(HEALTH_CHECK_TIMEOUT).await.is_err();
+        if is_silent && driver.get_address(peer.name.identity) != address {
+            return;
+        }
     }
     pending().await
 }

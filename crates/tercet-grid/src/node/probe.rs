@@ -169,7 +169,7 @@ fn get_plain_address(node_address: SocketAddr) -> SocketAddr {
 }
 
 async fn request_plain(driver: &Driver, shard: NodeIndex, transfer: Transfer) -> io::Result<()> {
-    let address = get_plain_address(driver.plan().get_address(shard, driver.now()));
+    let address = get_plain_address(driver.get_address(shard));
     let mut stream = driver.connect_tcp(address).await?;
     stream.write_u8(transfer.is_upload.into()).await?;
     transfer_plain(stream, transfer.byte_count, transfer.is_upload).await

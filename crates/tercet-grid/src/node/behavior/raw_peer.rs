@@ -51,7 +51,7 @@ pub async fn abandon_lookup(driver: &'static Driver, host: NodeIndex, mut rng: S
 
 /// Opens a connection, sends one byte of a record, and stays silent.
 pub async fn abandon_connection(driver: &Driver, host: NodeIndex) -> Result<()> {
-    let mut stream = driver.connect_tcp(driver.plan().get_address(host, driver.now())).await?;
+    let mut stream = driver.connect_tcp(driver.get_address(host)).await?;
     stream.write_u8(0).await?;
     // The host may close it first.
     let _ = timeout(ABANDONED_CONNECTION_TIMEOUT, stream.read_u8()).await;

@@ -1,0 +1,96 @@
+//! Runs the optional tables of a workload on a tiny grid, and looks for their effects in the history and the report.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tercet-grid");
+const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const TINY_GRID: [&str; 11] = [
+    "duration_s=4",
+    "drain_s=20",
+    "scale.one_machine.workers=6",
+    "scale.one_machine.shards=2",
+    "scale.one_machine.calls_per_s=100",
+    "artifacts.bytes={ uniform = [0, 300000] }",
+    "node.handoff_timeout=3s",
+    "node.certificate_ttl=4s",
+    "node.lease_duration=5s",
+    "fault=[]",
+    "pass={}",
+];
+
+struct Run {
+    report: Value,
+    events: Vec<Value>,
+}
+
+impl Run {
+    /// Runs the tiny grid with `overrides`, and asserts that every promise held and that no unaffected operation failed.
+    fn execute(overrides: &[&str]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new(PROGRAM);
+        command.args(["run", SMOKE_WORKLOAD, "--output"]).arg(directory.path());
+        let output =
+            command.args(TINY_GRID.iter().chain(overrides).flat_map(|entry| ["--set", entry])).output().unwrap();
+        let report = fs::read(directory.path().join("report.json")).unwrap_or_else(|_| panic!("no report: {output:?}"));
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        assert_eq!(report["violations"], Value::Array(Vec::new()));
+        for metric in ["handoff_success", "call_success", "artifact_success"] {
+            let log = fs::read_to_string(directory.path().join("nodes.log")).unwrap();
+            assert_eq!(report["metrics"][metric], 1.0, "{metric}; the nodes logged:\n{log}");
+        }
+        let history = Command::new(PROGRAM).arg("export-history").arg(directory.path()).output().unwrap().stdout;
+        Self {
+            report,
+            events: serde_json::Deserializer::from_slice(&history).into_iter().map(Result::unwrap).collect(),
+        }
+    }
+
+    fn list_events(&self, kind: &str) -> impl Iterator<Item = &Value> {
+        self.events.iter().filter(move |event| event["event"] == kind)
+    }
+
+    fn get_metric(&self, name: &str) -> f64 {
+        self.report["metrics"][name].as_f64().unwrap_or_else(|| panic!("`{name}` was not measured"))
+    }
+}
+
+#[test]
+fn misbehaving_workers_gain_no_reference_and_pin_no_object() {
+    let behaviors = "slow_reader stop_reading delayed_redeem never_redeem crash pause replay wrong_recipient mutate \
+                     half_open gift_flood ignore_replies";
+    let parameters = "share = 0.05, delay_s = { fixed = 0.5 }, bytes_per_s = { fixed = 50000 }, rate_per_s = 10";
+    let tables: Vec<_> = behaviors.split(' ').map(|name| format!("{{ behavior = '{name}', {parameters} }}")).collect();
+    let run = Run::execute(&["scale.one_machine.workers=20", &format!("recipients=[{}]", tables.join(", "))]);
+
+    let accepted: Vec<_> = run.list_events("present").map(|event| event["accepted"] == true).collect();
+    assert!(accepted.len() >= 20 && !accepted.contains(&true), "{accepted:?}");
+    // An abandoned certificate keeps its object until `certificate_ttl`.
+    assert!((2.0..20.0).contains(&run.get_metric("reclaim_s")), "{}", run.get_metric("reclaim_s"));
+}
+
+#[test]
+fn received_references_are_passed_on_to_workers_hosts_and_schedulers() {
+    let run = Run::execute(&[concat!(
+        "regift={ share = 0.5, hops = { uniform = [1, 3] }, wait_ms = { fixed = 0 }, calls_before = { fixed = 1 }, ",
+        "large_predecessor_share = 0.1, large_predecessor_bytes = 100000, fork_share = 0.2, drop_after_share = 0.5, ",
+        "next_holder = { other_worker = 1, existing_holder = 1, earlier_giver = 1, host = 1, self = 1 } }"
+    )]);
+    let mut receivers: Vec<_> = run.list_events("receive").map(|event| event["node"].to_string()).collect();
+    receivers.sort();
+    receivers.dedup();
+    assert_eq!(run.report["process_count"], receivers.len());
+    assert!(run.list_events("give").any(|event| event["node"] == event["recipient"]));
+    assert_eq!(run.list_events("give").count(), run.list_events("settle").count());
+}
+
+#[test]
+fn probes_measure_their_metrics() {
+    let probes = ["volume_pair", "calls_beside_bulk"].map(|kind| {
+        format!("{{ at_s = 1, kind = '{kind}', pairs = 1, call_gap_ms = 20, streams = 2, bytes = 2000000 }}")
+    });
+    let run = Run::execute(&[&format!("probe=[{}]", probes.join(", "))]);
+    assert!(run.get_metric("scheduler_volume_extra_bytes") < 4096.0);
+    assert!(run.get_metric("bulk_vs_plain_tcp") > 0.0 && run.get_metric("beside_bulk_call_p99") > 0.0);
+}
