@@ -1,17 +1,27 @@
 //! Monotonic time and timer sets.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 /// A reading of one node's monotonic clock. Arithmetic saturates.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Time(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(
+    /// Nanoseconds plus one, which makes an `Option<Time>` no larger.
+    NonZeroU64,
+);
 
 impl Time {
     /// The clock's origin, which the driver chooses.
-    pub const ZERO: Self = Self(0);
-    pub(crate) const MAX: Self = Self(u64::MAX);
+    pub const ZERO: Self = Self(NonZeroU64::MIN);
+    pub(crate) const MAX: Self = Self(NonZeroU64::MAX);
+}
+
+impl Default for Time {
+    fn default() -> Self {
+        Self::ZERO
+    }
 }
 
 impl Add<Duration> for Time {
@@ -26,7 +36,7 @@ impl Sub for Time {
     type Output = Duration;
 
     fn sub(self, earlier: Self) -> Duration {
-        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+        Duration::from_nanos(self.0.get().saturating_sub(earlier.0.get()))
     }
 }
 

@@ -30,7 +30,7 @@ impl Transport {
         connection.active_at = self.context.now;
         let source = Source { address: connection.address, connection: Some(id) };
         if let Some(session) = connection.session.and_then(|session| self.sessions.get(&session)) {
-            reader.key = Some(session.receive_keys.current.clone());
+            reader.key = session.receive_keys.current.clone().or(reader.key.take());
         }
         let result = match reader.pop_packet() {
             Ok(None) => return false,

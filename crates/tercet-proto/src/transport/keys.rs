@@ -42,29 +42,31 @@ impl PacketKey {
 
 pub(super) struct KeySchedule {
     secret: Secret,
-    pub current: Arc<PacketKey>,
+    /// The latest epoch's key. It takes about 700 bytes, so an idle session drops it.
+    pub current: Option<Arc<PacketKey>>,
 }
 
 impl KeySchedule {
     pub fn new(secret: Secret) -> Self {
-        Self { current: Arc::new(PacketKey::new(&secret, "packet", 0)), secret }
+        Self { secret, current: None }
     }
 
     /// Returns the key for sending packet `number`.
     pub fn rotate_to(&mut self, number: u64) -> &Arc<PacketKey> {
-        if number >> EPOCH_BITS > self.current.epoch {
-            self.current = Arc::new(PacketKey::new(&self.secret, "packet", number));
-        }
-        &self.current
+        self.current.take_if(|key| !key.covers(number));
+        self.current.get_or_insert_with(|| Arc::new(PacketKey::new(&self.secret, "packet", number)))
     }
 
     /// Opens a packet of any epoch. Only an authentic packet rotates the key.
     pub fn open<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
-        if self.current.covers(number) {
-            return self.current.open(number, packet, header_length);
+        if let Some(key) = self.current.as_ref().filter(|key| key.covers(number)) {
+            return key.open(number, packet, header_length);
         }
-        let plaintext = PacketKey::new(&self.secret, "packet", number).open(number, packet, header_length)?;
-        self.rotate_to(number);
+        let key = PacketKey::new(&self.secret, "packet", number);
+        let plaintext = key.open(number, packet, header_length)?;
+        if self.current.as_ref().is_none_or(|current| current.epoch < key.epoch) {
+            self.current = Some(Arc::new(key));
+        }
         Some(plaintext)
     }
 
@@ -93,13 +95,13 @@ mod tests {
         let (mut sender, mut receiver) = (KeySchedule::new([1; 32]), KeySchedule::new([1; 32]));
         let (last, first) = ((1 << EPOCH_BITS) - 1, 1 << EPOCH_BITS);
         let mut old_packet = seal_packet(sender.rotate_to(last), last);
-        let mut unrotated_packet = seal_packet(&sender.current, first);
+        let mut unrotated_packet = seal_packet(sender.rotate_to(last), first);
         let mut new_packet = seal_packet(sender.rotate_to(first), first);
 
         assert_eq!(receiver.open(first, &mut unrotated_packet, 4), None);
-        assert!(receiver.current.covers(last));
+        assert!(receiver.current.is_none());
         assert_eq!(receiver.open(first, &mut new_packet, 4), Some(&b"framesbody"[..]));
         assert_eq!(receiver.open(last, &mut old_packet, 4), Some(&b"framesbody"[..]));
-        assert!(receiver.current.covers(first));
+        assert!(receiver.current.unwrap().covers(first));
     }
 }

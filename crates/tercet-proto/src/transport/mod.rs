@@ -302,6 +302,7 @@ impl Transport {
         if let Some(connection) = session.connection.id().filter(|_| session.has_record(context.now)) {
             self.pool.signal_writable(context, connection);
         }
+        session.compact();
         let deadline = session.update_timers(context);
         self.timers.arm(&mut session.timer, TimerKey::Session(id), deadline);
         None

@@ -143,6 +143,10 @@ impl SendChannel {
         self.repair = 0..0;
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.chunks.shrink_to_fit();
+    }
+
     fn freeze_tail(&mut self) {
         if !self.tail.is_empty() {
             self.chunks.push_back((self.end - self.tail.len() as u64, std::mem::take(&mut self.tail).into()));

@@ -194,6 +194,14 @@ impl Session {
         }
     }
 
+    /// Frees what an idle session can recreate.
+    pub fn compact(&mut self) {
+        if self.sender.backlog().unacknowledged == 0 && self.control.reply_at.is_none() && self.connection.id().is_none() && self.is_idle() {
+            (self.send_keys.current, self.receive_keys.current) = (None, None);
+            self.sender.messages.shrink_to_fit();
+        }
+    }
+
     /// Starts and stops the timers for the current backlog, and returns the earliest deadline.
     pub fn update_timers(&mut self, context: &mut Context) -> Time {
         let (now, backlog) = (context.now, self.sender.backlog());
