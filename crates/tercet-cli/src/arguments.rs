@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, bail};
 use data_encoding::BASE64;
-use tercet::{Node, Value};
+use tercet::{CallError, Node, Reference, RejectReason, Value};
 
+use crate::exit::Failure;
 use crate::json;
 use crate::target::{Target, read_argument};
 use crate::transfer::Transfers;
@@ -22,6 +23,28 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
         *value = target.acquire_reference(node).await?.into();
     }
     Ok(arguments)
+}
+
+/// Rejects an argument that `method` does not declare. The host would ignore it, even if it is a misspelled option.
+pub async fn check_argument_names(target: &Reference, method: &str, arguments: &Value) -> Result<()> {
+    let entries = match arguments {
+        Value::Map(entries) if !entries.is_empty() => entries,
+        _ => return Ok(()),
+    };
+    let interface = match target.describe().await {
+        Err(CallError::NotExecuted(RejectReason::NotGranted { .. })) => return Ok(()),
+        result => result.context("cannot describe the object").context(Failure::NotExecuted)?,
+    };
+    let Some(description) = interface.methods.iter().find(|candidate| candidate.name == method) else { return Ok(()) };
+    let parameters: Vec<_> = description.parameters.iter().map(|parameter| &parameter.name).collect();
+    for (key, _) in entries {
+        if let Value::String(name) = key
+            && !parameters.contains(&name)
+        {
+            bail!("{method} has no parameter {name:?}, only {parameters:?}; --unchecked sends it anyway");
+        }
+    }
+    Ok(())
 }
 
 /// Replaces tagged values in place, except references, which it appends to `references`.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use tercet::{Call, CallError, NodeId, Reference, Value};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::arguments::build_arguments;
+use crate::arguments::{build_arguments, check_argument_names};
 use crate::client::{Client, ClientOptions};
 use crate::exit::Failure;
 use crate::result::{export_result, is_application_error};
@@ -43,6 +43,9 @@ pub struct Options {
     /// Print references in the result as certificates for this node, instead of as object IDs
     #[arg(long, value_name = "NODE_ID")]
     recipient: Option<NodeId>,
+    /// Do not check the argument names against the object's description, which saves a round trip
+    #[arg(long)]
+    unchecked: bool,
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
@@ -55,7 +58,11 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let prepare = async {
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
-        Ok((client.connect().await?, arguments, next_arguments))
+        let target = client.connect().await?;
+        if !options.unchecked {
+            check_argument_names(&target, &options.method, &arguments).await?;
+        }
+        Ok((target, arguments, next_arguments))
     };
     let (target, arguments, next_arguments) = run_until_interrupted(prepare, Failure::NotExecuted).await?;
 

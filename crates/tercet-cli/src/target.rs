@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::{env, fs, io};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tercet::{Address, Certificate, Node, Reference, Remote, Uri};
 
 /// A way to obtain a reference.
@@ -52,7 +52,9 @@ pub fn read_argument(argument: &str) -> Result<String> {
     } else {
         argument.to_owned()
     };
-    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+    let text = text.trim_start_matches('\u{feff}').trim();
+    ensure!(!text.is_empty(), "{argument:?} is empty");
+    Ok(text.to_owned())
 }
 
 fn format_addresses(addresses: &[Address]) -> String {

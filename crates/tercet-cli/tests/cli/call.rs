@@ -67,6 +67,8 @@ fn make_no_call_for_invalid_input() {
     for (arguments, message) in [
         ("{amount: 1}", "line 1 column 2"),
         ("[1]", "by parameter name"),
+        ("@/dev/null", "is empty"),
+        (r#"{"amount": 1, "dryrun": true}"#, r#"no parameter "dryrun", only ["amount"]"#),
         ("@absent.json", "absent.json"),
         (r#"{"amount": 1, "data": {"$file": "absent.bin"}}"#, "absent.bin"),
         (r#"{"amount": 1, "data": {"$file": "."}}"#, "is a directory"),
@@ -77,7 +79,8 @@ fn make_no_call_for_invalid_input() {
     }
     fixture.call_service(&["add", r#"{"amount": 1}"#, "--output", "absent/file"]).expect_failure(2, "absent/file");
     fixture.run_command(&["call", "service.uri", "add"]).expect_failure(2, "write @service.uri");
-    assert_eq!(fixture.node.statistics().counters.calls_handled, 0);
+    assert_eq!(fixture.get_total(), 0);
+    assert_eq!(fixture.call_service(&["add", r#"{"amount": 1, "extra": 2}"#, "--unchecked"]).expect_json(), 1);
 }
 
 #[test]
