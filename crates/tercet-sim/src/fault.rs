@@ -116,8 +116,17 @@ impl Simulation {
         let duration = random.draw_duration(shortest..=3 * lease);
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
-            Profile::MaskedFaults => Fault::TcpReset,
-            Profile::ShortPause => Fault::Pause { duration: lease * random.choose_item([5, 30, 70, 90, 99]) / 100 },
+            Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
+            Profile::ShortOutage => {
+                let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
+                let pause = Fault::Pause { duration };
+                random.choose_item([
+                    pause,
+                    pause,
+                    Fault::Isolation { duration },
+                    Fault::OneWayPartition { peer, duration },
+                ])
+            }
             _ => random.choose_item([
                 Fault::Isolation { duration },
                 Fault::EdgePartition { peer, duration },

@@ -16,7 +16,7 @@ pub struct MessageDescription {
     pub references: Vec<ReferenceId>,
     /// The content of each stream.
     pub streams: Vec<bytes::Bytes>,
-    /// The name of the caller's pipelined reference.
+    /// The caller's pipelined reference. In a result that resolves it, its gift precedes `references`.
     pub pipelined_reference: Option<ReferenceId>,
 }
 
@@ -139,7 +139,7 @@ impl Ledger {
             return Err(format!("no recovery after the faults ended: {cause} in {operation:?}"));
         }
         let is_explained = |operation| match (profile, operation) {
-            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::ShortPause, Operation::Hold(_)) => {
+            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::ShortOutage, Operation::Hold(_)) => {
                 self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
             }
             _ => true,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tercet_proto::{ConnectionId, Endpoint, IoEvent, RecordReader, Time};
+use tercet_proto::{ConnectionId, Endpoint, HandshakeOutput, IoEvent, RecordReader, Statistics, Time};
 
 use crate::application::Application;
 use crate::network::tcp::{Segment, SocketId};
@@ -16,6 +16,8 @@ pub struct Process {
     clock: Clock,
     connections: BTreeMap<ConnectionId, Connection>,
     is_accepting: bool,
+    /// A handshake that is being computed, and the time at which it completes.
+    handshake: Option<(Duration, HandshakeOutput)>,
     /// The time of the earliest timer event in the queue.
     wake_time: Option<Duration>,
     /// The start and the end of the current pause.
@@ -40,6 +42,7 @@ impl Process {
             clock,
             connections: BTreeMap::new(),
             is_accepting: true,
+            handshake: None,
             wake_time: None,
             pause: None,
             shutdown_deadline: None,
@@ -87,6 +90,13 @@ impl Process {
 
     pub fn is_idle(&self) -> bool {
         self.shutdown_deadline.is_none() && !self.is_closing && self.application.is_idle()
+    }
+
+    /// Returns whether every gauge is zero and every object was dropped.
+    pub fn is_empty(&self) -> bool {
+        let mut statistics = self.application.endpoint.statistics();
+        statistics.counters = Default::default();
+        statistics == Statistics::default() && self.handshake.is_none() && !self.application.has_objects()
     }
 
     pub fn has_exited(&self) -> bool {
@@ -144,10 +154,7 @@ impl Process {
             self.handle_io_event(world, event);
         }
         is_mutated |= self.write_connections(world);
-        if let Some(job) = self.endpoint().poll_handshake() {
-            self.endpoint().finish_handshake(job.run());
-            is_mutated = true;
-        }
+        is_mutated |= self.run_handshake(world);
         let endpoint = &mut self.application.endpoint;
         if self.shutdown_deadline.take_if(|time| *time <= world.timeline.now || endpoint.is_drained()).is_some() {
             endpoint.close();
@@ -155,6 +162,20 @@ impl Process {
             is_mutated = true;
         }
         is_mutated
+    }
+
+    /// Returns whether a handshake completed.
+    fn run_handshake(&mut self, world: &mut World) -> bool {
+        if self.handshake.is_none()
+            && let Some(job) = self.endpoint().poll_handshake()
+        {
+            let end =
+                world.timeline.now + Duration::from_micros(world.random.choose_item([0, 150, 150, 2_000, 120_000]));
+            self.handshake = Some((end, job.run()));
+            world.timeline.schedule_event(end, Event::WakeNode(self.node));
+        }
+        let completed = self.handshake.take_if(|(end, _)| *end <= world.timeline.now);
+        completed.map(|(_, output)| self.endpoint().finish_handshake(output)).is_some()
     }
 
     fn handle_io_event(&mut self, world: &mut World, event: IoEvent) {

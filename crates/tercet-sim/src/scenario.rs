@@ -13,10 +13,11 @@ pub const KIB: usize = 1024;
 pub enum Profile {
     /// No fault. Every operation must succeed, unless the program itself made it fail.
     FaultFree,
-    /// Duplication, reordering, replay, TCP resets and tiny connection pools. The outcomes are as in `FaultFree`.
+    /// Light loss, duplication, reordering, replay, corruption, blocked UDP, TCP resets and tiny connection pools.
+    /// The outcomes are as in `FaultFree`.
     MaskedFaults,
-    /// One pause that is shorter than the lease. No confirmed reference may break.
-    ShortPause,
+    /// One pause or partition that is shorter than the lease. No confirmed reference may break.
+    ShortOutage,
     /// Every fault. Any operation may fail, with an honest outcome.
     AllFaults,
     /// Every fault, and limits that the program exceeds.
@@ -48,7 +49,7 @@ impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         use Profile::*;
         let profile =
-            random.choose_item([FaultFree, MaskedFaults, ShortPause, AllFaults, AllFaults, AllFaults, TinyLimits]);
+            random.choose_item([FaultFree, MaskedFaults, ShortOutage, AllFaults, AllFaults, AllFaults, TinyLimits]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
             config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));
@@ -58,18 +59,22 @@ impl Scenario {
         }
         config.paths = if random.draw_bool(0.2) { Paths::TcpOnly } else { Paths::Auto };
         let node_count = random.choose_item([2, 3, 3, 3, 4, 4, 5]);
-        Self {
+        let mut scenario = Self {
             profile,
             nodes: (0..node_count).map(|node| NodeSettings::generate(random, profile, node, config.clone())).collect(),
             network: NetworkSettings::generate(random, profile, &config),
             program: ProgramSettings::generate(random, profile, &config),
             max_faults: match profile {
                 FaultFree => 0,
-                ShortPause => 1,
+                ShortOutage => 1,
                 _ => random.draw_integer(1..=8),
             },
             fault_probability: random.choose_item([0.005, 0.015, 0.04]),
+        };
+        if profile == MaskedFaults {
+            scenario.prevent_pool_overload();
         }
+        scenario
     }
 
     /// Returns a configuration whose timeouts all nodes share.
@@ -85,6 +90,15 @@ impl Scenario {
     /// Converts a duration on any node's clock to an upper bound in milliseconds of true time.
     pub fn to_bound_ms(&self, duration: Duration) -> u32 {
         self.scale_to_slowest_clock(duration).as_millis() as u32 + 1
+    }
+
+    /// Without UDP, each exchange of each session needs a turn of several round trips in the pool. On a slow
+    /// network, one or two connections cannot give every session its turns within `handoff_timeout`.
+    fn prevent_pool_overload(&mut self) {
+        let lacks_udp = self.nodes.iter().any(|node| node.is_udp_blocked || node.config.paths == Paths::TcpOnly);
+        if lacks_udp && self.network.max_latency > Duration::from_millis(10) {
+            self.nodes.iter_mut().for_each(|node| node.config.max_connections += 2);
+        }
     }
 }
 
@@ -169,13 +183,14 @@ impl NetworkSettings {
     fn generate(random: &mut Random, profile: Profile, config: &Config) -> Self {
         let mut impairments = Impairments::default();
         if profile.has_masked_faults() {
+            impairments.loss = random.draw_probability(0.01);
+            impairments.corruption = random.draw_probability(0.01);
             impairments.duplication = random.draw_probability(0.05);
             impairments.reordering = random.draw_probability(0.15);
             impairments.replay = random.draw_probability(0.08);
         }
         if profile.has_all_faults() {
             impairments.loss = random.choose_item([0.0, 0.0, 0.02, 0.1, 0.4]);
-            impairments.corruption = random.draw_probability(0.01);
         }
         Self {
             max_latency: Duration::from_micros(random.choose_item([100, 2_000, 40_000])),
@@ -192,6 +207,8 @@ pub struct ProgramSettings {
     pub bursts_per_process: usize,
     pub max_burst_interval: Duration,
     pub max_handler_duration: Duration,
+    /// Many calls on one reference, for as long as it has capacity.
+    pub flood: f64,
     pub gift: f64,
     pub pipelining: f64,
     pub explicit_certificate: f64,
@@ -214,6 +231,7 @@ impl ProgramSettings {
             max_burst_interval: Duration::from_millis(random.choose_item([10, 300, 300, 5_000, 60_000]))
                 .min(2 * config.lease_duration),
             max_handler_duration: if has_long_handlers { config.lease_duration } else { Duration::from_millis(200) },
+            flood: random.choose_item([0.0, 0.0, 0.0, 0.02]),
             gift: random.choose_item([0.2, 0.35, 0.5]),
             pipelining: random.draw_probability(0.15),
             explicit_certificate: random.draw_probability(0.08),

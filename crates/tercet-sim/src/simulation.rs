@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tercet_check::{Options, Verdict};
-use tercet_proto::{Address, Statistics};
+use tercet_proto::Address;
 
 use crate::application::Application;
 use crate::ledger::Ledger;
@@ -113,11 +113,7 @@ impl Simulation {
         let config = self.world.scenario.timeouts();
         let bound = 2 * config.lease_duration + config.certificate_ttl + config.handoff_timeout;
         let timeout = self.world.scenario.scale_to_slowest_clock(bound + Duration::from_secs(30));
-        self.wait_until("every table is empty", timeout, |process| {
-            let mut statistics = process.application.endpoint.statistics();
-            statistics.counters = Default::default();
-            statistics == Statistics::default() && !process.application.has_objects()
-        })
+        self.wait_until("every table is empty", timeout, Process::is_empty)
     }
 
     /// Whatever happened before, one node can now connect to another and call it.

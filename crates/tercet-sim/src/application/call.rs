@@ -5,7 +5,7 @@ use std::time::Duration;
 use tercet_check::{Event, Outcome, ReferenceId};
 use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
 
-use super::message::{Role, compute_digest, create_message};
+use super::message::{Role, compute_digest, create_message, find_description};
 use super::reference::Origin;
 use super::{Application, Task};
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -14,12 +14,6 @@ use crate::simulation::World;
 /// The methods differ only in the grants that allow them.
 pub const METHODS: [&str; 3] = ["read", "write", "delete"];
 
-#[derive(Debug)]
-pub struct PendingCall {
-    name: tercet_check::CallId,
-    returns_reference: bool,
-}
-
 impl Application {
     pub fn call_each_reference(&mut self, world: &mut World) {
         (0..self.references.len()).for_each(|index| self.start_call(world, index));
@@ -27,21 +21,38 @@ impl Application {
 
     pub(super) fn start_random_call(&mut self, world: &mut World) {
         let index = self.choose_reference(world);
-        self.start_call(world, index);
+        if world.random.draw_bool(world.scenario.program.flood) {
+            self.floods.insert(self.references[index].id, world.random.draw_integer(20..=120));
+            self.resume_flood(world, self.references[index].id);
+        } else {
+            self.start_call(world, index);
+        }
+    }
+
+    pub(super) fn resume_flood(&mut self, world: &mut World, id: tercet_proto::ReferenceId) {
+        let Some(call_count) = self.floods.remove(&id) else { return };
+        let index = self.references.iter().position(|held| held.id == id).expect("a release ends the flood");
+        for remaining_count in (1..=call_count).rev() {
+            if self.endpoint.poll_capacity(id).is_pending() {
+                self.floods.insert(id, remaining_count);
+                return;
+            }
+            self.start_call(world, index);
+        }
     }
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
-        self.record_end(world, call.name, result.as_ref());
+        self.record_end(world, call, result.as_ref());
         if let Ok(mut message) = result {
-            if let Some(target) = self.references.iter().find(|held| held.name == call.name.reference) {
+            if let Some(target) = self.references.iter().find(|held| held.name == call.reference) {
                 self.update_reference(world, target.id);
             }
-            let settlement = world.ledger.complete_event(Detail::Confirmation(call.name.reference));
+            let settlement = world.ledger.complete_event(Detail::Confirmation(call.reference));
             if let Some(Event::Settle { confirmed, .. }) = settlement {
                 *confirmed = true;
             }
-            if call.returns_reference {
+            if find_description(world, &message.payload).pipelined_reference.is_some() {
                 // This is a second handle of the pipelined reference.
                 self.endpoint.release_reference(message.references.remove(0));
             }
@@ -66,7 +77,7 @@ impl Application {
                 return self.record_end(world, name, Err(&CallError::NotExecuted(reason)));
             }
         };
-        self.calls.insert(id, PendingCall { name, returns_reference: pipelined_name.is_some() });
+        self.calls.insert(id, name);
         if let Some(reference) = pipelined_name {
             world.record_event(self.node, Event::Pipeline { gift: to_gift_id(reference), reference, call: name });
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
@@ -74,7 +85,8 @@ impl Application {
         }
         if world.random.draw_bool(program.deliberate_failure) {
             world.ledger.permit_failure(Operation::Call(name));
-            self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::CancelCall(id));
+            let task = world.random.choose_item([Task::CancelCall(id), Task::ShortenTimeout(id)]);
+            self.schedule_task(world, 4 * world.scenario.network.max_latency, task);
         }
         self.start_streams(world, &streams);
     }

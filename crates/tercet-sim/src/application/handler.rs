@@ -1,17 +1,17 @@
 //! The host's side of a call.
 
-use tercet_check::Event;
+use tercet_check::{CallId, Event};
 use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
 
 use super::gift::set_recipient;
 use super::message::{Role, compute_digest, create_message, find_description};
 use super::reference::bind_uri_reference;
 use super::{Application, Task};
-use crate::ledger::{MessageDescription, Operation};
+use crate::ledger::Operation;
 use crate::simulation::World;
 
 pub struct Handler {
-    request: MessageDescription,
+    call: CallId,
     caller: usize,
     reply: OutgoingMessage,
     /// The number of calls of [`Application::resume_handler`] that precede the reply.
@@ -24,7 +24,13 @@ impl Application {
         let call = description.call;
         let object = *self.objects.get(&request.object).expect("no call starts on a released object");
         let caller = world.scenario.nodes.iter().position(|node| node.key.id() == request.caller);
-        let reply = create_message(world, call, None);
+        // An application error leaves the pipelined reference without a target.
+        let mut pipelined_reference = description.pipelined_reference;
+        if let Some(name) = pipelined_reference.take_if(|_| world.random.draw_bool(program.deliberate_failure)) {
+            world.ledger.permit_failure(Operation::Handoff(name));
+            self.endpoint.fail_pipeline(request.id);
+        }
+        let reply = create_message(world, call, pipelined_reference);
         bind_uri_reference(world, call.reference, object);
         let (digest, reply_digest) = (compute_digest(&request.message.payload), Some(compute_digest(&reply.payload)));
         world.record_event(self.node, Event::Run { call, object, digest, reply_digest });
@@ -34,7 +40,7 @@ impl Application {
         let stream_count = if awaits_streams { request.message.streams.len() } else { 0 };
         let pending_step_count = 1 + usize::from(is_slow) + stream_count;
         let caller = caller.expect("the caller is a simulated node");
-        self.handlers.insert(request.id, Handler { request: description, caller, reply, pending_step_count });
+        self.handlers.insert(request.id, Handler { call, caller, reply, pending_step_count });
         if is_slow {
             self.schedule_task(world, program.max_handler_duration, Task::ResumeHandler(request.id));
         }
@@ -56,17 +62,17 @@ impl Application {
         if handler.pending_step_count > 0 {
             self.handlers.insert(id, handler);
         } else if world.random.draw_bool(world.scenario.program.deliberate_failure) {
-            world.timeline.write_trace(self.node, format_args!("{} panics", handler.request.call));
-            world.ledger.permit_failure(Operation::Call(handler.request.call));
+            world.timeline.write_trace(self.node, format_args!("{} panics", handler.call));
+            world.ledger.permit_failure(Operation::Call(handler.call));
             self.endpoint.finish_request(id, Err(RequestError::HandlerPanicked("simulated panic".to_owned())));
         } else {
             self.send_reply(world, id, handler);
         }
     }
 
-    fn send_reply(&mut self, world: &mut World, id: RequestId, Handler { request, caller, mut reply, .. }: Handler) {
+    fn send_reply(&mut self, world: &mut World, id: RequestId, Handler { call, caller, mut reply, .. }: Handler) {
         let mut temporary_index = None;
-        if let Some(name) = request.pipelined_reference {
+        if let Some(name) = find_description(world, &reply.payload).pipelined_reference {
             if self.references.is_empty() || world.random.draw_bool(0.4) {
                 temporary_index = Some(self.create_object(world).0);
             }
@@ -84,9 +90,9 @@ impl Application {
         self.add_attachments(world, &mut reply, world.scenario.program.gift / 3.0);
         // A returned reference inherits the restrictions of the reference that was called.
         for name in find_description(world, &reply.payload).references {
-            world.ledger.add_dependency(Operation::Handoff(name), Operation::Handoff(request.call.reference));
+            world.ledger.add_dependency(Operation::Handoff(name), Operation::Handoff(call.reference));
         }
-        world.timeline.write_trace(self.node, format_args!("{} returns {} bytes", request.call, reply.payload.len()));
+        world.timeline.write_trace(self.node, format_args!("{} returns {} bytes", call, reply.payload.len()));
         let streams = reply.streams.clone();
         self.endpoint.finish_request(id, Ok(reply));
         if let Some(index) = temporary_index {

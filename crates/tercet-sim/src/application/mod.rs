@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::time::Duration;
 
-use tercet_proto::{CallId, Endpoint, Event, ObjectKey, RequestId, RevokerId, Statistics, StreamId};
+use tercet_proto::{CallId, Endpoint, Event, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId};
 
 use self::reference::HeldReference;
 use crate::ledger::Operation;
@@ -34,7 +34,9 @@ pub struct Application {
     recent_reference: Option<tercet_check::ReferenceId>,
     presentations: Vec<gift::Presentation>,
     revokers: BTreeMap<RevokerId, gift::Revoker>,
-    calls: BTreeMap<CallId, call::PendingCall>,
+    calls: BTreeMap<CallId, tercet_check::CallId>,
+    /// The number of calls that each reference makes once it has capacity.
+    floods: BTreeMap<ReferenceId, usize>,
     handlers: BTreeMap<RequestId, handler::Handler>,
     streams: BTreeMap<StreamId, stream::Stream>,
 }
@@ -43,6 +45,7 @@ pub struct Application {
 enum Task {
     RunBurst,
     CancelCall(CallId),
+    ShortenTimeout(CallId),
     ResumeHandler(RequestId),
     ResumeStream(StreamId),
     RevokeGifts(RevokerId),
@@ -63,6 +66,7 @@ impl Application {
             presentations: Vec::new(),
             revokers: BTreeMap::new(),
             calls: BTreeMap::new(),
+            floods: BTreeMap::new(),
             handlers: BTreeMap::new(),
             streams: BTreeMap::new(),
         };
@@ -86,6 +90,7 @@ impl Application {
     pub fn is_idle(&self) -> bool {
         self.tasks.is_empty()
             && self.calls.is_empty()
+            && self.floods.is_empty()
             && self.handlers.is_empty()
             && self.streams.is_empty()
             && self.revokers.is_empty()
@@ -95,11 +100,11 @@ impl Application {
     }
 
     pub fn describe_state(&self) -> String {
-        let Self { calls, handlers, streams, revokers, presentations, .. } = self;
+        let Self { calls, floods, handlers, streams, revokers, presentations, .. } = self;
         let handoffs: Vec<_> = self.references.iter().filter(|reference| reference.is_pending()).collect();
         format!(
             "calls {calls:?}, handlers {:?}, streams {:?}, handoffs {handoffs:?}, revokers {revokers:?}, \
-             presentations {presentations:?}, {:?}",
+             floods {floods:?}, presentations {presentations:?}, {:?}",
             handlers.keys(),
             streams.keys(),
             self.endpoint.statistics(),
@@ -115,6 +120,9 @@ impl Application {
             match self.tasks.remove(index).1 {
                 Task::RunBurst => self.run_burst(world),
                 Task::CancelCall(call) => self.endpoint.cancel_call(call),
+                Task::ShortenTimeout(call) => {
+                    self.endpoint.set_call_timeout(call, world.random.draw_delay(Duration::from_millis(500)))
+                }
                 Task::ResumeHandler(request) => self.resume_handler(world, request),
                 Task::ResumeStream(stream) => self.resume_stream(world, stream),
                 Task::RevokeGifts(revoker) => self.revoke_gifts(world, revoker),
@@ -131,6 +139,7 @@ impl Application {
                 Event::ReferenceChanged(reference) => {
                     self.update_reference(world, reference);
                     self.update_presentations(world);
+                    self.resume_flood(world, reference);
                 }
                 Event::ObjectReleased(key) => {
                     let object = self.objects.remove(&key).expect("an object is released once");

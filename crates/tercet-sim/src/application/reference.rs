@@ -105,6 +105,7 @@ impl Application {
 
     pub(super) fn release_reference(&mut self, world: &mut World, index: usize) {
         let reference = self.references.swap_remove(index);
+        self.floods.remove(&reference.id);
         if reference.is_pending() && reference.origin == Origin::Gift {
             world.record_event(self.node, Event::Settle { gift: to_gift_id(reference.name), confirmed: false });
             world.ledger.mark_incomplete(self.node, Detail::Confirmation(reference.name));

@@ -287,7 +287,9 @@ impl Endpoint {
         let call = queue.running_calls.back().filter(|call| is_delaying_gifts && !call.streams.is_empty())?;
         // A live giver answers the probes that the open stream causes.
         let timeout = (self.config.handoff_timeout / 2).max(3 * crate::transport::PROBE_INTERVAL);
-        let deadline = self.transport.get_last_arrival(queue.session) + timeout;
+        // The call may have come through a wormhole, long after the giver's last packet.
+        let progress_times = call.streams.iter().filter_map(|&stream| Some(self.streams.get(stream)?.progress_at));
+        let deadline = progress_times.fold(self.transport.get_last_arrival(queue.session), Time::max) + timeout;
         if self.now() < deadline {
             return Some(deadline);
         }

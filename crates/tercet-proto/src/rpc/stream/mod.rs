@@ -36,7 +36,7 @@ pub(super) struct Stream {
     /// Known once the sender has finished.
     length: Option<u64>,
     terms: StreamTerms,
-    progress_at: Time,
+    pub progress_at: Time,
     timer: Timer,
     /// The application got `Pending` and needs an event.
     is_waiting: bool,

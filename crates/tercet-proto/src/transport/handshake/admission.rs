@@ -36,6 +36,8 @@ pub(super) struct Attempt {
     pub noise_message: Bytes,
     /// `None` for an invalid credential.
     pub class: Option<u64>,
+    /// For a known credential with a wrong tag: the proof which shows that only the tag was altered.
+    pub expected_proof: Option<Tag>,
 }
 
 #[derive(Default)]
@@ -127,6 +129,7 @@ mod tests {
             initiator: NodeId::from_bytes([index; 32]),
             credential: Bytes::new(),
             noise_message: Bytes::new(),
+            expected_proof: None,
             class,
         };
         admission.push(Time::ZERO, attempt, 10)

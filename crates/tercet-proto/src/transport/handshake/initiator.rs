@@ -235,6 +235,7 @@ impl Initiator {
         const OVERHEAD_BYTES: usize = 10 + 32 + 4 + noise::OVERHEAD_BYTES + TAG_BYTES;
         let (initiator, credential) = (context.key.id(), self.credential.identifier.as_slice());
         let mut payload = Parameters::new(context, id).encode_to_vec();
+        payload.extend(super::compute_credential_proof(&self.credential.key));
         let room = context.config.max_datagram_bytes.saturating_sub(OVERHEAD_BYTES + credential.len() + payload.len());
         let messages = &mut self.sender.messages;
         let early_bytes = if messages.end > 0 { messages.read(0, room) } else { Bytes::new() };

@@ -81,7 +81,8 @@ impl Parameters {
 
 wire_struct!(Parameters { session, incarnation, reset_token, clock, lease_duration, limits, addresses });
 
-/// Follows `Header::Initiation`. The Noise payload holds `Parameters` and the first message bytes.
+/// Follows `Header::Initiation`. The Noise payload holds `Parameters`, a credential proof and the first
+/// message bytes.
 struct InitiationBody<'a> {
     initiator: NodeId,
     credential: &'a [u8],
@@ -185,6 +186,11 @@ fn create_prologue(initiator: NodeId, responder: NodeId, credential: &[u8]) -> V
 
 fn compute_initiation_tag(credential_key: &Secret, packet: &[u8]) -> Tag {
     crypto::compute_tag(credential_key, "initiation", packet)
+}
+
+/// Inside the Noise payload, it tells a packet that was altered in transit from an invalid credential.
+fn compute_credential_proof(credential_key: &Secret) -> Tag {
+    crypto::compute_tag(credential_key, "credential proof", &[])
 }
 
 fn compute_retry_tag(credential_key: &Secret, session: SessionId, delay: Duration) -> Tag {

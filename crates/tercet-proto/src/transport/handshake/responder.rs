@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::admission::{Attempt, Authorization};
 use super::{Agreement, InitiationBody, Parameters, Verdict};
 use crate::config::MAX_DATAGRAM_BYTES;
-use crate::crypto::{self, Secret, TAG_BYTES, noise};
+use crate::crypto::{self, Secret, TAG_BYTES, Tag, noise};
 use crate::transport::packet::{ChannelId, Header, Segment, Source};
 use crate::transport::path::ConnectionPath;
 use crate::transport::recovery::INITIAL_TIMEOUT;
@@ -77,6 +77,10 @@ impl HandshakeJob {
         let length = noise.read_message(noise_message, &mut payload).ok()?;
         let mut early_bytes = &payload[..length];
         let remote = Parameters::decode(&mut early_bytes).ok()?;
+        let proof = Tag::decode(&mut early_bytes).ok()?;
+        if self.attempt.expected_proof.is_some_and(|expected| crypto::is_equal(&expected, &proof)) {
+            return None;
+        }
 
         let verdict = self.verdict.encode_to_vec();
         let mut noise_message = vec![0; verdict.len() + noise::OVERHEAD_BYTES];
@@ -119,18 +123,20 @@ impl Transport {
             credential,
             noise_message,
             class: None,
+            expected_proof: None,
         };
         self.context.emit(TransportEvent::Initiation(Box::new(Initiation { attempt, remote_session, packet })));
         Ok(())
     }
 
     /// Checks the tag of a first message, and queues it or answers with a retry delay.
-    pub fn admit_initiation(&mut self, initiation: Initiation, authorization: Option<Authorization>) {
+    pub fn admit_initiation(&mut self, initiation: Initiation, mut authorization: Option<Authorization>) {
         let Initiation { mut attempt, remote_session, packet } = initiation;
         let (source, (tagged_bytes, tag)) = (attempt.source, packet.split_at(packet.len() - TAG_BYTES));
-        let authorization = authorization.filter(|authorization| {
-            crypto::is_equal(tag, &super::compute_initiation_tag(&authorization.key, tagged_bytes))
+        let mismatched = authorization.take_if(|authorization| {
+            !crypto::is_equal(tag, &super::compute_initiation_tag(&authorization.key, tagged_bytes))
         });
+        attempt.expected_proof = mismatched.map(|authorization| super::compute_credential_proof(&authorization.key));
         attempt.class = authorization.as_ref().map(|authorization| authorization.class);
 
         let queued_copy = self.admission.in_progress.get_mut(&attempt.fingerprint);

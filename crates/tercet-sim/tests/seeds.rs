@@ -1,0 +1,35 @@
+//! A quick batch of seeds. `docs/testing.md` describes how to run more.
+
+const SEED_COUNT: u64 = 400;
+
+#[test]
+fn seeded_batch_passes_and_reaches_rare_outcomes() {
+    let report = tercet_sim::run_seeds(0..SEED_COUNT, 2, 1);
+    assert!(report.failures.is_empty(), "reproduce with `tercet-sim trace SEED`: {:#?}", report.failures);
+    for expected in [
+        "call: Ok",
+        "call: Err NotExecuted NotGranted",
+        "call: Err NotExecuted Limit LimitError",
+        "call: Err OutcomeUnknown BrokenReference Session Reset",
+        "confirmed reference: Err Revoked",
+        "confirmed reference: Err Session LeaseExpired",
+        "gift: Unconfirmed",
+        "handoff: Err HandoffTimeout",
+        "handoff: Err HostRestarted",
+        "handoff: Err PipelineFailed",
+        "improper presentation: Err AlreadyRedeemed",
+        "improper presentation: Err WrongRecipient",
+        "stream: Ok",
+    ] {
+        assert!(report.coverage.contains_key(expected), "no seed reached {expected:?}: {:#?}", report.coverage);
+    }
+}
+
+#[test]
+fn seed_reproduces_its_trace() {
+    for seed in 0..20 {
+        let (trace, _) = tercet_sim::trace_seed(seed);
+        assert!(trace.contains("Run {"), "the trace of seed {seed} has no call");
+        assert!(trace == tercet_sim::trace_seed(seed).0, "two traces of seed {seed} differ");
+    }
+}
