@@ -1,0 +1,119 @@
+//! Heap measurements. They have a test program of their own, because the allocator counts the whole process.
+//!
+//! An optimized build runs them at full size: `cargo test --release -p tercet --test memory -- --nocapture`.
+
+use std::alloc::System;
+use std::time::Duration;
+
+use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
+use tercet::{ByteStream, Config, Node, NodeKey, Remote};
+use tokio::io::AsyncReadExt;
+use tokio::time::sleep;
+
+#[global_allocator]
+static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+const SIZE_DIVISOR: u64 = if cfg!(debug_assertions) { 50 } else { 1 };
+const GIFT_COUNT: u64 = 1_000_000 / SIZE_DIVISOR;
+
+#[tercet::interface]
+trait Sink {
+    async fn upload(&self, data: ByteStream) -> u64;
+    async fn download(&self, length: u64) -> ByteStream;
+}
+
+struct NullSink;
+
+impl Sink for NullSink {
+    async fn upload(&self, mut data: ByteStream) -> u64 {
+        tokio::io::copy_buf(&mut data, &mut tokio::io::sink()).await.unwrap()
+    }
+
+    async fn download(&self, length: u64) -> ByteStream {
+        ByteStream::from_reader(tokio::io::repeat(7).take(length))
+    }
+}
+
+fn get_heap_bytes() -> i64 {
+    let statistics = ALLOCATOR.stats();
+    statistics.bytes_allocated as i64 - statistics.bytes_deallocated as i64
+}
+
+/// Runs `test` with a host and a client's reference to it, while no other test has a runtime.
+fn run_alone(config: Config, test: impl AsyncFnOnce(Node, SinkRef)) {
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = LOCK.lock();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let host = Node::builder().listen(([127, 0, 0, 1], 0).into()).config(config).start().await.unwrap();
+        let uri = host.publish("sink", &SinkRef::new(&host, NullSink)).unwrap();
+        test(host.clone(), start_client().await.connect(&uri).await.unwrap()).await;
+    });
+}
+
+async fn start_client() -> Node {
+    Node::builder().start().await.unwrap()
+}
+
+#[test]
+fn unredeemed_certificates_cost_no_memory_and_no_message() {
+    run_alone(Config::default(), async |host, sink| {
+        let recipients: Vec<_> = (0..1000).map(|_| NodeKey::generate().id()).collect();
+        sleep(Duration::from_millis(200)).await;
+        let (heap_before, received_before) = (get_heap_bytes(), host.statistics().counters.bytes_received);
+        for &recipient in recipients.iter().cycle().take(GIFT_COUNT as usize) {
+            sink.issue_certificate(recipient).await.unwrap();
+        }
+        sleep(Duration::from_millis(200)).await;
+        let growth = get_heap_bytes() - heap_before;
+        let received_bytes = host.statistics().counters.bytes_received - received_before;
+        println!("{GIFT_COUNT} certificates: both heaps grew by {growth} bytes; the host received {received_bytes}");
+        assert!(growth < 8192 && received_bytes < 1024);
+    });
+}
+
+#[test]
+fn ring_of_gifts_does_not_grow_the_heap() {
+    // Single-use records last until their certificates expire, so each batch waits for that.
+    run_alone(Config { certificate_ttl: Duration::from_secs(1), ..Config::default() }, async |host, mut sink| {
+        const BATCH_COUNT: u64 = 5;
+        let ring = [start_client().await, start_client().await, start_client().await];
+        let mut heap_sizes = [0; BATCH_COUNT as usize];
+        for heap_size in &mut heap_sizes {
+            for node in ring.iter().cycle().take((GIFT_COUNT / BATCH_COUNT) as usize) {
+                sink = node.redeem(sink.issue_certificate(node.id()).await.unwrap());
+            }
+            sink.ready().await.unwrap();
+            while host.statistics().certificate_record_count > 0 {
+                sleep(Duration::from_millis(20)).await;
+            }
+            *heap_size = get_heap_bytes();
+        }
+        println!("{GIFT_COUNT} gifts in a ring: heap after each batch {heap_sizes:?}");
+        assert!(host.statistics().hosted_reference_count < 8, "{:?}", host.statistics());
+        // A leak shows in every batch; a table that doubles its capacity shows in one.
+        let least_growth = heap_sizes.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap();
+        assert!(least_growth < 2048, "each batch added at least {least_growth} bytes");
+    });
+}
+
+#[test]
+fn memory_of_a_stream_does_not_depend_on_its_length() {
+    run_alone(Config::default(), async |_host, sink| {
+        let length = (5 << 30) / SIZE_DIVISOR;
+        let (heap_before, mut peak_growth) = (get_heap_bytes(), 0);
+        let transfer = tokio::spawn(async move {
+            assert_eq!(sink.upload(NullSink.download(length).await).await, Ok(length));
+            let download = sink.download(length).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(NullSink.upload(download).await, length);
+        });
+        while !transfer.is_finished() {
+            peak_growth = peak_growth.max(get_heap_bytes() - heap_before);
+            sleep(Duration::from_millis(1)).await;
+        }
+        transfer.await.unwrap();
+        println!("{length} bytes each way: both heaps grew by at most {peak_growth} bytes");
+        assert!(peak_growth < 64 << 20);
+    });
+}

@@ -1,0 +1,25 @@
+//! Tests of the guarantees in `docs/guarantees.md`: the public API on real sockets, behind a faulty network.
+//!
+//! Each node has its own loopback address, which only Linux provides without set-up.
+#![cfg(target_os = "linux")]
+
+/// Asserts that a value matches a pattern, and prints the value if it does not.
+macro_rules! assert_matches {
+    ($value:expr, $pattern:pat) => {{
+        let value = $value;
+        assert!(matches!(value, $pattern), "expected {}, got {value:?}", stringify!($pattern));
+    }};
+}
+
+mod certificates;
+mod grants;
+mod handoff;
+mod limits;
+mod network;
+mod outcomes;
+mod paths;
+mod peer;
+mod pipelining;
+mod random_faults;
+mod store;
+mod wormhole;
