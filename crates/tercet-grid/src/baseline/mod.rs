@@ -202,7 +202,9 @@ impl PlainNode {
     }
 
     fn create_target(&self, class: Class, shard: NodeIndex) -> Target {
-        (shard, self.meter.start_reference(ReferenceStart { class, host: shard, givers: Vec::new() }))
+        // Only a reference with a giver counts as a handoff. No process fails, so it does not matter which node that is.
+        let givers = if matches!(class, Class::Resident(_)) { Vec::new() } else { vec![self.process.index] };
+        (shard, self.meter.start_reference(ReferenceStart { class, host: shard, givers }))
     }
 
     async fn sleep_until(&self, run_time: Duration) {

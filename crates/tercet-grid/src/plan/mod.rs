@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tercet::NodeKey;
 
-use crate::workload::{Recipients, Scale, ScaleName, Workload};
+use crate::workload::{Recipients, Scale, Workload};
 pub use events::{PlannedFault, PlannedProbe, PlannedStampede};
 pub use machine::{Machine, load_machines};
 pub use manifest::{MANIFEST_FILE, Manifest};
@@ -40,7 +40,6 @@ impl Role {
 #[derive(Debug)]
 pub struct Plan {
     pub workload: Workload,
-    pub scale_name: ScaleName,
     pub scale: Scale,
     pub seed: u64,
     pub machines: Vec<Machine>,
@@ -95,7 +94,6 @@ impl Plan {
         let mut plan = Self {
             seed: seed.unwrap_or(scale.seed),
             workload,
-            scale_name,
             scale,
             machines,
             machine_index,

@@ -1,7 +1,10 @@
 use std::collections::HashSet;
 
 use super::{machine::parse_machines, *};
-use crate::workload::tests::{load_all, load_smoke};
+use crate::workload::{
+    ScaleName,
+    tests::{load_all, load_smoke},
+};
 
 /// Returns the manifest of a run of `workload` on one machine.
 pub fn create_manifest(workload: Workload) -> Manifest {

@@ -41,17 +41,6 @@ impl Distribution {
         self.sample(rng).round() as u64
     }
 
-    /// Returns the mean of [`Self::sample`].
-    pub fn get_mean(&self) -> f64 {
-        match self {
-            Self::Fixed(value) => *value,
-            Self::Uniform([low, high]) => (low + high) / 2.0,
-            Self::Buckets(buckets) => {
-                average_buckets(buckets, |low, high| if low == high { low } else { (high - low) / (high / low).ln() })
-            }
-        }
-    }
-
     /// Returns the mean of [`Self::sample_integer`], by numerical integration.
     pub fn get_integer_mean(&self) -> f64 {
         match self {
@@ -170,7 +159,6 @@ mod tests {
             Distribution::Uniform([1.0, 4.0]),
             Distribution::Buckets(vec![[4.0, 0.0, 0.0], [5.0, 2.0, 6.0], [1.0, 7.0, 32.0]]),
         ] {
-            assert_mean(distribution.get_mean(), |rng| distribution.sample(rng));
             assert_mean(distribution.get_integer_mean(), |rng| distribution.sample_integer(rng) as f64);
         }
     }
