@@ -184,6 +184,7 @@ impl Endpoint {
         let arrived_count = self.queues[id].count_arrived_calls();
         self.queues[id].received_count = arrived_count;
         self.discard_calls(id, arrived_count);
+        self.cancel_requests(id);
         self.release_queue(id, IssuedCertificates { count: u64::MAX, last_expiry });
     }
 

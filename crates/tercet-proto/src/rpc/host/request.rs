@@ -154,6 +154,14 @@ impl Endpoint {
         }
     }
 
+    /// Signals every handler of a queue whose holder can no longer receive a reply.
+    pub(super) fn cancel_requests(&mut self, id: QueueId) {
+        let queue = &mut self.queues[id];
+        queue.calls.iter_mut().for_each(|call| call.is_cancelled = true);
+        let requests = queue.running_calls.iter().map(|call| RequestId { queue: id, position: call.position });
+        self.events.extend(requests.map(Event::RequestCancelled));
+    }
+
     pub(in crate::rpc) fn handle_set_timeout(&mut self, session: SessionId, name: CallName, timeout: Duration) {
         let Some(id) = self.find_request(session, name) else { return };
         let stream_timeout = self.create_stream_terms(id.queue, timeout).timeout;
