@@ -28,7 +28,7 @@ impl Endpoint {
                 let authorization = self.authorize(initiation.initiator(), initiation.credential());
                 self.transport.admit_initiation(*initiation, authorization);
             }
-            TransportEvent::Established(session, info) => self.handle_established(session, info),
+            TransportEvent::Established(session, node_id, info) => self.handle_established(session, node_id, info),
             TransportEvent::Refused(session, incarnation) => self.handle_refused_credential(session, incarnation),
             TransportEvent::BacklogReduced(session) => self.schedule_peer(session),
             TransportEvent::Ended { session, error, last_arrival } => {

@@ -6,18 +6,18 @@ use super::quota::{AccountId, Resource};
 use super::{Endpoint, TimerKey};
 use crate::config::KIB;
 use crate::transport::SessionInfo;
-use crate::{Limit, LimitError, ReferenceError, SessionError, SessionId, StreamError, Time};
+use crate::{Limit, LimitError, NodeId, ReferenceError, SessionError, SessionId, StreamError, Time};
 
 /// A session that buffers less is never closed to free memory.
 const MIN_CLOSABLE_BYTES: usize = 256 * KIB;
 
 impl Endpoint {
-    pub(super) fn handle_established(&mut self, session: SessionId, info: Box<SessionInfo>) {
-        tracing::debug!(peer = ?info.node_id, "session established");
+    pub(super) fn handle_established(&mut self, session: SessionId, node_id: NodeId, info: Box<SessionInfo>) {
+        tracing::debug!(peer = ?node_id, "session established");
         let mut result = Ok(());
         if self.peers.get(session).is_none() {
-            result = self.admit_session(&info);
-            self.peers.insert(session, Peer::new(info.node_id, None));
+            result = self.admit_session(node_id, &info);
+            self.peers.insert(session, Peer::new(node_id, None));
         }
         self.peers[session].info = Some(info);
         for queue in self.peers[session].hosted.queues.values().copied().collect::<Vec<_>>() {
@@ -29,11 +29,11 @@ impl Endpoint {
         }
     }
 
-    fn admit_session(&mut self, info: &SessionInfo) -> Result<(), SessionError> {
+    fn admit_session(&mut self, node_id: NodeId, info: &SessionInfo) -> Result<(), SessionError> {
         if self.phase == super::Phase::Closed {
             return Err(SessionError::Shutdown);
         }
-        let accepted = || self.peers.find_live_sessions(info.node_id).filter(|(_, peer)| peer.dial.is_none());
+        let accepted = || self.peers.find_live_sessions(node_id).filter(|(_, peer)| peer.dial.is_none());
         if let Err(error) = Limit::SessionsPerPeer.check(accepted().count() + 1, self.config.max_sessions_per_peer) {
             // A node that restarts often must not be locked out by its earlier incarnations.
             let is_obsolete = |peer: &Peer| {

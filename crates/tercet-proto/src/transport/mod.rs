@@ -64,7 +64,7 @@ const MAX_QUEUED_DATAGRAMS: usize = 4096;
 pub(crate) enum TransportEvent {
     /// A first message whose credential the RPC layer must judge for `admit_initiation`.
     Initiation(Box<Initiation>),
-    Established(SessionId, Box<SessionInfo>),
+    Established(SessionId, NodeId, Box<SessionInfo>),
     /// The host, in this incarnation, did not accept the credential.
     Refused(SessionId, Incarnation),
     /// The next bytes of a channel.

@@ -38,6 +38,10 @@ impl Receiver {
         }
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.pending_acks.shrink_to_fit();
+    }
+
     pub fn has_streams(&self) -> bool {
         !self.streams.is_empty()
     }

@@ -148,9 +148,8 @@ impl Endpoint {
     }
 
     pub(in crate::rpc) fn set_object(&mut self, id: ReferenceId, session: SessionId, number: u64) {
-        let info = self.peers[session].info.as_ref();
-        self.references[id].object =
-            info.map(|info| ObjectId { host: info.node_id, incarnation: info.incarnation, number });
+        let (host, info) = (self.peers[session].node_id, self.peers[session].info.as_ref());
+        self.references[id].object = info.map(|info| ObjectId { host, incarnation: info.incarnation, number });
     }
 
     pub(in crate::rpc) fn handle_confirm(

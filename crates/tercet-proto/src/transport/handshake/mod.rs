@@ -25,7 +25,6 @@ pub(crate) struct Credential {
 
 /// What the RPC layer learns about the peer of a new session.
 pub(crate) struct SessionInfo {
-    pub node_id: NodeId,
     pub incarnation: Incarnation,
     /// The peer's name for the session.
     pub remote_session: SessionId,
@@ -135,7 +134,6 @@ impl Transport {
         let context = &mut self.context;
         let certificate_key = context.generate_secret();
         SessionInfo {
-            node_id: context.key.id(),
             incarnation: context.incarnation,
             remote_session: SessionId::LOOPBACK,
             addresses: context.addresses.clone(),
@@ -159,8 +157,8 @@ impl Transport {
         if !crate::address::is_within_limits(&addresses) {
             addresses = Vec::new();
         }
+        addresses.shrink_to_fit();
         let info = SessionInfo {
-            node_id,
             incarnation: remote.incarnation,
             remote_session: remote.session,
             addresses,
@@ -170,7 +168,7 @@ impl Transport {
             verifying_key: session.receive_keys.derive_certificate_key(),
         };
         self.context.counters.handshakes_completed += 1;
-        self.context.emit(TransportEvent::Established(id, Box::new(info)));
+        self.context.emit(TransportEvent::Established(id, node_id, Box::new(info)));
         self.reset_tokens.insert(remote.reset_token, id);
         self.sessions.insert(id, Box::new(session));
         if let Some(connection) = source.connection {

@@ -196,9 +196,14 @@ impl Session {
 
     /// Frees what an idle session can recreate.
     pub fn compact(&mut self) {
-        if self.sender.backlog().unacknowledged == 0 && self.control.reply_at.is_none() && self.connection.id().is_none() && self.is_idle() {
+        if self.sender.backlog().unacknowledged == 0
+            && self.control.reply_at.is_none()
+            && self.connection.id().is_none()
+            && self.is_idle()
+        {
             (self.send_keys.current, self.receive_keys.current) = (None, None);
             self.sender.messages.shrink_to_fit();
+            self.receiver.shrink_to_fit();
         }
     }
 
