@@ -180,8 +180,12 @@ impl Transport {
     }
 
     pub fn has_work(&self) -> bool {
-        self.scheduled.len() + self.context.inputs.len() + self.context.datagrams.len() + self.loopback_messages.len()
-            > 0
+        self.admission.has_yielded
+            || self.scheduled.len()
+                + self.context.inputs.len()
+                + self.context.datagrams.len()
+                + self.loopback_messages.len()
+                > 0
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

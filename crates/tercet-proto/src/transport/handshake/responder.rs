@@ -157,13 +157,22 @@ impl Transport {
                 let delay = (queue_delay + INITIAL_TIMEOUT).min(Duration::from_secs(2));
                 let tag = super::compute_retry_tag(&key, remote_session, delay);
                 self.context.counters.handshakes_deferred += 1;
-                self.send_final_packet(source, Header::Retry { session: remote_session, delay, tag }.encode_to_vec());
+                let retry = Header::Retry { session: remote_session, delay, tag }.encode_to_vec();
+                match source.connection {
+                    Some(_) => self.send_final_packet(source, retry),
+                    None => self.admission.push_retry(source.address, retry.into()),
+                }
             }
         }
     }
 
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
-        let (attempt, context) = (self.admission.pop()?, &mut self.context);
+        if self.admission.yield_to_socket() {
+            return None;
+        }
+        let (attempt, context) = (self.admission.pop(), &mut self.context);
+        context.datagrams.extend(self.admission.take_retries());
+        let attempt = attempt?;
         let id = context.generate_session_id();
         Some(HandshakeJob {
             key: context.key.clone(),
