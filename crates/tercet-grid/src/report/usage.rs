@@ -47,21 +47,27 @@ impl Summary {
         let mut previous_samples = HashMap::new();
         for sample in samples {
             let previous = previous_samples.insert((sample.node, sample.generation), sample).unwrap_or(sample);
-            let usage = self.usage.entry((plan.get_role(sample.node), sample.time.as_secs())).or_default();
-            usage.cpu_us += sample.cpu_time.saturating_sub(previous.cpu_time).as_micros() as u64;
-            usage.dropped_datagrams += u64::from(sample.dropped_datagrams.saturating_sub(previous.dropped_datagrams));
-            // A misbehaving worker, such as one that never releases a reference, grows by its own choice.
-            if plan.get_behavior(sample.node).is_none() {
-                usage.merge(Usage {
-                    max_memory_bytes: get_memory_bytes(sample),
-                    max_resident_bytes: sample.resident_bytes,
-                    max_tcp_connections: sample.tcp_connections.into(),
-                    ..Usage::default()
-                });
-            }
+            self.add_sample(plan, previous, sample);
         }
         self.stampede_growth_bytes
             .extend(plan.stampedes.iter().filter_map(|stampede| measure_growth(stampede, samples)));
+    }
+
+    /// On a busy machine the sampler can skip seconds, so `sample` stands for each second since `previous`.
+    fn add_sample(&mut self, plan: &Plan, previous: &Sample, sample: &Sample) {
+        let (role, last_second) = (plan.get_role(sample.node), sample.time.as_secs());
+        let seconds = (previous.time.as_secs() + 1).min(last_second)..last_second + 1;
+        let cpu_us = sample.cpu_time.saturating_sub(previous.cpu_time).as_micros() as u64;
+        let mut usage = Usage { cpu_us: cpu_us / (seconds.end - seconds.start), ..Usage::default() };
+        // A misbehaving worker, such as one that never releases a reference, grows by its own choice.
+        if plan.get_behavior(sample.node).is_none() {
+            usage.max_memory_bytes = get_memory_bytes(sample);
+            usage.max_resident_bytes = sample.resident_bytes;
+            usage.max_tcp_connections = sample.tcp_connections.into();
+        }
+        seconds.for_each(|second| self.usage.entry((role, second)).or_default().merge(usage));
+        let dropped_count = sample.dropped_datagrams.saturating_sub(previous.dropped_datagrams);
+        self.usage.entry((role, last_second)).or_default().dropped_datagrams += u64::from(dropped_count);
     }
 
     /// Returns the usage of `role` in each second that starts within `period`.
