@@ -13,6 +13,11 @@ mod runtime;
 mod stream;
 mod value;
 
+/// glibc returns each large buffer to the kernel, which costs about 1,800 page faults for a call of 1 MiB
+/// (`journal/python-bindings.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
