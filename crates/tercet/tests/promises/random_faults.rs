@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -187,13 +187,14 @@ impl<'a> Workload<'a> {
     }
 
     async fn inject_fault(&mut self) {
-        let [source, destination] = [(); 2].map(|()| self.peers.choose(&mut self.random).unwrap());
+        let source_index = self.random.random_range(0..NODE_COUNT);
+        let (source, destination) = (&self.peers[source_index], self.peers.choose(&mut self.random).unwrap());
         let (link, duration) = (source.get_link_to(destination), TIMEOUT.mul_f64(self.random.random_range(0.1..2.0)));
         let jitter = Duration::from_millis(20);
         let mut pause = None;
         match self.random.random_range(0..8) {
             0 => source.network.reset_connections(),
-            1 => pause = Some(source.pause_node().await),
+            1 => pause = Some((source.pause_node().await, Instant::now())),
             2 => link.set_conditions(Conditions::HELD),
             3 => link.set_conditions(Conditions::UDP_BLOCKED),
             4 | 5 => link.set_conditions(Conditions::CUT),
@@ -204,10 +205,10 @@ impl<'a> Workload<'a> {
                 ..Conditions::HEALTHY
             }),
         }
-        self.tasks.spawn(async move {
+        self.spawn_operation(source_index, async move {
             sleep(duration).await;
             link.set_conditions(Conditions::HEALTHY);
-            drop(pause);
+            pause.map(|(_resume_sender, start)| Event::Pause { duration_us: start.elapsed().as_micros() as u64 })
         });
     }
 }
