@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tercet::CallError;
+use tercet::{CallError, ReferenceError};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Outcome, ReferenceId};
+use tokio::sync::Notify;
 
 use super::{
     artifact::generate_bytes,
@@ -20,11 +21,14 @@ pub struct ReferenceHistory {
     pub object: ObjectDescriptor,
     id: ReferenceId,
     state: Mutex<State>,
+    /// Notified when the last pending call ends.
+    idle: Notify,
 }
 
 #[derive(Default)]
 struct State {
     call_count: u32,
+    pending_call_count: u32,
     /// The position and the execution index of the latest reply.
     latest_reply: Option<(u32, u64)>,
     has_failed: bool,
@@ -52,7 +56,7 @@ impl ReferenceHistory {
         let id = ReferenceId(driver.allocate_id());
         driver.record(describe(id));
         record_object_event(driver, object, ObjectEvent::Held);
-        Arc::new(Self { driver, object, id, state: Mutex::default() })
+        Arc::new(Self { driver, object, id, state: Mutex::default(), idle: Notify::new() })
     }
 
     /// Returns whether the handoff or a call has failed.
@@ -65,6 +69,7 @@ impl ReferenceHistory {
         let mut state = self.state.lock();
         let position = state.call_count;
         state.call_count += 1;
+        state.pending_call_count += 1;
         let request = Request {
             reference: self.id,
             position,
@@ -86,15 +91,27 @@ impl ReferenceHistory {
             Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
         };
         self.driver.record(Event::End { call: call.id, outcome });
+        self.count_ended_call();
         let Ok(reply) = result.inspect_err(|error| self.log_failure(error)) else { return false };
         let verdict = self.state.lock().check_reply(call, self.object.id, reply);
         verdict.map_err(|error| self.driver.meter().record_wrong_answer(format!("call {}: {error}", call.id))).is_ok()
     }
 
     /// Records the end of the handoff `gift`. Returns whether it was confirmed.
-    pub fn record_settle(&self, gift: GiftId, result: Result<(), tercet::ReferenceError>) -> bool {
-        self.driver.record(Event::Settle { gift, confirmed: result.is_ok() });
-        result.inspect_err(|error| self.log_failure(error)).is_ok()
+    pub async fn record_settle(&self, gift: GiftId, result: Result<(), ReferenceError>) -> bool {
+        let confirmed = match result.inspect_err(|error| self.log_failure(error)) {
+            Ok(()) => true,
+            // These also break a confirmed reference. After a pause, one can arrive together with the confirmation.
+            Err(ReferenceError::Session(_) | ReferenceError::Revoked | ReferenceError::GiftExpired) => {
+                while self.state.lock().pending_call_count > 0 {
+                    self.idle.notified().await;
+                }
+                self.state.lock().latest_reply.is_some()
+            }
+            Err(_) => false,
+        };
+        self.driver.record(Event::Settle { gift, confirmed });
+        confirmed
     }
 
     pub fn record_give(&self, recipient: NodeName) -> GiftId {
@@ -106,6 +123,14 @@ impl ReferenceHistory {
     pub fn record_release(&self) {
         self.driver.record(Event::Release { reference: self.id });
         record_object_event(self.driver, self.object, ObjectEvent::Released);
+    }
+
+    fn count_ended_call(&self) {
+        let pending_call_count = &mut self.state.lock().pending_call_count;
+        *pending_call_count -= 1;
+        if *pending_call_count == 0 {
+            self.idle.notify_one();
+        }
     }
 
     /// Logs the cause of the reference's first failure, which the history does not store.

@@ -124,7 +124,7 @@ impl RawPeer {
         loop {
             self.transmit().await?;
             if let Poll::Ready(result) = self.endpoint.poll_reference(reference) {
-                history.record_settle(gift.id, result);
+                history.record_settle(gift.id, result).await;
                 return Ok(());
             }
             if let Ok(Ok((length, source))) = timeout(IO_TIMEOUT, self.socket.recv_from(&mut buffer)).await {
