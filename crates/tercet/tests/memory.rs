@@ -117,3 +117,27 @@ fn memory_of_a_stream_does_not_depend_on_its_length() {
         assert!(peak_growth < 64 << 20);
     });
 }
+
+#[test]
+fn idle_session_with_one_reference_takes_at_most_3_kib() {
+    const NODE_COUNT: usize = 50;
+    run_alone(Config::default(), async |_host, _sink| {
+        let (mut nodes, mut uris, mut references) = (Vec::new(), Vec::new(), Vec::<SinkRef>::new());
+        for _ in 0..NODE_COUNT {
+            let host = Node::bind("127.0.0.1:0").await.unwrap();
+            uris.push(host.publish("sink", &SinkRef::new(&host, NullSink)).unwrap());
+            nodes.push((host, start_client().await));
+        }
+        sleep(Duration::from_millis(200)).await;
+        let heap_before = get_heap_bytes();
+        for (_, client) in &nodes {
+            for uri in &uris {
+                references.push(client.connect(uri).await.unwrap());
+            }
+        }
+        sleep(Duration::from_millis(200)).await;
+        let session_bytes = (get_heap_bytes() - heap_before) / (2 * references.len() as i64);
+        println!("{} idle sessions: {session_bytes} bytes each, as the mean of both sides", references.len());
+        assert!(session_bytes <= 3072);
+    });
+}

@@ -20,6 +20,7 @@ mod outcomes;
 mod paths;
 mod peer;
 mod pipelining;
+mod pool;
 mod random_faults;
 mod store;
 mod wormhole;

@@ -1,6 +1,6 @@
 //! Sessions work over whichever paths exist, and survive the loss of one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tercet::{Config, Node, Paths, Remote};
@@ -118,4 +118,19 @@ async fn stream_from_a_killed_node_ends_in_an_error() {
 
     wait_for("the download fails", verify_stream(download)).await.unwrap_err();
     wait_until("the upload fails", || matches!(receiver.state.upload_results.lock()[..], [Err(_)])).await;
+}
+
+#[tokio::test]
+#[ignore = "measures time; run it with --release --nocapture on an idle machine"]
+async fn blocked_udp_delays_only_the_first_session() {
+    let [caller, hosts @ ..] = Peer::start_group::<4>().await;
+    let mut durations = Vec::new();
+    for host in &hosts {
+        caller.set_conditions_with(host, Conditions::UDP_BLOCKED);
+        let start = Instant::now();
+        caller.connect_to(host).await.append(1).await.unwrap();
+        durations.push(start.elapsed().as_millis());
+    }
+    println!("first results after {durations:?} ms");
+    assert_matches!(&durations[..], [..500, ..100, ..100]);
 }
