@@ -92,3 +92,18 @@ def test_forked_child_can_start_its_own_node():
         os.wait()
     """)
     assert process.stdout == "child\n"
+
+
+def test_call_that_arrives_during_interpreter_exit_fails_cleanly():
+    process = run_script("""
+        import atexit
+        echo = tercet.Node().connect(uri).wait()
+        @atexit.register
+        def call_at_exit():
+            try:
+                echo.echo(value=1).timeout(5).wait()
+            except tercet.CallError as error:
+                print(error)
+    """)
+    assert process.stderr == ""
+    assert "cannot start a handler thread" in process.stdout

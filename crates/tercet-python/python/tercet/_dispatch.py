@@ -76,7 +76,10 @@ class Dispatcher:
             return
         handler = partial(getattr(target, request.method), **keywords)
         if self._loop is None:
-            self._executor.submit(_run_blocking_handler, request, handler)
+            try:
+                self._executor.submit(_run_blocking_handler, request, handler)
+            except RuntimeError as error:  # The interpreter is exiting, or the process has too many threads.
+                request.send_failure(f"cannot start a handler thread: {error}")
             return
         if not method.is_async:
             handler = partial(self._loop.run_in_executor, self._executor, handler)
