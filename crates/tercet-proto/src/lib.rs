@@ -31,6 +31,8 @@ pub use rpc::certificate::Certificate;
 pub use rpc::event::{
     Event, Gift, IncomingMessage, MethodName, OutgoingCall, OutgoingMessage, Request, RequestError, TraceContext,
 };
+#[cfg(feature = "fuzzing")]
+pub use rpc::fuzzing;
 pub use rpc::grant::Grant;
 pub use rpc::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId};
 pub use statistics::{Counters, PeerStatistics, Statistics};

@@ -12,6 +12,8 @@ pub(crate) mod certificate;
 mod dispatch;
 pub(crate) mod event;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 pub(crate) mod grant;
 mod holder;
 mod host;

@@ -6,6 +6,8 @@
 
 mod channels;
 mod clock;
+#[cfg(feature = "fuzzing")]
+mod fuzzing;
 mod handshake;
 mod input;
 pub(crate) mod io;

@@ -1,0 +1,125 @@
+//! Runs a session in which either side mixes ordinary operations with arbitrary authenticated frames, packets and
+//! certificates. Neither may panic, and once they are separated, every table must drain.
+
+#![no_main]
+
+use std::task::Poll;
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use tercet_fuzz::{Edit, Fields, Node, Pair, Side};
+use tercet_proto::{Certificate, Gift, OutgoingCall, OutgoingMessage, fuzzing};
+
+const MAX_STEPS: usize = 64;
+
+/// Each `u8` that names a table entry is an index modulo the table's length.
+#[derive(Arbitrary, Debug)]
+enum Operation {
+    InjectFrame { tag: u8, fields: Fields },
+    InjectMessageBytes(Fields),
+    InjectPacket { number: u64, plaintext: Fields },
+    RedeemForgedCertificate { reference: u8, edit: Edit },
+    CreateObject,
+    StartCall { reference: u8, message: Message, returns_reference: bool, is_cancelled: bool },
+    FinishRequest { request: u8, message: Message },
+    UnblockQueue(u8),
+    ReleaseReference(u8),
+    RevokeGifts(u8),
+    WriteStream { stream: u8, length: u16, is_last: bool },
+    ReadStream { stream: u8, is_last: bool },
+    ExchangePackets,
+    AdvanceTime { deciseconds: u8 },
+}
+
+#[derive(Arbitrary, Debug)]
+struct Message {
+    is_large: bool,
+    has_stream: bool,
+    is_revocable: bool,
+    gifts: [Option<u8>; 2],
+}
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<(Side, Operation)>| {
+    let mut pair = Pair::connect();
+    for (side, operation) in steps.into_iter().take(MAX_STEPS) {
+        apply_operation(&mut pair, side, operation);
+    }
+    pair.advance_time(Duration::ZERO);
+    pair.assert_tables_drain();
+});
+
+/// Returns `None` if the operation does not apply in the node's state.
+fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<()> {
+    let node = &mut pair.nodes[side as usize];
+    let endpoint = &mut node.endpoint;
+    match operation {
+        Operation::InjectFrame { tag, fields } => {
+            fuzzing::inject_frame(endpoint, &[&[tag % 32], &*fields.0, &[0; 160]].concat())
+        }
+        Operation::InjectMessageBytes(fields) => fuzzing::inject_message_bytes(endpoint, &fields.0),
+        Operation::InjectPacket { number, plaintext } => fuzzing::inject_packet(endpoint, number, &plaintext.0),
+        Operation::RedeemForgedCertificate { reference, edit } => {
+            let gift = select_entry(&node.references, reference)?.into();
+            let Poll::Ready(Ok(genuine)) = endpoint.issue_certificate(&gift, node.id) else { return None };
+            let mut bytes = genuine.to_bytes();
+            edit.apply_to(&mut bytes);
+            let mut forged = Certificate::from_bytes(&bytes).ok()?;
+            fuzzing::sign_certificate(endpoint, &mut forged);
+            node.references.push(endpoint.redeem(forged));
+        }
+        Operation::CreateObject => node.references.push(endpoint.create_object().1),
+        Operation::StartCall { reference, message, returns_reference, is_cancelled } => {
+            let target = select_entry(&node.references, reference)?;
+            let call = OutgoingCall { message: build_message(node, message), returns_reference, ..Default::default() };
+            let (id, promise) = node.endpoint.start_call(target, call).ok()?;
+            node.references.extend(promise);
+            if is_cancelled {
+                node.endpoint.cancel_call(id);
+            }
+        }
+        Operation::FinishRequest { request, message } => {
+            let (id, message) = (remove_entry(&mut node.requests, request)?, build_message(node, message));
+            node.endpoint.finish_request(id, Ok(message));
+        }
+        Operation::UnblockQueue(request) => endpoint.unblock_queue(select_entry(&node.requests, request)?),
+        Operation::ReleaseReference(index) => endpoint.release_reference(remove_entry(&mut node.references, index)?),
+        Operation::RevokeGifts(revoker) => endpoint.revoke(select_entry(&node.revokers, revoker)?),
+        Operation::WriteStream { stream, length, is_last } => {
+            let id = select_entry(&node.outgoing_streams, stream)?;
+            let _ = endpoint.write_stream(id, &mut vec![0; length.into()].into());
+            if is_last {
+                endpoint.finish_stream(id, Ok(()));
+                endpoint.close_stream(remove_entry(&mut node.outgoing_streams, stream)?);
+            }
+        }
+        Operation::ReadStream { stream, is_last } => {
+            let _ = endpoint.read_stream(select_entry(&node.incoming_streams, stream)?);
+            if is_last {
+                endpoint.close_stream(remove_entry(&mut node.incoming_streams, stream)?);
+            }
+        }
+        Operation::ExchangePackets => pair.advance_time(Duration::ZERO),
+        Operation::AdvanceTime { deciseconds } => pair.advance_time(Duration::from_millis(100) * deciseconds.into()),
+    }
+    Some(())
+}
+
+fn build_message(node: &mut Node, message: Message) -> OutgoingMessage {
+    let mut references = Vec::new();
+    for reference in message.gifts.into_iter().filter_map(|index| select_entry(&node.references, index?)) {
+        let revokers = Vec::from_iter(message.is_revocable.then(|| node.endpoint.create_revoker()));
+        node.revokers.extend(&revokers);
+        references.push(Gift { revokers, ..reference.into() });
+    }
+    let streams = Vec::from_iter(message.has_stream.then(|| node.endpoint.create_stream()));
+    node.outgoing_streams.extend(&streams);
+    OutgoingMessage { payload: vec![0; if message.is_large { 70_000 } else { 1 }], references, streams }
+}
+
+fn select_entry<T: Copy>(table: &[T], index: u8) -> Option<T> {
+    usize::from(index).checked_rem(table.len()).map(|index| table[index])
+}
+
+fn remove_entry<T>(table: &mut Vec<T>, index: u8) -> Option<T> {
+    usize::from(index).checked_rem(table.len()).map(|index| table.remove(index))
+}

@@ -1,0 +1,195 @@
+//! Two endpoints that exchange datagrams in memory, for the targets that need a session.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use arbitrary::{Arbitrary, Unstructured};
+use tercet_proto::{
+    Config, Endpoint, Event, IoEvent, NodeId, NodeKey, ReferenceId, RequestError, RequestId, RevokerId, Statistics,
+    StreamId, Time,
+};
+
+const PUBLISHED_NAME: &str = "root";
+/// Exceeds the default lease, certificate TTL and call timeout together.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub enum Side {
+    Server,
+    Client,
+}
+
+/// Bytes that are mostly small, as tags and table indexes are, with some very large integers.
+#[derive(Debug)]
+pub struct Fields(pub Vec<u8>);
+
+impl Arbitrary<'_> for Fields {
+    fn arbitrary(input: &mut Unstructured<'_>) -> arbitrary::Result<Self> {
+        let mut bytes = Vec::new();
+        for _ in 0..input.int_in_range(0..=24)? {
+            match input.arbitrary::<u8>()? {
+                byte @ 0..128 => bytes.push(byte % 3),
+                byte @ 128..208 => bytes.push(byte % 10),
+                208..224 => bytes.extend([0xff; 9].into_iter().chain([1])),
+                224..232 => bytes.extend([0xff, 0xff, input.arbitrary()?]),
+                _ => bytes.push(input.arbitrary()?),
+            }
+        }
+        Ok(Self(bytes))
+    }
+}
+
+/// Replaces a range of a byte string.
+#[derive(Arbitrary, Debug)]
+pub struct Edit {
+    start: u8,
+    length: u8,
+    replacement: Fields,
+}
+
+impl Edit {
+    pub fn apply_to(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len().min(self.start.into());
+        bytes.splice(start..bytes.len().min(start + usize::from(self.length)), self.replacement.0.iter().copied());
+    }
+}
+
+pub struct Pair {
+    /// Indexed by [`Side`].
+    pub nodes: [Node; 2],
+    /// The first datagrams that were sent.
+    pub datagrams: Vec<Vec<u8>>,
+    now: Time,
+}
+
+impl Pair {
+    /// Creates two nodes. The first reference of each names the server's published object.
+    pub fn connect() -> Self {
+        let [mut server, mut client] = [1, 2].map(Node::new);
+        let (_, reference) = server.endpoint.create_object();
+        let uri = server.endpoint.publish(PUBLISHED_NAME, reference.into()).expect("the object is local");
+        server.references.push(reference);
+        client.references.push(client.endpoint.connect(&uri));
+        let mut pair = Self { nodes: [server, client], datagrams: Vec::new(), now: Time::ZERO };
+        pair.advance_time(Duration::ZERO);
+        pair.advance_time(Duration::from_millis(20));
+        pair
+    }
+
+    /// Advances both clocks, and delivers datagrams until neither node has one.
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        while self.deliver_datagrams(Side::Client, Side::Server) | self.deliver_datagrams(Side::Server, Side::Client) {}
+    }
+
+    /// Separates the nodes and releases what they hold. Panics unless every gauge then returns to zero.
+    pub fn assert_tables_drain(self) {
+        for mut node in self.nodes {
+            node.endpoint.unpublish(PUBLISHED_NAME);
+            let mut now = self.now;
+            while now - self.now < DRAIN_TIMEOUT {
+                node.release_all();
+                node.poll_datagrams(now);
+                // A step of more than a second past a deadline would count as a stall, which extends the lease.
+                let deadline = node.endpoint.poll_timeout().unwrap_or(now + DRAIN_TIMEOUT / 32);
+                now = deadline + Duration::from_millis(900);
+            }
+            let mut statistics = node.endpoint.statistics();
+            statistics.counters = Default::default();
+            assert_eq!(statistics, Statistics::default());
+        }
+    }
+
+    fn deliver_datagrams(&mut self, sender: Side, receiver: Side) -> bool {
+        let sender = &mut self.nodes[sender as usize];
+        let (source, mut datagrams) = (sender.address, sender.poll_datagrams(self.now));
+        self.datagrams.extend(datagrams.iter().take(16 - self.datagrams.len()).cloned());
+        datagrams.iter_mut().for_each(|bytes| self.nodes[receiver as usize].endpoint.handle_datagram(source, bytes));
+        !datagrams.is_empty()
+    }
+}
+
+/// An endpoint and the handles that its application owns.
+pub struct Node {
+    pub id: NodeId,
+    pub endpoint: Endpoint,
+    pub references: Vec<ReferenceId>,
+    pub requests: Vec<RequestId>,
+    pub revokers: Vec<RevokerId>,
+    pub incoming_streams: Vec<StreamId>,
+    pub outgoing_streams: Vec<StreamId>,
+    address: SocketAddr,
+}
+
+impl Node {
+    fn new(number: u8) -> Self {
+        let (key, address) = (NodeKey::from_bytes([number; 32]), SocketAddr::from(([192, 0, 2, number], 7000)));
+        Self {
+            id: key.id(),
+            endpoint: Endpoint::new(key, vec![address.into()], Config::default(), [number; 32], Time::ZERO)
+                .expect("the default configuration is valid"),
+            references: Vec::new(),
+            requests: Vec::new(),
+            revokers: Vec::new(),
+            incoming_streams: Vec::new(),
+            outgoing_streams: Vec::new(),
+            address,
+        }
+    }
+
+    /// Runs the endpoint at `now`, and returns its datagrams. Every dial and name resolution fails.
+    fn poll_datagrams(&mut self, now: Time) -> Vec<Vec<u8>> {
+        self.endpoint.set_time(now);
+        while let Some(job) = self.endpoint.poll_handshake() {
+            self.endpoint.finish_handshake(job.run());
+        }
+        let (mut datagrams, mut buffer) = (Vec::new(), Vec::new());
+        loop {
+            self.endpoint.handle_timeout();
+            self.handle_events();
+            while self.endpoint.poll_datagram(&mut buffer, 1).is_some() {
+                datagrams.push(std::mem::take(&mut buffer));
+            }
+            while let Some(event) = self.endpoint.poll_io_event() {
+                match event {
+                    IoEvent::Connect { connection, .. } => self.endpoint.handle_disconnected(connection),
+                    IoEvent::Resolve { session, .. } => self.endpoint.handle_resolved(session, Vec::new()),
+                    _ => {}
+                }
+            }
+            if self.endpoint.poll_timeout().is_none_or(|deadline| deadline > now) {
+                return datagrams;
+            }
+        }
+    }
+
+    /// Returns whether a message arrived.
+    fn handle_events(&mut self) -> bool {
+        let mut has_message = false;
+        while let Some(event) = self.endpoint.poll_event() {
+            let message = match event {
+                Event::Request(request) => {
+                    self.requests.push(request.id);
+                    request.message
+                }
+                Event::CallEnded { result: Ok(message), .. } => message,
+                _ => continue,
+            };
+            self.references.extend(message.references);
+            self.incoming_streams.extend(message.streams);
+            has_message = true;
+        }
+        has_message
+    }
+
+    fn release_all(&mut self) {
+        let endpoint = &mut self.endpoint;
+        self.references.drain(..).for_each(|id| endpoint.release_reference(id));
+        self.requests.drain(..).for_each(|id| endpoint.finish_request(id, Err(RequestError::UnknownMethod)));
+        self.revokers.drain(..).for_each(|id| endpoint.release_revoker(id));
+        self.incoming_streams.drain(..).chain(self.outgoing_streams.drain(..)).for_each(|id| endpoint.close_stream(id));
+        if self.handle_events() {
+            self.release_all();
+        }
+    }
+}
