@@ -47,6 +47,8 @@ pub(super) struct Dial {
 #[derive(Default)]
 pub(super) struct HeldTable {
     pub references: BTreeMap<ReferenceNumber, ReferenceId>,
+    /// Those of `references` that wait for the peer's `Confirm`.
+    pub unconfirmed_count: usize,
     /// References that wait for the peer's `Resolve`.
     pub placeholders: BTreeMap<u64, ReferenceId>,
     /// References that wait for credit or for the handshake.
@@ -122,7 +124,7 @@ impl Peer {
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.held.call_bytes + self.held.placeholders.len() + self.streams.len() > 0
+        self.held.call_bytes + self.held.unconfirmed_count + self.held.placeholders.len() + self.streams.len() > 0
     }
 }
 

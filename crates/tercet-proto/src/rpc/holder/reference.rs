@@ -39,6 +39,8 @@ pub(in crate::rpc) struct Reference {
     pub owed_gifts: Vec<OwedGift>,
     pub certificates: IssuedCertificates,
     pub awaits_capacity: bool,
+    /// It is part of its route's `unconfirmed_count`.
+    awaits_confirmation: bool,
     is_blocked: bool,
     pub is_scheduled: bool,
     timer: Timer,
@@ -132,13 +134,16 @@ impl Endpoint {
         let table = &mut self.peers[session].held;
         let number = number.unwrap_or_else(|| table.allocate_number());
         table.references.insert(number, id);
-        self.references[id].route = Some(Route { session, number });
+        table.unconfirmed_count += 1;
+        let reference = &mut self.references[id];
+        (reference.route, reference.awaits_confirmation) = (Some(Route { session, number }), true);
         self.schedule_reference(id);
         self.schedule_peer(session);
         number
     }
 
     pub(super) fn remove_route(&mut self, id: ReferenceId) -> Option<Route> {
+        self.stop_awaiting_confirmation(id);
         let reference = &mut self.references[id];
         let route = reference.route.take()?;
         (reference.sent_offset, reference.is_blocked) = (0, false);
@@ -209,7 +214,15 @@ impl Endpoint {
         self.schedule_reference(id);
     }
 
+    fn stop_awaiting_confirmation(&mut self, id: ReferenceId) {
+        let reference = &mut self.references[id];
+        if let (Some(route), true) = (reference.route, std::mem::take(&mut reference.awaits_confirmation)) {
+            self.peers[route.session].held.unconfirmed_count -= 1;
+        }
+    }
+
     fn stop_handoff(&mut self, id: ReferenceId) {
+        self.stop_awaiting_confirmation(id);
         let reference = &mut self.references[id];
         reference.invitation = None;
         self.timers.disarm(&mut reference.timer, TimerKey::Handoff(id));
