@@ -107,6 +107,7 @@ async fn refusal_of_a_retransmitted_first_message_is_not_proof() {
     let assignment = inbox.append_through(store.clone(), 1);
     host.wait_for_entries(&[1]).await;
     host.node.evict(recipient.node.id());
+    wait_until("the host refuses a copy", || host.node.statistics().counters.certificates_refused > 0).await;
     host.set_conditions_to(&recipient, Conditions::HEALTHY);
 
     assignment.await.unwrap();
