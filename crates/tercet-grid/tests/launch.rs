@@ -14,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const GRID: &str = env!("CARGO_BIN_EXE_tercet-grid");
-const NODE_COUNT: usize = 7;
+const PROCESS_COUNT: usize = 7;
 
 fn create_run_command(output_directory: &Path) -> Command {
     let mut command = Command::new(GRID);
@@ -104,7 +104,7 @@ fn nodes_end_with_the_launcher_even_while_paused() {
         let mut command = create_run_command(directory.path());
         let mut launcher = command.args(["--set=warmup_s=0", "--set=duration_s=60", pause]).spawn().unwrap();
         wait_for_first_sample(directory.path());
-        assert_eq!(count_nodes(directory.path()), NODE_COUNT);
+        assert_eq!(count_nodes(directory.path()), PROCESS_COUNT);
         assert_exit(command.spawn().unwrap(), 2, "another run is using the output directory");
 
         kill_process(Pid::from_child(&launcher), signal).unwrap();
@@ -132,7 +132,7 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
         .for_each(|launcher| assert_exit(launcher, 0, ""));
     let report = fleet.merge_outputs(&[0, 1, 2]);
     assert_eq!(report["verdict"], "pass", "{report:#}");
-    assert_eq!(report["process_count"], NODE_COUNT);
+    assert_eq!(report["process_count"], PROCESS_COUNT);
     assert!(report["checked"]["calls"].as_u64() > Some(500), "{report:#}");
     assert_eq!(fleet.merge_outputs(&[0, 2])["verdict"], "void");
 }
@@ -153,7 +153,7 @@ fn restarted_machine_rejoins_and_its_earlier_history_is_inconclusive() {
     let report = fleet.merge_outputs(&[0, 1, 2]);
     assert_eq!(report["verdict"], "void", "{report:#}");
     assert_eq!(report["violations"], serde_json::json!([]));
-    assert_eq!([&report["checked"]["histories"], &report["checked"]["truncated_histories"]], [NODE_COUNT + 2, 2]);
+    assert_eq!([&report["checked"]["histories"], &report["checked"]["truncated_histories"]], [PROCESS_COUNT + 2, 2]);
 }
 
 #[test]
