@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tercet::CallError::NotExecuted;
-use tercet::{Certificate, Config, ReferenceError, Remote};
+use tercet::CallError::{NotExecuted, OutcomeUnknown};
+use tercet::{Certificate, Config, ReferenceError, Remote, UnknownReason};
 use tokio::time::sleep;
 
 use crate::network::Conditions;
@@ -102,16 +102,21 @@ async fn expired_certificate_stays_unusable_after_its_record_is_purged() {
 #[tokio::test]
 async fn refusal_of_a_retransmitted_first_message_is_not_proof() {
     let [host, giver, recipient] = Peer::start_group().await;
-    let (store, inbox) = (giver.connect_to(&host).await, giver.connect_to(&recipient).await);
+    let store = giver.connect_to(&host).await;
     host.set_conditions_to(&recipient, Conditions::CUT);
-    let assignment = inbox.append_through(store.clone(), 1);
+    // The pause puts the call into the first message.
+    let pause = recipient.pause_node().await;
+    let call = recipient.redeem_gift(&store).await.append(1);
+    drop(pause);
     host.wait_for_entries(&[1]).await;
     host.node.evict(recipient.node.id());
     wait_until("the host refuses a copy", || host.node.statistics().counters.certificates_refused > 0).await;
+    // A connection still holds the first session's response, which would lead to a reset instead.
+    host.network.reset_connections();
+    sleep(Duration::from_millis(100)).await;
     host.set_conditions_to(&recipient, Conditions::HEALTHY);
 
-    assignment.await.unwrap();
-    assert_eq!(recipient.node.statistics().counters.calls_not_executed, 0);
+    assert_eq!(call.await, Err(OutcomeUnknown(UnknownReason::BrokenReference(ReferenceError::AlreadyRedeemed))));
     host.assert_final_entries(&[1]).await;
 }
 
