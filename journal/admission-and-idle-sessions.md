@@ -28,6 +28,7 @@ includes the cache of pre-shared keys and the receive buffers. Huge pages make i
 | First version | 4,784 |
 | Drop the two expanded AES keys and the empty chunk list when idle; give `Option<Time>` a niche | 3,150 |
 | Store the node ID once; free the list of pending acknowledgements (about 80 bytes by `size_of`) | 3,154: below the step |
+| The same build without huge pages (`MIMALLOC_ALLOW_THP=0`) | 2,903 |
 
 ## What a new peer costs
 
