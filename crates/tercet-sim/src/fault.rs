@@ -37,6 +37,8 @@ enum Fault {
         is_power_loss: bool,
         duration: Duration,
     },
+    /// The node runs the calls of the next first message, and restarts before it answers.
+    CrashAfterHandshake,
     /// Both nodes restart, each at the other's address.
     AddressSwap {
         peer: usize,
@@ -75,6 +77,9 @@ impl Simulation {
                 }
             }
             Fault::Crash { is_power_loss, duration } => self.restart_node(node, is_power_loss, duration),
+            Fault::CrashAfterHandshake => {
+                self.processes[node].iter_mut().for_each(|process| process.crashes_after_handshake = true);
+            }
             Fault::AddressSwap { peer } => {
                 let interfaces = &mut world.network.interfaces;
                 (interfaces[node].address, interfaces[peer].address) =
@@ -117,12 +122,13 @@ impl Simulation {
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
             Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
-            Profile::ShortOutage => {
+            Profile::SingleFault => {
                 let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
                 let pause = Fault::Pause { duration };
                 random.choose_item([
                     pause,
                     pause,
+                    Fault::Crash { is_power_loss, duration: 2 * duration },
                     Fault::Isolation { duration },
                     Fault::OneWayPartition { peer, duration },
                 ])
@@ -142,6 +148,8 @@ impl Simulation {
                 Fault::Pause { duration },
                 Fault::Crash { is_power_loss, duration },
                 Fault::Crash { is_power_loss, duration: Duration::ZERO },
+                Fault::CrashAfterHandshake,
+                Fault::CrashAfterHandshake,
                 Fault::AddressSwap { peer },
                 Fault::Eviction { peer },
                 Fault::GracefulRestart,

@@ -63,6 +63,7 @@ pub struct Ledger {
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
     /// Whether a host refused a call because of a limit or a shutdown.
     pub has_refused_calls: bool,
+    pub terminated_nodes: Vec<usize>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
@@ -139,7 +140,7 @@ impl Ledger {
             return Err(format!("no recovery after the faults ended: {cause} in {operation:?}"));
         }
         let is_explained = |operation| match (profile, operation) {
-            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::ShortOutage, Operation::Hold(_)) => {
+            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::SingleFault, Operation::Hold(_)) => {
                 self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
             }
             _ => true,

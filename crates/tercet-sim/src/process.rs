@@ -12,6 +12,8 @@ use crate::timeline::Event;
 
 pub struct Process {
     pub application: Application,
+    pub crashes_after_handshake: bool,
+    has_crashed: bool,
     node: usize,
     clock: Clock,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -38,6 +40,8 @@ impl Process {
         let endpoint = Endpoint::new(key, world.list_addresses(node), config, seed, origin);
         Self {
             application: Application::start(world, node, endpoint.expect("scenarios have valid configurations")),
+            crashes_after_handshake: false,
+            has_crashed: false,
             node,
             clock,
             connections: BTreeMap::new(),
@@ -52,6 +56,7 @@ impl Process {
 
     /// Closes the sockets. After a power loss, a TCP peer learns of it only when it sends.
     pub fn terminate(self, world: &mut World, is_power_loss: bool) {
+        world.ledger.terminated_nodes.push(self.node);
         world.ledger.has_refused_calls |= self.application.endpoint.statistics().counters.calls_refused > 0;
         let interface = &mut world.network.interfaces[self.node];
         interface.is_listening = false;
@@ -100,7 +105,7 @@ impl Process {
     }
 
     pub fn has_exited(&self) -> bool {
-        self.is_closing && self.application.endpoint.is_closed()
+        self.has_crashed || (self.is_closing && self.application.endpoint.is_closed())
     }
 
     /// Handles all input and timers that are due, then sends all output.
@@ -117,7 +122,7 @@ impl Process {
             self.endpoint().handle_timeout();
         }
         self.application.run_tasks(world);
-        while self.flush_output(world) {}
+        while self.flush_output(world) && !self.has_crashed {}
 
         let deadlines = [self.poll_timeout(), self.application.next_task_time(), self.shutdown_deadline];
         self.wake_time.take_if(|time| *time <= now);
@@ -174,8 +179,14 @@ impl Process {
             self.handshake = Some((end, job.run()));
             world.timeline.schedule_event(end, Event::WakeNode(self.node));
         }
-        let completed = self.handshake.take_if(|(end, _)| *end <= world.timeline.now);
-        completed.map(|(_, output)| self.endpoint().finish_handshake(output)).is_some()
+        let Some((_, output)) = self.handshake.take_if(|(end, _)| *end <= world.timeline.now) else { return false };
+        let handled_count = self.endpoint().statistics().counters.calls_handled;
+        self.endpoint().finish_handshake(output);
+        if self.crashes_after_handshake {
+            self.application.handle_events(world);
+            self.has_crashed = self.endpoint().statistics().counters.calls_handled > handled_count;
+        }
+        true
     }
 
     fn handle_io_event(&mut self, world: &mut World, event: IoEvent) {

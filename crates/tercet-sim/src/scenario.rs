@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_proto::{Config, NodeKey, Paths};
+use tercet_proto::{Config, NodeId, NodeKey, Paths};
 
 use crate::random::Random;
 
@@ -16,8 +16,9 @@ pub enum Profile {
     /// Light loss, duplication, reordering, replay, corruption, blocked UDP, TCP resets and tiny connection pools.
     /// The outcomes are as in `FaultFree`.
     MaskedFaults,
-    /// One pause or partition that is shorter than the lease. No confirmed reference may break.
-    ShortOutage,
+    /// One crash, or one pause or partition that is shorter than the lease. No confirmed reference may break,
+    /// unless its host crashed.
+    SingleFault,
     /// Every fault. Any operation may fail, with an honest outcome.
     AllFaults,
     /// Every fault, and limits that the program exceeds.
@@ -49,7 +50,7 @@ impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         use Profile::*;
         let profile =
-            random.choose_item([FaultFree, MaskedFaults, ShortOutage, AllFaults, AllFaults, AllFaults, TinyLimits]);
+            random.choose_item([FaultFree, MaskedFaults, SingleFault, AllFaults, AllFaults, AllFaults, TinyLimits]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
             config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));
@@ -66,7 +67,7 @@ impl Scenario {
             program: ProgramSettings::generate(random, profile, &config),
             max_faults: match profile {
                 FaultFree => 0,
-                ShortOutage => 1,
+                SingleFault => 1,
                 _ => random.draw_integer(1..=8),
             },
             fault_probability: random.choose_item([0.005, 0.015, 0.04]),
@@ -77,7 +78,11 @@ impl Scenario {
         scenario
     }
 
-    /// Returns a configuration whose timeouts all nodes share.
+    pub fn find_node(&self, id: NodeId) -> Option<usize> {
+        self.nodes.iter().position(|node| node.key.id() == id)
+    }
+
+    /// Returns a configuration whose timeouts no node exceeds.
     pub fn timeouts(&self) -> &Config {
         &self.nodes[0].config
     }
@@ -123,6 +128,11 @@ impl NodeSettings {
         }
         if profile.has_masked_faults() {
             config.max_connections = random.choose_item([1, 2, 64, 64]);
+        }
+        if profile.has_all_faults() && node > 0 {
+            config.lease_duration /= random.choose_item([1, 1, 1, 2]);
+            config.certificate_ttl /= random.choose_item([1, 1, 1, 4]);
+            config.handoff_timeout = config.handoff_timeout.min(Duration::from_secs(random.choose_item([2, 40, 40])));
         }
         if profile == Profile::TinyLimits {
             reduce_limits(random, &mut config);

@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::network::{Network, PORT};
 use crate::process::Process;
 use crate::random::Random;
-use crate::scenario::{Impairments, ProgramSettings, Scenario};
+use crate::scenario::{Impairments, Profile, ProgramSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 /// A run that exceeds this is a livelock. A typical run has a few thousand steps.
@@ -99,6 +99,7 @@ impl Simulation {
     fn run_program(&mut self) -> Result<(), String> {
         self.wait_until("the program ends", PHASE_TIMEOUT, |process| process.application.is_program_finished())?;
         self.remaining_faults = 0;
+        self.processes.iter_mut().flatten().for_each(|process| process.crashes_after_handshake = false);
         self.world.network.settings.impairments = Impairments::default();
         while self.run_step(self.fault_period_end.max(self.world.network.last_replay_time))? {}
         self.wait_for_operations()?;
@@ -139,7 +140,7 @@ impl Simulation {
             handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
             slack: Duration::from_secs(1),
             shared_clock: true,
-            fault_free: !scenario.profile.has_all_faults(),
+            fault_free: matches!(scenario.profile, Profile::FaultFree | Profile::MaskedFaults),
             ..Options::default()
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);

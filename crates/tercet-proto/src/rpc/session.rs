@@ -109,6 +109,10 @@ impl Endpoint {
         // A live giver is never silent for half of the lease, so it issued no certificate later.
         let last_issue = self.now().min(last_arrival + self.config.lease_duration / 2);
         let is_evicted = *error == ReferenceError::Session(SessionError::Evicted);
+        if is_evicted && let Some(info) = &mut self.peers[session].info {
+            // This also voids the certificates of queues that were released earlier or still run calls.
+            info.verifying_key = self.transport.context.generate_secret();
+        }
         let last_expiry = if is_evicted { Time::ZERO } else { last_issue + self.config.certificate_ttl };
         for queue in queues {
             self.abandon_queue(queue, last_expiry);

@@ -23,7 +23,7 @@ impl Application {
         let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
         let call = description.call;
         let object = *self.objects.get(&request.object).expect("no call starts on a released object");
-        let caller = world.scenario.nodes.iter().position(|node| node.key.id() == request.caller);
+        let caller = world.scenario.find_node(request.caller);
         // An application error leaves the pipelined reference without a target.
         let mut pipelined_reference = description.pipelined_reference;
         if let Some(name) = pipelined_reference.take_if(|_| world.random.draw_bool(program.deliberate_failure)) {

@@ -135,7 +135,13 @@ impl Application {
                 }
                 self.record_outcome(world, Operation::Handoff(name), result);
             }
-            (State::Confirmed, State::Broken) => self.record_outcome(world, Operation::Hold(name), result),
+            (State::Confirmed, State::Broken) => {
+                let host = self.endpoint.object_id(id).and_then(|object| world.scenario.find_node(object.host()));
+                if host.is_some_and(|host| world.ledger.terminated_nodes.contains(&host)) {
+                    world.ledger.permit_failure(Operation::Hold(name));
+                }
+                self.record_outcome(world, Operation::Hold(name), result);
+            }
             (previous, current) => assert_eq!(previous, current, "broken reference {name} recovered"),
         }
     }

@@ -99,7 +99,8 @@ impl Transport {
             let is_blocked = config.paths == Paths::TcpOnly
                 || self.blocked_addresses.contains(&address)
                 || !(self.has_received_datagram || self.blocked_addresses.is_empty());
-            initiator.dial_at = initiator.dial_at.min(if is_blocked { *now } else { *now + FALLBACK_DELAY });
+            let delay = if is_blocked { Duration::ZERO } else { FALLBACK_DELAY.min(config.handoff_timeout / 4) };
+            initiator.dial_at = initiator.dial_at.min(*now + delay);
             initiator.transmit_at = *now;
         }
         self.schedule(id);
