@@ -310,6 +310,10 @@ impl Transport {
         }
         session.compact();
         let deadline = session.update_timers(context);
+        if deadline - context.now > MAX_BACKOFF {
+            // Nothing is in flight. Leaving a retransmission deadline armed would wake an idle process.
+            self.timers.disarm(&mut session.timer, TimerKey::Session(id));
+        }
         self.timers.arm(&mut session.timer, TimerKey::Session(id), deadline);
         None
     }

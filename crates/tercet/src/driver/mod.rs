@@ -33,6 +33,8 @@ use crate::shared::{Phase, Shared, State};
 
 /// A timer that fires this late indicates that the process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
+/// A timer that would fire earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
+const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
 
@@ -146,12 +148,13 @@ impl Driver {
         for task in tasks {
             tokio::spawn(task);
         }
-        // A deadline that moves later, as it does with every call, leaves the timer to fire early once.
+        // A deadline that moves slightly later, as it does with every call, leaves the timer to fire early once.
         if let Some(deadline) = deadline
             && self.expired_deadline.is_none()
-            && self.timer_deadline.is_none_or(|armed| deadline < armed)
+            && self.timer_deadline.is_none_or(|armed| deadline < armed || deadline - armed > MAX_TIMER_LEAD)
         {
-            self.timer.as_mut().reset(self.shared.to_instant(deadline));
+            // `reset` would keep the earlier entry in the runtime's timer wheel.
+            self.timer.set(tokio::time::sleep_until(self.shared.to_instant(deadline)));
             self.timer_deadline = Some(deadline);
         }
         (phase, handshake)

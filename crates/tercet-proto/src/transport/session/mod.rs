@@ -79,6 +79,8 @@ struct PendingControl {
     /// When acknowledgements and the pong need a packet of their own.
     reply_at: Option<Time>,
     replies_on_connection: bool,
+    /// Until this time, acknowledgements are not delayed.
+    quick_ack_end: Time,
     unacknowledged_bytes: usize,
     pong: Option<u64>,
     is_ping_due: bool,

@@ -1,5 +1,7 @@
 //! Handles the frames of an authenticated packet.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Session;
@@ -15,6 +17,8 @@ const MIN_SHARED_BYTES: usize = 16 * KIB;
 /// Unacknowledged bytes that end the acknowledgement delay.
 const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
 const CONNECTION_ACK_BYTES: usize = MIB;
+/// After a silence, data that could carry an acknowledgement is unlikely to follow, so a delay would only add a wake-up.
+const QUICK_ACK_PERIOD: Duration = Duration::from_millis(10);
 
 impl Session {
     /// Returns whether the packet is newer than all earlier ones on its kind of path. Frames are
@@ -32,6 +36,9 @@ impl Session {
             return false;
         }
         *fresh_number = header.number + 1;
+        if context.now - self.lease.renewed_at > MAX_ACK_DELAY + self.recovery.round_trip {
+            self.control.quick_ack_end = context.now + QUICK_ACK_PERIOD;
+        }
         self.lease.renew(context.now);
         self.remote_address = source.address;
         let is_first = self.response.take().is_some();
@@ -96,7 +103,7 @@ impl Session {
         control.replies_on_connection = path == PathKind::Connection;
         control.unacknowledged_bytes += length;
         let threshold = if control.replies_on_connection { CONNECTION_ACK_BYTES } else { DATAGRAM_ACK_BYTES };
-        if control.unacknowledged_bytes >= threshold {
+        if control.unacknowledged_bytes >= threshold || now < control.quick_ack_end {
             control.reply_at = Some(now);
         }
         control.reply_at.get_or_insert(now + MAX_ACK_DELAY);
