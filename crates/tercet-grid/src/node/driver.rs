@@ -27,11 +27,13 @@ use crate::{
     measure::{Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
     report::HISTORY_DIRECTORY,
-    workload::Workload,
+    workload::{Trigger, Workload},
 };
 
 /// `Config::max_connections` of shards and schedulers.
 const SERVER_MAX_CONNECTIONS: usize = 4096;
+/// The time that the node gets to transmit a gift before `kill_giver` ends the process.
+const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 
 /// The node of this process, with its recorders and its clock. It lives as long as the process.
 pub struct Driver {
@@ -175,6 +177,15 @@ impl Driver {
     pub async fn sleep_for(&self, duration: Duration) {
         if !duration.is_zero() {
             self.timer.sleep_until(Instant::now() + duration).await;
+        }
+    }
+
+    /// Call it after sending a gift. If a `kill_giver` fault is due, lets the node transmit and kills the process.
+    pub async fn trigger_kill_after_send(&self) {
+        if self.process.is_kill_giver_due(Trigger::AfterSend) {
+            tokio::task::yield_now().await;
+            self.sleep_for(TRANSMIT_DELAY).await;
+            self.process.trigger_kill_giver(Trigger::AfterSend);
         }
     }
 

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     measure::{Class, ReferenceStart},
-    workload::Regift,
+    workload::{Regift, Trigger},
 };
 
 /// Calls the object of an onward gift, continues its chain, and waits until the chain has ended.
@@ -81,10 +81,15 @@ pub fn send_gift(
     let start = ReferenceStart { class, host: gift.object.host, givers: gift.givers.clone() };
     // Each holder's timeout exceeds the next one's, so that only the hop that fails reports a failure.
     let timeout = driver.call_timeout() * (gift.hops.len() as u32 + 2);
-    recipient.service.accept_gift(class, gift, hold_time).timeout(timeout).map(move |result| {
-        if let Err(error) = result {
-            driver.log(format_args!("a gift to node {recipient_index} failed: {error}"));
-            driver.meter().record_lost_gift(start, recipient_index, send_time);
+    let call = recipient.service.accept_gift(class, gift, hold_time).timeout(timeout);
+    async move {
+        driver.trigger_kill_after_send().await;
+        match call.await {
+            Ok(()) => driver.process.trigger_kill_giver(Trigger::AfterComplete),
+            Err(error) => {
+                driver.log(format_args!("a gift to node {recipient_index} failed: {error}"));
+                driver.meter().record_lost_gift(start, recipient_index, send_time);
+            }
         }
-    })
+    }
 }

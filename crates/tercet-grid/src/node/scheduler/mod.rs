@@ -32,8 +32,6 @@ use crate::{
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for the first job of a restarted scheduler.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time that the node gets to transmit an assignment before `kill_giver` ends the process.
-const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 /// The timeout of `wait_for_job`. A transfer can take any time, and the session's lease detects a dead worker.
 const JOB_TIMEOUT: Duration = Duration::from_hours(24);
 
@@ -142,11 +140,7 @@ impl Scheduler {
         }
         let call = worker.service.assign(job, gifts).timeout(driver.call_timeout());
         let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
-        if driver.process.is_kill_giver_due(Trigger::AfterSend) {
-            tokio::task::yield_now().await;
-            driver.sleep_for(TRANSMIT_DELAY).await;
-            driver.process.trigger_kill_giver(Trigger::AfterSend);
-        }
+        driver.trigger_kill_after_send().await;
         let outcome = match call.await {
             Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
             Err(error) => {
