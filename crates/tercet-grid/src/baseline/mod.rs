@@ -36,8 +36,8 @@ pub fn adapt_workload(workload: &mut Workload) -> Result<()> {
         has_only_delays && workload.recipients.is_empty() && workload.regift.is_none(),
         "--plain-sockets supports no [regift], no [[recipients]], and no [[fault]] other than \"delay\" and \"lossy\""
     );
-    if !std::mem::take(&mut workload.probes).is_empty() {
-        eprintln!("warning: --plain-sockets leaves out the [[probe]] tables");
+    if !workload.probes.is_empty() {
+        eprintln!("warning: with --plain-sockets, the nodes of [[probe]] tables stay idle");
     }
     workload.pass.retain(|name, _| get_limit_kind(name) == Some(LimitKind::Latency) && name != "beside_bulk_call_p99");
     workload.name += " on plain sockets";
