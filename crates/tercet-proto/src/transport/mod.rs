@@ -22,6 +22,8 @@ mod recovery;
 mod send_channel;
 mod sender;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;

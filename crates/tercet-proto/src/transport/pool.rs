@@ -182,8 +182,8 @@ impl Transport {
     /// Makes a connection that has carried a fresh packet the session's connection.
     pub(super) fn attach_connection(&mut self, id: ConnectionId, session_id: SessionId) {
         let Some(connection) = self.pool.connections.get_mut(&id) else { return };
-        connection.session = Some(session_id);
-        if connection.is_draining {
+        // The connection's reader has its first session's key, and would accept that key's packets for a second one.
+        if *connection.session.get_or_insert(session_id) != session_id || connection.is_draining {
             return;
         }
         connection.changed_at = self.context.now;

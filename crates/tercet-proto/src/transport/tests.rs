@@ -1,0 +1,87 @@
+//! Tests that need a session's keys or its exact packets.
+
+use super::packet::{Header, PathKind, SealedHeader, Timestamp};
+use super::record::RecordPacket;
+use super::*;
+use crate::wire::Wire;
+use crate::{Record, RecordReader};
+
+const CREDENTIAL_KEY: Secret = [7; 32];
+const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+fn create_transport(index: u8) -> Transport {
+    Transport::new(NodeKey::from_bytes([index; 32]), Vec::new(), Arc::default(), [index; 32], Time::ZERO)
+}
+
+fn start_handshake(initiator: &mut Transport, host: &Transport) -> SessionId {
+    let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY };
+    initiator.connect(host.context.key.id(), &[ADDRESS.into()], credential)
+}
+
+fn take_datagram(transport: &mut Transport) -> Vec<u8> {
+    let mut datagram = Vec::new();
+    transport.poll_datagram(&mut datagram, 1).unwrap();
+    datagram
+}
+
+/// Accepts every credential, and returns the session that was established, if any.
+fn accept_session(host: &mut Transport) -> Option<SessionId> {
+    loop {
+        match host.poll_event()? {
+            TransportEvent::Initiation(initiation) => {
+                host.admit_initiation(*initiation, Some(Authorization { key: CREDENTIAL_KEY, class: 0 }));
+                let output = host.poll_handshake()?.run();
+                host.finish_handshake(output);
+            }
+            TransportEvent::Established(session, ..) => return Some(session),
+            _ => {}
+        }
+    }
+}
+
+/// Returns the session's ID at `initiator` and at `host`.
+fn establish_session(initiator: &mut Transport, host: &mut Transport) -> (SessionId, SessionId) {
+    let id = start_handshake(initiator, host);
+    host.handle_datagram(ADDRESS, &mut take_datagram(initiator));
+    let host_id = accept_session(host).unwrap();
+    initiator.handle_datagram(ADDRESS, &mut take_datagram(host));
+    (id, host_id)
+}
+
+/// Lists the session of each delivery of channel bytes.
+fn list_deliveries(transport: &mut Transport) -> Vec<SessionId> {
+    std::iter::from_fn(|| transport.poll_event())
+        .filter_map(|event| if let TransportEvent::Data { session, .. } = event { Some(session) } else { None })
+        .collect()
+}
+
+/// Creates a packet with the key of `sender` whose header names `session`.
+fn create_data_packet(sender: &mut Session, session: SessionId, number: u64) -> RecordPacket {
+    let mut head = Header::Sealed(SealedHeader { session, path: PathKind::Connection, number }).encode_to_vec();
+    let header_length = head.len();
+    let segment = Segment { channel: ChannelId::MESSAGES, offset: 0, bytes: Bytes::from_static(b"call") };
+    Timestamp { sent_at: Time::ZERO, echo: None }.encode(&mut head);
+    segment.to_frame().encode(&mut head);
+    let key = sender.send_keys.rotate_to(number).clone();
+    RecordPacket::Plaintext { key, number, head, header_length, body: segment.bytes }
+}
+
+#[test]
+fn reject_packets_forged_after_relaying_another_nodes_first_message() {
+    let [mut host, mut relay, mut initiator] = [1, 2, 3].map(create_transport);
+    let (relay_id, relay_id_at_host) = establish_session(&mut relay, &mut host);
+    let relay_session = relay.sessions.get_mut(&relay_id).unwrap();
+    let (connection, mut reader) = (host.accept_connection(ADDRESS).unwrap(), RecordReader::default());
+    let mut send_packet = |host: &mut Transport, packet| {
+        reader.prepare_buffer().extend_from_slice(Record { packets: vec![packet] }.seal(&mut Vec::new()));
+        while host.handle_record(connection, &mut reader) {}
+    };
+    send_packet(&mut host, create_data_packet(relay_session, relay_id_at_host, 1));
+    assert_eq!(list_deliveries(&mut host), [relay_id_at_host]);
+
+    start_handshake(&mut initiator, &host);
+    send_packet(&mut host, RecordPacket::Encoded(take_datagram(&mut initiator).into()));
+    let initiator_id_at_host = accept_session(&mut host).unwrap();
+    send_packet(&mut host, create_data_packet(relay_session, initiator_id_at_host, 2));
+    assert_eq!(list_deliveries(&mut host), []);
+}
