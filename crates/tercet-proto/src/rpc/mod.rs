@@ -24,6 +24,8 @@ mod peer;
 mod quota;
 mod session;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

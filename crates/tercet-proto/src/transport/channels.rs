@@ -77,9 +77,13 @@ impl Transport {
 
     /// Returns the unacknowledged bytes of the session.
     pub fn get_buffer_usage(&self, session: SessionId) -> BufferUsage {
-        self.sessions.get(&session).map_or_else(BufferUsage::default, |session| BufferUsage {
-            message_bytes: session.sender.messages.backlog().unacknowledged,
-            stream_bytes: session.sender.stream_backlog.unacknowledged,
+        let sender = match self.sessions.get(&session) {
+            Some(session) => Some(&session.sender),
+            None => self.initiators.get(&session).map(|initiator| &initiator.sender),
+        };
+        sender.map_or_else(BufferUsage::default, |sender| BufferUsage {
+            message_bytes: sender.messages.backlog().unacknowledged,
+            stream_bytes: sender.stream_backlog.unacknowledged,
         })
     }
 

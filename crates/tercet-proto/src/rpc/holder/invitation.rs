@@ -133,7 +133,7 @@ impl Endpoint {
                     return Selection::Use(session);
                 }
                 (Some(_), _) => {}
-                (None, _) if same_addresses.is_none() => {}
+                (None, _) if same_addresses.is_none() || !self.transport.can_join_handshake(session) => {}
                 (None, Origin::Publication(_) | Origin::Certificate { giver: Some(_), .. })
                     if same_addresses == Some(dial) =>
                 {

@@ -33,6 +33,7 @@ pub(in crate::transport) struct Initiator {
     transmission_count: u32,
     transmit_at: Time,
     dial_at: Time,
+    started_at: Time,
     deadline: Time,
     timer: Timer,
     pub is_scheduled: bool,
@@ -60,6 +61,7 @@ impl Transport {
             transmission_count: 0,
             transmit_at: Time::MAX,
             dial_at: Time::MAX,
+            started_at: self.context.now,
             deadline: self.context.now + self.context.config.handoff_timeout,
             timer: Timer::default(),
             is_scheduled: false,
@@ -76,6 +78,13 @@ impl Transport {
         }
         self.handle_resolved(id, ip_addresses);
         id
+    }
+
+    /// Whether another handoff may join the handshake. One that never ended would buffer every handoff's frames, and
+    /// would never resolve its host names again.
+    pub fn can_join_handshake(&self, id: SessionId) -> bool {
+        let Context { now, config, .. } = &self.context;
+        self.initiators.get(&id).is_some_and(|initiator| *now < initiator.started_at + config.handoff_timeout)
     }
 
     /// Lets a handshake run for another `handoff_timeout`, for a handoff that has joined it.

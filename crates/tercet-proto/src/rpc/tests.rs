@@ -1,0 +1,137 @@
+//! Tests that need exact times, or frames that no correct peer sends.
+
+use std::net::SocketAddr;
+use std::task::Poll;
+use std::time::Duration;
+
+use super::frame::{CallFrame, CallName, Frame, Message, Payload};
+use super::ids::ReferenceNumber;
+use super::*;
+use crate::{Certificate, Gift, OutgoingCall, OutgoingMessage, Request, Uri};
+
+/// Endpoints that exchange datagrams without loss or delay. The port of each is its index plus one.
+struct Network {
+    endpoints: [Endpoint; 3],
+    /// The events of each endpoint that the test has not taken.
+    events: [Vec<Event>; 3],
+    now: Time,
+}
+
+const CALLER: usize = 0;
+const CALLEE: usize = 1;
+const HOST: usize = 2;
+
+fn get_address(index: usize) -> SocketAddr {
+    ([127, 0, 0, 1], index as u16 + 1).into()
+}
+
+impl Network {
+    fn new(config: &Config) -> Self {
+        let endpoints = std::array::from_fn(|index| {
+            let (seed, addresses) = ([index as u8; 32], vec![get_address(index).into()]);
+            Endpoint::new(NodeKey::from_bytes(seed), addresses, config.clone(), seed, Time::ZERO).unwrap()
+        });
+        Self { endpoints, events: Default::default(), now: Time::ZERO }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some((deadline, index)) = self.find_next_deadline().filter(|&(deadline, _)| deadline <= end) {
+            self.set_time(deadline);
+            self.poll_endpoint(index);
+        }
+        self.set_time(end);
+    }
+
+    fn find_next_deadline(&mut self) -> Option<(Time, usize)> {
+        self.endpoints.iter_mut().zip(0..).filter_map(|(endpoint, index)| Some((endpoint.poll_timeout()?, index))).min()
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.now = now;
+        self.endpoints.iter_mut().for_each(|endpoint| endpoint.set_time(now));
+    }
+
+    fn poll_endpoint(&mut self, index: usize) {
+        self.endpoints[index].handle_timeout();
+        self.events[index].extend(std::iter::from_fn(|| self.endpoints[index].poll_event()));
+        let mut datagram = Vec::new();
+        while let Some(transmit) = self.endpoints[index].poll_datagram(&mut datagram, 1) {
+            if let Some(receiver) = self.endpoints.get_mut(usize::from(transmit.destination.port() - 1)) {
+                receiver.handle_datagram(get_address(index), &mut datagram);
+                if let Some(job) = receiver.poll_handshake() {
+                    receiver.finish_handshake(job.run());
+                }
+            }
+            datagram.clear();
+        }
+    }
+
+    fn take_events(&mut self, index: usize) -> Vec<Event> {
+        self.run_for(Duration::from_millis(100));
+        std::mem::take(&mut self.events[index])
+    }
+
+    fn take_request(&mut self, index: usize) -> Option<Request> {
+        let mut events = self.take_events(index).into_iter();
+        events.find_map(|event| if let Event::Request(request) = event { Some(request) } else { None })
+    }
+
+    fn publish_object(&mut self, host: usize) -> Uri {
+        let (_, reference) = self.endpoints[host].create_object();
+        self.endpoints[host].publish("object", reference.into()).unwrap()
+    }
+
+    fn obtain_reference(&mut self, holder: usize, host: usize) -> ReferenceId {
+        let uri = self.publish_object(host);
+        let reference = self.endpoints[holder].connect(&uri);
+        self.take_events(holder);
+        reference
+    }
+
+    /// Issues a certificate from `CALLER` to `CALLEE`.
+    fn issue_certificate(&mut self, reference: ReferenceId) -> Certificate {
+        let [giver, recipient, _] = &mut self.endpoints;
+        match giver.issue_certificate(&reference.into(), recipient.node_id()) {
+            Poll::Ready(result) => result.unwrap(),
+            Poll::Pending => panic!("`reference` is not confirmed"),
+        }
+    }
+
+    /// Makes a call from `CALLER` to `CALLEE`, and returns its pipelined reference and its request.
+    fn create_promise(&mut self) -> (ReferenceId, Request) {
+        let target = self.obtain_reference(CALLER, CALLEE);
+        let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+        let (_, promise) = self.endpoints[CALLER].start_call(target, call).unwrap();
+        (promise.unwrap(), self.take_request(CALLEE).unwrap())
+    }
+}
+
+fn create_call(payload: Vec<u8>) -> OutgoingCall {
+    OutgoingCall { message: OutgoingMessage { payload, ..OutgoingMessage::default() }, ..OutgoingCall::default() }
+}
+
+fn create_message(stream_count: usize) -> Message<'static> {
+    Message { references: Vec::new(), stream_count, payload: Payload::Inline(&[]) }
+}
+
+fn create_call_frame(reference: ReferenceNumber, stream_count: usize) -> Frame<'static> {
+    let (timeout, elapsed, message) = (Duration::from_secs(30), Duration::ZERO, create_message(stream_count));
+    Frame::Call(CallFrame { reference, method: "", timeout, elapsed, promise: None, trace: None, message })
+}
+
+#[test]
+fn end_an_unanswered_handshake_that_lookups_keep_joining() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let uri = network.publish_object(HOST).with_addresses([get_address(9).into()]);
+    let first = network.endpoints[CALLER].connect(&uri);
+    network.run_for(Duration::ZERO);
+    let session = network.endpoints[CALLER].references[first].route.unwrap().session;
+    for _ in 0..9 {
+        network.endpoints[CALLER].connect(&uri);
+        network.run_for(config.handoff_timeout / 4);
+    }
+    assert!(network.endpoints[CALLER].peers.get(session).is_none(), "the first handshake still buffers frames");
+    assert!(network.endpoints[CALLER].statistics().buffered_bytes > 0, "the current handshake is not charged");
+}
