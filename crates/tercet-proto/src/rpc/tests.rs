@@ -135,3 +135,29 @@ fn end_an_unanswered_handshake_that_lookups_keep_joining() {
     assert!(network.endpoints[CALLER].peers.get(session).is_none(), "the first handshake still buffers frames");
     assert!(network.endpoints[CALLER].statistics().buffered_bytes > 0, "the current handshake is not charged");
 }
+
+#[test]
+fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
+    let mut network = Network::new(&Config::default());
+    let (result, (promise, request)) = (network.obtain_reference(CALLEE, HOST), network.create_promise());
+    let caller = &mut network.endpoints[CALLER];
+    let expected = [1, 2, 3].map(|byte| (caller.start_call(promise, create_call(vec![byte])).unwrap().0, vec![byte]));
+    network.run_for(Duration::ZERO);
+
+    let reference = network.endpoints[CALLER].references[promise].route.unwrap().number;
+    let (callee, call) = (&mut network.endpoints[CALLEE], CallName { reference, position: 0 });
+    let reply = Frame::Reply { call, resolves_promise: false, message: create_message(0) };
+    callee.send_frame(callee.queues[request.id.queue].session, &reply);
+    callee.finish_request(request.id, Ok(OutgoingMessage { references: vec![result.into()], ..Default::default() }));
+    while let Some(Request { id, message, .. }) = network.take_request(HOST) {
+        let echo = OutgoingMessage { payload: message.payload, ..OutgoingMessage::default() };
+        network.endpoints[HOST].finish_request(id, Ok(echo));
+    }
+    let results = network.take_events(CALLER).into_iter().filter_map(|event| match event {
+        Event::CallEnded { call, result: Ok(message) } if message.references.is_empty() => {
+            Some((call, message.payload))
+        }
+        _ => None,
+    });
+    assert_eq!(results.collect::<Vec<_>>(), expected);
+}

@@ -87,7 +87,12 @@ impl Endpoint {
     }
 
     fn take_answered_call(&mut self, session: SessionId, name: CallName) -> Option<CallId> {
-        let sent_calls = &mut self.references[*self.peers[session].held.references.get(&name.reference)?].sent_calls;
+        let reference = &mut self.references[*self.peers[session].held.references.get(&name.reference)?];
+        // A promise's calls may all go to another host, which would number them differently if one were missing.
+        if reference.status == Status::Promised {
+            return None;
+        }
+        let sent_calls = &mut reference.sent_calls;
         let (_, id) = sent_calls.pop_front_if(|call| call.0 == name.position).or_else(|| {
             sent_calls.remove(sent_calls.binary_search_by_key(&name.position, |&(position, _)| position).ok()?)
         })?;
