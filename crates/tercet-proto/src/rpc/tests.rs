@@ -161,3 +161,21 @@ fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
     });
     assert_eq!(results.collect::<Vec<_>>(), expected);
 }
+
+#[test]
+fn refuse_a_stream_on_an_unresolved_promise() {
+    let mut network = Network::new(&Config::default());
+    let (promise, request) = network.create_promise();
+    let route = network.endpoints[CALLER].references[promise].route.unwrap();
+    network.endpoints[CALLER].send_frame(route.session, &create_call_frame(route.number, 1));
+    network.run_for(Duration::ZERO);
+
+    let callee = &mut network.endpoints[CALLEE];
+    let revoker = callee.create_revoker();
+    let gift = Gift { revokers: vec![revoker], ..callee.create_object().1.into() };
+    callee.finish_request(request.id, Ok(OutgoingMessage { references: vec![gift], ..Default::default() }));
+    network.run_for(Duration::ZERO);
+    network.endpoints[CALLEE].revoke(revoker);
+    network.run_for(Duration::ZERO);
+    assert_eq!(network.endpoints[CALLEE].statistics().stream_count, 0, "a stream outlives the revocation");
+}

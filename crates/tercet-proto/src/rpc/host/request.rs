@@ -61,6 +61,10 @@ impl Endpoint {
             self.refuse_message(session, call.message, &StreamError::Stopped);
             return Ok(());
         };
+        // A stream takes its queue's rights on arrival, and a promise has none yet.
+        if matches!(self.queues[id].state, State::Promised) && call.message.has_channels() {
+            return Err(Violation("a call on an unresolved promise has a stream or a large payload"));
+        }
         let position = self.queues[id].received_count;
         self.queues[id].received_count += 1;
         match self.admit_incoming_call(id, &call, charge) {
