@@ -98,6 +98,9 @@ impl Endpoint {
             Frame::StreamStop { channel, error } => {
                 self.handle_stream_failure(self.peers[session].streams.outgoing.get(&channel).copied(), error);
             }
+            Frame::StreamsRefused { first_channel, count, error } => {
+                self.handle_refused_streams(session, first_channel, count, &error);
+            }
         }
         Ok(())
     }

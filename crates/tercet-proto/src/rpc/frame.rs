@@ -98,6 +98,12 @@ pub(super) enum Frame<'a> {
         channel: ChannelId,
         error: StreamError,
     },
+    /// Stops the consecutive channels of a message that is not delivered.
+    StreamsRefused {
+        first_channel: ChannelId,
+        count: u64,
+        error: StreamError,
+    },
 }
 
 wire_enum!(Frame<'a> {
@@ -119,6 +125,7 @@ wire_enum!(Frame<'a> {
     16 => StreamCredit { channel, limit },
     17 => StreamStop { channel, error },
     18 => KeepOpen(is_kept_open),
+    19 => StreamsRefused { first_channel, count, error },
 });
 
 impl<'a> Frame<'a> {

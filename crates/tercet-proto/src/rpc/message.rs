@@ -132,10 +132,10 @@ impl Endpoint {
     }
 
     /// Releases what the sender set up for a message that is not delivered.
-    pub(super) fn refuse_message(&mut self, session: SessionId, mut message: Message<'_>, error: &StreamError) {
-        let has_payload_channel = matches!(message.payload, Payload::Channel { .. });
-        for _ in 0..std::mem::take(&mut message.stream_count) + usize::from(has_payload_channel) {
-            self.refuse_incoming_stream(session, error.clone());
+    pub(super) fn refuse_message(&mut self, session: SessionId, message: Message<'_>, error: &StreamError) {
+        let channel_count = message.stream_count + usize::from(matches!(message.payload, Payload::Channel { .. }));
+        if channel_count > 0 {
+            self.refuse_incoming_streams(session, channel_count as u64, error.clone());
         }
         for descriptor in message.references {
             self.refuse_descriptor(session, descriptor);

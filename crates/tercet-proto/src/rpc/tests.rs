@@ -179,3 +179,15 @@ fn refuse_a_stream_on_an_unresolved_promise() {
     network.run_for(Duration::ZERO);
     assert_eq!(network.endpoints[CALLEE].statistics().stream_count, 0, "a stream outlives the revocation");
 }
+
+#[test]
+fn refuse_all_streams_of_a_message_in_one_frame() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let session = network.endpoints[CALLER].references[reference].route.unwrap().session;
+    let bytes_before = network.endpoints[HOST].counters().bytes_sent;
+    network.endpoints[CALLER].send_frame(session, &create_call_frame(ReferenceNumber(100), frame::MAX_ATTACHMENTS));
+    network.run_for(Duration::from_secs(1));
+    let answer_bytes = network.endpoints[HOST].counters().bytes_sent - bytes_before;
+    assert!(answer_bytes < 200, "a call frame of 16 bytes caused {answer_bytes} bytes");
+}

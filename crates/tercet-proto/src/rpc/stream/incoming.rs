@@ -64,9 +64,10 @@ impl Endpoint {
         self.insert_incoming_stream(session, stream, length, self.create_payload_terms(call))
     }
 
-    pub(in crate::rpc) fn refuse_incoming_stream(&mut self, session: SessionId, error: StreamError) {
-        let channel = self.allocate_incoming_channel(session);
-        self.send_frame(session, &Frame::StreamStop { channel, error });
+    /// Sends one frame, since a few bytes can announce thousands of streams.
+    pub(in crate::rpc) fn refuse_incoming_streams(&mut self, session: SessionId, count: u64, error: StreamError) {
+        let first_channel = self.allocate_incoming_channels(session, count);
+        self.send_frame(session, &Frame::StreamsRefused { first_channel, count, error });
     }
 
     pub(in crate::rpc) fn handle_stream_data(
@@ -159,10 +160,11 @@ impl Endpoint {
         }
     }
 
-    fn allocate_incoming_channel(&mut self, session: SessionId) -> ChannelId {
+    /// Returns the first of `count` consecutive channels.
+    fn allocate_incoming_channels(&mut self, session: SessionId, count: u64) -> ChannelId {
         let table = &mut self.peers[session].streams;
-        table.incoming_channel_count += 1;
-        ChannelId(table.incoming_channel_count)
+        table.incoming_channel_count += count;
+        ChannelId(table.incoming_channel_count - count + 1)
     }
 
     fn insert_incoming_stream(
@@ -174,7 +176,7 @@ impl Endpoint {
     ) -> StreamId {
         let buffer = Some(ReceiveBuffer { window, credit_sent_at: self.now(), ..ReceiveBuffer::default() });
         let id = self.streams.insert(Box::new(Stream { buffer, limit: window as u64, ..stream }));
-        let channel = self.allocate_incoming_channel(session);
+        let channel = self.allocate_incoming_channels(session, 1);
         let table = &mut self.peers[session].streams;
         table.incoming.insert(channel, id);
         table.window_bytes += window;

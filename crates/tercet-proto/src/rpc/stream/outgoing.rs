@@ -99,6 +99,19 @@ impl Endpoint {
         }
     }
 
+    pub(in crate::rpc) fn handle_refused_streams(
+        &mut self,
+        session: SessionId,
+        first_channel: ChannelId,
+        count: u64,
+        error: &StreamError,
+    ) {
+        let channels = first_channel..ChannelId(first_channel.0.saturating_add(count));
+        while let Some((_, &id)) = self.peers[session].streams.outgoing.range(channels.clone()).next() {
+            self.handle_stream_failure(Some(id), error.clone());
+        }
+    }
+
     pub(in crate::rpc) fn unblock_stream(&mut self, id: StreamId) {
         let Some(stream) = self.streams.get_mut(id) else { return };
         stream.is_blocked = false;
