@@ -13,6 +13,7 @@ pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
+pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
@@ -176,7 +177,7 @@ impl Config {
         check!(max_references, max_references_per_peer, max_concurrent_calls_per_peer in 1..=max_size);
         check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
         check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
-        check!(max_wormhole_bytes in 0..=64 * KIB);
+        check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())
     }

@@ -5,13 +5,16 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::ids::{ReferenceNumber, RevokerId};
-use crate::crypto::{self, Secret};
+use crate::config::MAX_WORMHOLE_BYTES;
+use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
 use crate::wire::{Malformed, Wire, wire_struct};
 use crate::{Address, Grant, NodeId, ObjectId, SessionId, Time, address};
 
 const SCHEME: &str = "tercet-certificate";
 const SUBJECT: &str = "certificate";
+/// Sealing adds an offset of up to 10 bytes and a tag.
+const MAX_SEALED_WORMHOLE_BYTES: usize = MAX_WORMHOLE_BYTES + 10 + TAG_BYTES;
 
 /// The right of one named node to obtain one reference, once, before an expiry.
 #[derive(Clone, PartialEq, Eq)]
@@ -119,6 +122,7 @@ impl Wire<'_> for Certificate {
         let (claims, mac, addresses) = (Claims::decode(input)?, Wire::decode(input)?, Wire::decode(input)?);
         let wormhole = <&[u8]>::decode(input)?.to_vec();
         let is_valid = address::is_within_limits(&addresses)
+            && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES
             && claims.grant.check_size().is_ok()
             && claims.revokers.len() <= RevokerId::MAX_DEPTH;
         if is_valid { Ok(Self { claims, mac, addresses, wormhole }) } else { Err(Malformed) }

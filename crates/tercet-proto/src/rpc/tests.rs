@@ -191,3 +191,15 @@ fn refuse_all_streams_of_a_message_in_one_frame() {
     let answer_bytes = network.endpoints[HOST].counters().bytes_sent - bytes_before;
     assert!(answer_bytes < 200, "a call frame of 16 bytes caused {answer_bytes} bytes");
 }
+
+#[test]
+fn reject_a_certificate_with_an_oversized_wormhole() {
+    let mut network = Network::new(&Config { max_wormhole_bytes: 65_536, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].start_call(reference, create_call(vec![0; 65_510])).unwrap();
+    let mut certificate = network.issue_certificate(reference);
+    assert!(certificate.wormhole.len() > 65_536);
+    assert!(Certificate::from_bytes(&certificate.to_bytes()).is_ok());
+    certificate.wormhole.extend([0; 100]);
+    assert!(Certificate::from_bytes(&certificate.to_bytes()).is_err());
+}
