@@ -1,6 +1,7 @@
 //! Statistics, eviction and shutdown.
 
 use super::quota::Resource;
+use super::stream::Owner;
 use super::{Endpoint, Phase};
 use crate::{NodeId, PeerStatistics, ReferenceError, SessionError, SessionId, Statistics, StreamError};
 
@@ -72,7 +73,9 @@ impl Endpoint {
         for queue in self.queues.keys().collect::<Vec<_>>() {
             self.break_queue(queue, error.clone());
         }
-        for stream in self.streams.keys().collect::<Vec<_>>() {
+        // Large payloads end with their session. Aborting one would break its queue and the gifts that wait for it.
+        let streams = self.streams.iter().filter(|(_, stream)| matches!(stream.owner, Owner::Application));
+        for stream in streams.map(|(id, _)| id).collect::<Vec<_>>() {
             self.fail_stream(stream, StreamError::Broken(error.clone()));
         }
         for reference in self.references.keys().collect::<Vec<_>>() {

@@ -203,3 +203,22 @@ fn reject_a_certificate_with_an_oversized_wormhole() {
     certificate.wormhole.extend([0; 100]);
     assert!(Certificate::from_bytes(&certificate.to_bytes()).is_err());
 }
+
+#[test]
+fn keep_a_confirmed_gift_when_a_shutdown_interrupts_a_later_large_call() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    let earlier_request = network.take_request(HOST).unwrap();
+    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Ok(())));
+
+    network.endpoints[CALLER].start_call(reference, create_call(vec![0; 1 << 20])).unwrap();
+    network.run_for(Duration::ZERO);
+    network.endpoints[CALLER].close();
+    network.run_for(Duration::from_secs(2));
+    network.endpoints[HOST].finish_request(earlier_request.id, Ok(OutgoingMessage::default()));
+    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}

@@ -24,7 +24,7 @@ pub(super) const INITIAL_WINDOW_BYTES: usize = BULK_BYTES;
 
 #[derive(Default)]
 pub(super) struct Stream {
-    owner: Owner,
+    pub owner: Owner,
     link: Link,
     /// Present for the receiving end.
     buffer: Option<ReceiveBuffer>,
