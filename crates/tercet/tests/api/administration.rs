@@ -32,3 +32,16 @@ async fn health_names_the_exhausted_limit() -> Result<()> {
     assert_eq!(host.check_health().to_string(), "overloaded: 2 of max_sessions = 2");
     Ok(())
 }
+
+#[tokio::test]
+async fn eviction_voids_certificates_of_released_references() -> Result<()> {
+    let (giver, host) = start_pair().await;
+    let recipient = start_node().await;
+    let certificate = host.service.create_child().await?.issue_certificate(recipient.id()).await?;
+    // The release of the child arrives before this call returns.
+    host.service.append(1).await?;
+    host.node.evict(giver.id());
+    let gift: ServiceRef = recipient.redeem(certificate);
+    assert_eq!(gift.ready().await, Err(ReferenceError::InvalidCertificate));
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tercet::{Grant, ReferenceError, RejectReason, Remote};
+use tercet::{Config, Grant, ReferenceError, RejectReason, Remote};
 
 use crate::support::*;
 
@@ -82,5 +82,23 @@ async fn revocation_is_idempotent_and_covers_later_gifts() -> Result<()> {
     revoker.revoke().await?;
     revoker.revoke().await?;
     assert_eq!(recipient.receive_gift(&revocable).await.ready().await, Err(ReferenceError::Revoked));
+    Ok(())
+}
+
+#[tokio::test]
+async fn revoker_keeps_its_session_open_without_references() -> Result<()> {
+    let host = start_node_with(Config { session_linger: Duration::ZERO, ..Config::default() }).await;
+    let giver = Host::start(&host).await;
+    let recipient = Host::start(&giver.node).await;
+    let (revocable, revoker) = giver.receive_gift(&ServiceRef::new(&host, Server::default())).await.revocable();
+    let gift = recipient.receive_gift(&revocable).await;
+    gift.append(1).await?;
+
+    drop((revocable, giver.service));
+    wait_until(|| host.statistics().hosted_reference_count == 1).await;
+    // Gives the host time to close the session if it counts as idle.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    revoker.revoke().await?;
+    assert_eq!(gift.closed().await, ReferenceError::Revoked);
     Ok(())
 }
