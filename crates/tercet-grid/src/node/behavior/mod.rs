@@ -2,8 +2,9 @@
 //!
 //! They send only to the addresses of the run's own shards.
 
+mod handshake;
+mod ignored_replies;
 mod presentation;
-mod raw_peer;
 mod reading;
 
 use std::{sync::Arc, time::Duration};
@@ -111,12 +112,14 @@ impl Misbehavior {
                 self.retain_certificates(certificates.clone());
                 certificates
                     .into_iter()
-                    .for_each(|unused| self.spawn_action(raw_peer::abandon_redemption(driver, unused)));
+                    .for_each(|unused| self.spawn_action(handshake::abandon_redemption(driver, unused)));
                 return None;
             }
             Behavior::IgnoreReplies => {
                 let get_rate = || self.spec.rate_per_s.unwrap_or(1.0) / self.raw_jobs.len() as f64;
-                self.spawn_action(self.raw_jobs.track_future(raw_peer::ignore_replies(driver, job, gifts, get_rate)));
+                self.spawn_action(
+                    self.raw_jobs.track_future(ignored_replies::ignore_replies(driver, job, gifts, get_rate)),
+                );
                 return None;
             }
         }
@@ -178,10 +181,10 @@ impl Misbehavior {
         match (self.spec.behavior, rng.random_ratio(1, 4)) {
             (Behavior::Replay, true) => self.spawn_action(presentation::present_in_new_session(driver, used)),
             (Behavior::Replay, false) => drop(driver.spawn(presentation::present_again(driver, &used))),
-            (Behavior::Mutate, true) => self.spawn_action(raw_peer::send_damaged_redemption(driver, used, rng)),
+            (Behavior::Mutate, true) => self.spawn_action(handshake::send_damaged_redemption(driver, used, rng)),
             (Behavior::Mutate, false) => drop(driver.spawn(presentation::present_altered(driver, &used, &mut rng))),
-            (Behavior::HalfOpen, true) => self.spawn_action(raw_peer::abandon_connection(driver, used.host)),
-            (Behavior::HalfOpen, false) => self.spawn_action(raw_peer::abandon_lookup(driver, used.host, rng)),
+            (Behavior::HalfOpen, true) => self.spawn_action(handshake::abandon_connection(driver, used.host)),
+            (Behavior::HalfOpen, false) => self.spawn_action(handshake::abandon_lookup(driver, used.host, rng)),
             _ => {}
         }
     }
