@@ -282,6 +282,10 @@ impl Endpoint {
         if is_unused {
             self.stop_handoff(id);
             self.references.remove(id);
+        } else {
+            // A giver holds many references that it rarely calls.
+            self.references[id].unsent_calls.shrink_to_fit();
+            self.references[id].sent_calls.shrink_to_fit();
         }
     }
 }
