@@ -42,6 +42,11 @@ impl Receiver {
         self.pending_acks.shrink_to_fit();
     }
 
+    /// Returns how many bytes of the message channel have been delivered.
+    pub fn count_message_bytes(&self) -> u64 {
+        self.messages.delivered
+    }
+
     pub fn has_streams(&self) -> bool {
         !self.streams.is_empty()
     }

@@ -263,9 +263,13 @@ impl Session {
         Some(sealed)
     }
 
+    /// Returns only bytes that have not arrived yet, since a duplicate would cost an acknowledgement packet.
     pub fn open_wormhole(&self, serial: u64, mut sealed: Vec<u8>) -> Option<Segment> {
         let mut plaintext = self.receive_keys.derive_wormhole_key(serial).open(serial, &mut sealed, 0)?;
         let offset = u64::decode(&mut plaintext).ok()?;
-        Some(Segment { channel: ChannelId::MESSAGES, offset, bytes: Bytes::copy_from_slice(plaintext) })
+        let duplicate_count = self.receiver.count_message_bytes().saturating_sub(offset);
+        let new_bytes = plaintext.get(usize::try_from(duplicate_count).ok()?..).filter(|bytes| !bytes.is_empty())?;
+        let bytes = Bytes::copy_from_slice(new_bytes);
+        Some(Segment { channel: ChannelId::MESSAGES, offset: offset + duplicate_count, bytes })
     }
 }
