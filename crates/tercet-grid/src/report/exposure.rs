@@ -31,7 +31,11 @@ impl<'a> Exposure<'a> {
         faults.sort_by_key(|fault| fault.start);
         let mut faults_by_node = vec![Vec::new(); plan.get_node_count() as usize];
         for fault in faults {
-            fault.nodes.iter().for_each(|&node| faults_by_node[node as usize].push(fault));
+            // `kill_giver` waits for a gift. For a local node, the log also has the kill that really occurred, if any.
+            let is_estimate = fault.kind == FaultKind::KillGiver && is_planned_record(plan, fault);
+            let nodes =
+                fault.nodes.iter().filter(|&&node| !is_estimate || plan.get_machine(node) != plan.machine_index);
+            nodes.for_each(|&node| faults_by_node[node as usize].push(fault));
         }
         let recovery_time = get_recovery_time(&plan.workload);
         let lease_duration = plan.workload.override_config(tercet::Config::default())?.lease_duration;
@@ -93,6 +97,11 @@ pub fn get_recovery_time(workload: &Workload) -> Duration {
         Some(&Limit::Value(seconds)) => Duration::from_secs_f64(seconds.clamp(0.0, workload.duration_s)),
         _ => DEFAULT_RECOVERY_TIME,
     }
+}
+
+fn is_planned_record(plan: &Plan, record: &FaultRecord) -> bool {
+    let Cause::Fault(index) = record.cause else { return false };
+    !plan.faults[index].spec.external && plan.faults[index].start == record.start
 }
 
 fn is_kill(kind: FaultKind) -> bool {
