@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
 
+use super::holder::credit::CreditRank;
 use super::holder::invitation::Origin;
 use super::host::ledger::Ledger;
 use super::ids::{QueueId, ReferenceNumber};
@@ -51,8 +52,10 @@ pub(super) struct HeldTable {
     pub unconfirmed_count: usize,
     /// References that wait for the peer's `Resolve`.
     pub placeholders: BTreeMap<u64, ReferenceId>,
-    /// References that wait for credit or for the handshake.
+    /// References that wait for the handshake.
     pub blocked: Vec<ReferenceId>,
+    pub credit_waiters: BTreeMap<CreditRank, ReferenceId>,
+    pub credit_wait_count: u64,
     /// The charges of calls that were sent and have no reply.
     pub call_bytes: usize,
     /// Placeholders that this node must resolve.
@@ -71,7 +74,8 @@ pub(super) struct HostedTable {
     pub queues: BTreeMap<ReferenceNumber, QueueId>,
     pub unreleased_count: usize,
     /// Queues that wait for the peer to acknowledge replies, or for one of its handlers to finish.
-    pub blocked: Vec<QueueId>,
+    pub throttled: BTreeMap<u64, QueueId>,
+    pub throttle_count: u64,
     /// The charges of calls that are queued or running.
     pub call_bytes: usize,
     pub call_count: usize,

@@ -134,10 +134,13 @@ impl Endpoint {
         let Some(peer) = self.peers.get_mut(session) else { return };
         peer.is_scheduled = false;
         self.transport.set_awaiting(session, peer.is_awaited());
-        let (references, queues) = (std::mem::take(&mut peer.held.blocked), std::mem::take(&mut peer.hosted.blocked));
-        let streams = std::mem::take(&mut peer.streams.blocked);
+        let (references, streams) = (std::mem::take(&mut peer.held.blocked), std::mem::take(&mut peer.streams.blocked));
+        // Only the first waiters are tried. One that proceeds schedules the session again.
+        let (credit_waiter, throttled_queue) =
+            (peer.held.credit_waiters.values().next().copied(), peer.hosted.throttled.values().next().copied());
         references.into_iter().for_each(|reference| self.unblock_reference(reference));
-        queues.into_iter().for_each(|queue| self.resume_queue(queue));
+        credit_waiter.inspect(|&reference| self.schedule_reference(reference));
+        throttled_queue.inspect(|&queue| self.schedule_queue(queue));
         self.update_charge(session);
         streams.into_iter().for_each(|stream| self.unblock_stream(stream));
         self.update_idleness(session);

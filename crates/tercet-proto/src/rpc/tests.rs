@@ -222,3 +222,26 @@ fn keep_a_confirmed_gift_when_a_shutdown_interrupts_a_later_large_call() {
     network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
+
+#[test]
+fn serve_a_reference_while_others_saturate_a_limit_of_the_session() {
+    for config in [
+        Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() },
+        Config { max_concurrent_calls_per_peer: 2, ..Config::default() },
+    ] {
+        let mut network = Network::new(&config);
+        let [reference, busy_references @ ..] = [(); 9].map(|()| network.obtain_reference(CALLER, HOST));
+        for busy_reference in busy_references.repeat(200) {
+            network.endpoints[CALLER].start_call(busy_reference, create_call(vec![0; 500])).unwrap();
+        }
+        network.endpoints[CALLER].start_call(reference, create_call(vec![1; 20_000])).unwrap();
+        let has_started = (0..20).any(|_| {
+            network.take_events(HOST).into_iter().any(|event| {
+                let Event::Request(request) = event else { return false };
+                network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+                request.message.payload[0] == 1
+            })
+        });
+        assert!(has_started, "the call starves with {config:?}");
+    }
+}

@@ -14,14 +14,10 @@ use crate::{
     TraceContext,
 };
 
-/// The credit of a reference whose queue is not open, and of a session in its handshake. It is
-/// small, so that calls which wait for a fence cannot starve the calls of that fence.
-const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
-
 pub(in crate::rpc) struct Call {
     pub reference: ReferenceId,
     position: u64,
-    charge: usize,
+    pub charge: usize,
     /// Present until the call is sent, and while it is sent to a promise, which may return it.
     pub content: Option<CallContent>,
     /// The pipelined reference to the result. The call holds one handle.
@@ -150,32 +146,15 @@ impl Endpoint {
             return;
         };
         while let Some(&call) = self.references[id].unsent_calls.front() {
-            if !self.has_credit(route, call) {
-                return self.block_reference(id, route.session);
-            }
             if self.has_gift_with_unsent_calls(call) && !std::mem::replace(&mut self.calls[call].has_yielded, true) {
                 return self.schedule_reference(id);
+            }
+            if !self.request_credit(route.session, call) {
+                return;
             }
             self.pop_unsent_call(id);
             self.send_call(route, call);
         }
-    }
-
-    /// A call that exceeds a credit by itself is sent alone.
-    fn has_credit(&self, route: Route, id: CallId) -> bool {
-        let (call, peer) = (&self.calls[id], &self.peers[route.session]);
-        let reference = &self.references[call.reference];
-        let session_credit =
-            peer.info.as_ref().map_or(2 * UNOPENED_CREDIT_BYTES, |info| info.limits.max_buffered_bytes_per_peer);
-        let fits = |in_use: usize, credit: usize| in_use == 0 || in_use + call.charge <= credit;
-        if reference.status == Status::Open {
-            return fits(reference.sent_bytes, session_credit / 4) && fits(peer.held.call_bytes, session_credit);
-        }
-        // Gifts cannot be taken back from a callee that turns out not to be the host.
-        let has_gifts = call.content.as_ref().is_some_and(|content| !content.message.gifts.is_empty());
-        !(has_gifts && reference.status == Status::Promised)
-            && reference.sent_bytes + call.charge <= UNOPENED_CREDIT_BYTES
-            && fits(peer.held.call_bytes, session_credit / 2)
     }
 
     fn has_gift_with_unsent_calls(&self, id: CallId) -> bool {

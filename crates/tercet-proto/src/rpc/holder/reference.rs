@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::task::Poll;
 
+use super::credit::CreditRank;
 use super::gift::OwedGift;
 use super::invitation::Invitation;
 use crate::rpc::frame::{Frame, IssuedCertificates};
@@ -38,6 +39,8 @@ pub(in crate::rpc) struct Reference {
 
     pub owed_gifts: Vec<OwedGift>,
     pub certificates: IssuedCertificates,
+    /// Present while its next call waits for the session's credit.
+    pub credit_rank: Option<CreditRank>,
     pub awaits_capacity: bool,
     /// It is part of its route's `unconfirmed_count`.
     awaits_confirmation: bool,
@@ -144,9 +147,10 @@ impl Endpoint {
 
     pub(super) fn remove_route(&mut self, id: ReferenceId) -> Option<Route> {
         self.stop_awaiting_confirmation(id);
+        self.stop_awaiting_credit(id);
         let reference = &mut self.references[id];
         let route = reference.route.take()?;
-        (reference.sent_offset, reference.is_blocked) = (0, false);
+        reference.sent_offset = 0;
         self.peers[route.session].held.references.remove(&route.number);
         self.schedule_peer(route.session);
         Some(route)
@@ -198,6 +202,7 @@ impl Endpoint {
             self.return_credit(call);
             self.end_call(call, Err(if may_run { &unknown } else { &not_executed }.clone()));
         }
+        self.stop_awaiting_credit(id);
         while let Some(call) = self.pop_unsent_call(id) {
             self.end_call(call, Err(not_executed.clone()));
         }

@@ -48,7 +48,8 @@ pub(in crate::rpc) struct Queue {
     pub redeemed_count: u64,
     /// References in its replies that are still placeholders, and will inherit its rights.
     pub pending_gift_count: u32,
-    pub is_blocked: bool,
+    /// Its key in its session's throttled queues.
+    pub throttle_rank: Option<u64>,
     is_scheduled: bool,
     timer: Timer,
 }
@@ -150,7 +151,7 @@ impl Endpoint {
             release: None,
             redeemed_count: 0,
             pending_gift_count: 0,
-            is_blocked: false,
+            throttle_rank: None,
             is_scheduled: false,
             timer: Timer::default(),
         }));
@@ -220,6 +221,7 @@ impl Endpoint {
             self.send_frame(session, &frame);
         }
         self.discard_calls(id, 0);
+        self.stop_throttling(id);
         self.detach_fork(id);
         self.schedule_queue(id);
     }
@@ -227,13 +229,6 @@ impl Endpoint {
     pub(in crate::rpc) fn schedule_queue(&mut self, id: QueueId) {
         if !std::mem::replace(&mut self.queues[id].is_scheduled, true) {
             self.tasks.push_back(Task::AdvanceQueue(id));
-        }
-    }
-
-    pub(in crate::rpc) fn resume_queue(&mut self, id: QueueId) {
-        if let Some(queue) = self.queues.get_mut(id) {
-            queue.is_blocked = false;
-            self.schedule_queue(id);
         }
     }
 

@@ -200,15 +200,11 @@ impl Endpoint {
             && queue.blocking_position.is_none()
             && queue.calls.front().is_some_and(|call| call.payload_stream.is_none());
         let (Some(object), true) = (queue.object, is_ready) else { return };
-        let is_throttled = self.is_throttled(queue.session);
-        let queue = &mut self.queues[id];
-        let peer = &mut self.peers[queue.session];
-        if is_throttled {
-            if !std::mem::replace(&mut queue.is_blocked, true) {
-                peer.hosted.blocked.push(id);
-            }
+        if self.throttle_queue(id) {
             return;
         }
+        let queue = &mut self.queues[id];
+        let peer = &mut self.peers[queue.session];
         let Some(QueuedCall { running, trace, message, made_at, is_cancelled, .. }) = queue.calls.pop_front() else {
             return;
         };
@@ -225,6 +221,27 @@ impl Endpoint {
         let request = Request { id, object, caller: peer.node_id, method, message, deadline, is_cancelled, trace };
         self.events.push_back(Event::Request(request));
         self.counters().calls_handled += 1;
+    }
+
+    /// Returns whether the queue must wait. Throttled queues take turns.
+    fn throttle_queue(&mut self, id: QueueId) -> bool {
+        let (is_throttled, queue) = (self.is_throttled(self.queues[id].session), &mut self.queues[id]);
+        let table = &mut self.peers[queue.session].hosted;
+        if !is_throttled && table.throttled.values().next().is_none_or(|&first| first == id) {
+            self.stop_throttling(id);
+            return false;
+        }
+        table.throttle_count += 1;
+        table.throttled.insert(*queue.throttle_rank.get_or_insert(table.throttle_count), id);
+        true
+    }
+
+    pub(super) fn stop_throttling(&mut self, id: QueueId) {
+        if let Some(rank) = self.queues[id].throttle_rank.take() {
+            let session = self.queues[id].session;
+            self.peers[session].hosted.throttled.remove(&rank);
+            self.schedule_peer(session);
+        }
     }
 
     /// Whether the session has too many running handlers or unacknowledged replies.
