@@ -140,16 +140,19 @@ impl UntypedCall {
         let trace = observation.as_ref().and_then(|observation| observation.encode_trace_context());
         let arguments =
             arguments.and_then(|arguments| arguments.check_holder(node)).map_err(RejectReason::InvalidArguments);
-        let started = arguments.and_then(|mut arguments| {
-            let started = node.shared().update(|state| {
-                let message = arguments.take_message(&mut state.endpoint);
+        let mut attachments = None;
+        let started = arguments.and_then(|arguments| {
+            node.shared().update(|state| {
+                let message;
+                (message, attachments) = arguments.into_message(&mut state.endpoint);
                 let call = OutgoingCall { method, message, timeout: None, returns_reference, trace };
                 let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
                 Ok((state.calls.insert(id), pipelined))
-            });
-            arguments.start_streams(node.shared());
-            started
+            })
         });
+        if let Some(attachments) = attachments {
+            attachments.start_streams(node.shared());
+        }
 
         let mut call = Self { node: node.clone(), slot_index: None, refusal: None, pipelined: None, observation };
         match started {

@@ -32,6 +32,7 @@ pub(crate) struct HostedObject {
 }
 
 impl HostedObject {
+    #[inline]
     pub(crate) fn dispatch(&self, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
         if call.method != DESCRIBE_METHOD {
             return self.object.clone().dispatch(call);
@@ -101,6 +102,8 @@ impl Handler {
 /// Encodes a handler's result. Calls that were pipelined on it fail unless `is_pipeline_target` is true.
 pub(crate) fn encode_result(result: &impl Serialize, is_pipeline_target: bool) -> HandlerResult {
     let mut encoded = Encoded::new(result).map_err(RequestError::InvalidResult)?;
-    encoded.is_pipeline_target = is_pipeline_target;
+    if let Some(attachments) = &mut encoded.attachments {
+        attachments.is_pipeline_target = is_pipeline_target;
+    }
     Ok(encoded)
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
-use crate::payload::attachment::{Attachment, IncomingTables};
+use crate::payload::attachment::Attachment;
 use crate::payload::decode_payload;
 use crate::{ByteStream, Reference};
 
@@ -71,7 +71,7 @@ impl Value {
     /// # Ok::<_, tercet::DecodeError>(())
     /// ```
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
-        decode_payload(payload, IncomingTables::default()).map_err(DecodeError)
+        decode_payload(payload, None).map_err(DecodeError)
     }
 }
 

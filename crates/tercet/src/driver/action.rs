@@ -44,6 +44,7 @@ impl Notification {
     }
 }
 
+#[inline]
 pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Action> {
     let notification = match event {
         Event::Request(request) => {

@@ -11,7 +11,7 @@ use super::action::{Action, convert_event};
 use super::request::{Reply, start_request};
 use crate::Node;
 use crate::node::WeakNode;
-use crate::payload::{Encoded, Received};
+use crate::payload::{Attachments, Received};
 use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
@@ -24,8 +24,8 @@ pub(super) struct Dispatcher {
     actions: Vec<Action>,
     /// Replies of inline handlers. They are submitted with the next acquisition of the lock.
     replies: Vec<Reply>,
-    /// Submitted results, whose references must be dropped without the lock.
-    submitted: Vec<Encoded>,
+    /// The references and streams of submitted replies, which must be dropped without the lock.
+    submitted: Vec<Attachments>,
     /// How often to let other tasks run before sending.
     yield_count: usize,
 }
@@ -61,7 +61,11 @@ impl Dispatcher {
         let mut is_finished = false;
         while !is_finished {
             let (mut state, now) = self.shared.lock_and_set_time();
-            self.submitted.extend(self.replies.drain(..).filter_map(|reply| reply.submit(&mut state)));
+            for reply in self.replies.drain(..) {
+                if let Some(attachments) = reply.submit(&mut state) {
+                    self.submitted.push(*attachments);
+                }
+            }
             state.driver_waker = None;
             state.is_dirty = now > *slice_end.get_or_insert(now + TIME_SLICE);
             if !state.is_dirty {
@@ -70,7 +74,7 @@ impl Dispatcher {
             drop(state);
 
             is_finished = self.actions.is_empty();
-            self.submitted.drain(..).for_each(|result| result.start_streams(&self.shared));
+            self.submitted.drain(..).for_each(|attachments| attachments.start_streams(&self.shared));
             if !is_finished {
                 let node = node.get_or_insert_with(|| self.node.upgrade());
                 self.run_actions(node);
@@ -82,7 +86,9 @@ impl Dispatcher {
         for action in self.actions.drain(..) {
             match action {
                 Action::Start(request, object) => {
-                    self.replies.extend(start_request(node, request, object, self.is_multi_threaded));
+                    if let Some(reply) = start_request(node, request, object, self.is_multi_threaded) {
+                        self.replies.push(reply);
+                    }
                 }
                 Action::DiscardReply(message) => drop(Received::new(node, message)),
                 Action::Notify(notification) => notification.deliver(&self.shared),
@@ -100,7 +106,9 @@ fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &m
         }
         let Some(event) = state.endpoint.poll_event() else { return };
         *yield_count = count_yields(&event).max(*yield_count);
-        actions.extend(convert_event(state, event));
+        if let Some(action) = convert_event(state, event) {
+            actions.push(action);
+        }
     }
 }
 

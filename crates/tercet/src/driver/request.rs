@@ -15,7 +15,7 @@ use tercet_proto::{Request, RequestId};
 use tokio_util::sync::CancellationToken;
 
 use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, IncomingCall};
-use crate::payload::{Encoded, Received};
+use crate::payload::{Attachments, Received};
 use crate::shared::State;
 use crate::telemetry::Observation;
 use crate::{Node, RequestError};
@@ -30,28 +30,29 @@ pub(super) struct Reply {
 
 impl Reply {
     /// Finishes the request. The caller must start the returned value's streams after it releases the lock.
-    pub(super) fn submit(self, state: &mut State) -> Option<Encoded> {
-        let (message, encoded) = match self.result {
-            Ok(mut encoded) => {
-                let message = encoded.take_message(&mut state.endpoint);
-                if !encoded.is_pipeline_target && !message.references.is_empty() {
-                    state.endpoint.fail_pipeline(self.id);
-                }
-                (Ok(message), Some(encoded))
+    #[inline]
+    pub(super) fn submit(self, state: &mut State) -> Option<Box<Attachments>> {
+        let (message, attachments) = match self.result {
+            Ok(encoded) => encoded.into_message(&mut state.endpoint),
+            Err(error) => {
+                state.endpoint.finish_request(self.id, Err(error));
+                return None;
             }
-            Err(error) => (Err(error), None),
         };
-        state.endpoint.finish_request(self.id, message);
-        encoded
+        if !message.references.is_empty() && attachments.as_ref().is_some_and(|value| !value.is_pipeline_target) {
+            state.endpoint.fail_pipeline(self.id);
+        }
+        state.endpoint.finish_request(self.id, Ok(message));
+        attachments
     }
 
     fn send(self, node: &Node) {
-        let encoded = node.shared().update(|state| {
+        let attachments = node.shared().update(|state| {
             state.cancellations.remove(&self.id);
             self.submit(state)
         });
-        if let Some(encoded) = encoded {
-            encoded.start_streams(node.shared());
+        if let Some(attachments) = attachments {
+            attachments.start_streams(node.shared());
         }
     }
 }

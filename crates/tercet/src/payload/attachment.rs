@@ -8,40 +8,45 @@ use std::thread::LocalKey;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_bytes::ByteArray;
+use tercet_proto::{ReferenceId, StreamId};
 
-use crate::stream::Source;
-use crate::{ByteStream, Reference, Value};
+use super::Attachments;
+use crate::{ByteStream, Node, Reference, Value};
 
 const REFERENCE_TYPE: i8 = 1;
 const STREAM_TYPE: i8 = 2;
 
 thread_local! {
-    static OUTGOING: RefCell<Option<OutgoingTables>> = const { RefCell::new(None) };
-    static INCOMING: RefCell<Option<IncomingTables>> = const { RefCell::new(None) };
+    /// Present while a message is being encoded. Its first reference or stream allocates the inner value.
+    static OUTGOING: RefCell<Option<Option<Box<Attachments>>>> = const { RefCell::new(None) };
+    static INCOMING: RefCell<Option<Box<IncomingTables>>> = const { RefCell::new(None) };
 }
 
-#[derive(Default)]
-pub(super) struct OutgoingTables {
-    pub references: Vec<Reference>,
-    pub sources: Vec<Source>,
-}
-
-#[derive(Default)]
 pub(crate) struct IncomingTables {
-    pub references: Vec<Reference>,
-    pub streams: Vec<Option<ByteStream>>,
+    references: Vec<Reference>,
+    streams: Vec<Option<ByteStream>>,
+}
+
+impl IncomingTables {
+    pub(super) fn new(node: &Node, references: &[ReferenceId], streams: &[StreamId]) -> Box<Self> {
+        Box::new(Self {
+            references: references.iter().map(|&id| Reference::new(node, id)).collect(),
+            streams: streams.iter().map(|&id| Some(ByteStream::new_incoming(node, id))).collect(),
+        })
+    }
 }
 
 /// Runs `serialize`, and returns the references and streams that it visited.
-pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, OutgoingTables) {
-    let _scope = Scope::enter(&OUTGOING, OutgoingTables::default());
-    (serialize(), OUTGOING.take().unwrap_or_default())
+#[inline]
+pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, Option<Box<Attachments>>) {
+    let _scope = Scope::enter(&OUTGOING, None);
+    (serialize(), OUTGOING.take().flatten())
 }
 
 /// Runs `deserialize` with access to `tables`.
-pub(super) fn provide<T>(tables: IncomingTables, deserialize: impl FnOnce() -> T) -> T {
-    let is_empty = tables.references.is_empty() && tables.streams.is_empty();
-    let _scope = (!is_empty).then(|| Scope::enter(&INCOMING, tables));
+#[inline]
+pub(super) fn provide<T>(tables: Option<Box<IncomingTables>>, deserialize: impl FnOnce() -> T) -> T {
+    let _scope = tables.map(|tables| Scope::enter(&INCOMING, tables));
     deserialize()
 }
 
@@ -103,11 +108,11 @@ impl Attachment {
 fn serialize_attachment<S: Serializer>(
     serializer: S,
     extension_type: i8,
-    insert: impl FnOnce(&mut OutgoingTables) -> Result<usize, &'static str>,
+    insert: impl FnOnce(&mut Attachments) -> Result<usize, &'static str>,
 ) -> Result<S::Ok, S::Error> {
     const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call; \
         use `issue_certificate` to store a reference";
-    let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?));
+    let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?.get_or_insert_default()));
     let index = u32::try_from(index.map_err(ser::Error::custom)?).map_err(ser::Error::custom)?;
     Extension(Attachment((extension_type, ByteArray::new(index.to_be_bytes())))).serialize(serializer)
 }

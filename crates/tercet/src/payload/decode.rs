@@ -7,7 +7,10 @@ use serde::de::DeserializeOwned;
 use super::attachment::{self, IncomingTables};
 use super::structure::validate_structure;
 
-pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8], tables: IncomingTables) -> Result<T, String> {
+pub(crate) fn decode_payload<T: DeserializeOwned>(
+    payload: &[u8],
+    tables: Option<Box<IncomingTables>>,
+) -> Result<T, String> {
     validate_structure(payload).map_err(|error| error.to_string())?;
     attachment::provide(tables, || rmp_serde::from_slice(payload).map_err(|error| explain_error::<T>(payload, error)))
 }

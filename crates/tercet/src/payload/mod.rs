@@ -10,59 +10,83 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 
-use self::attachment::{IncomingTables, OutgoingTables};
+use self::attachment::IncomingTables;
 pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{ByteStream, Node, Reference};
+use crate::{Node, Reference};
 
 /// Avoids reallocation for typical small calls.
 const INITIAL_PAYLOAD_CAPACITY: usize = 128;
 
-/// An encoded value. Its references stay alive until it is dropped, which must happen without the node's lock.
-#[derive(Default)]
+/// An encoded value.
 pub struct Encoded {
     payload: Vec<u8>,
-    references: Vec<Reference>,
-    sources: Vec<Source>,
-    stream_ids: Vec<StreamId>,
-    /// Whether this is a result whose first reference receives pipelined calls. They must not reach, for example, a
-    /// reference inside an `Err`.
-    pub(crate) is_pipeline_target: bool,
+    /// Most messages have none, and then move and drop only their payload.
+    pub(crate) attachments: Option<Box<Attachments>>,
 }
 
 impl Encoded {
+    #[inline]
     pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
         let mut payload = Vec::with_capacity(INITIAL_PAYLOAD_CAPACITY);
-        let (result, OutgoingTables { references, sources }) =
-            attachment::collect(|| rmp_serde::encode::write_named(&mut payload, value));
+        let (result, attachments) = attachment::collect(|| rmp_serde::encode::write_named(&mut payload, value));
         result.map_err(|error| error.to_string())?;
-        Ok(Self { payload, references, sources, ..Self::default() })
+        Ok(Self { payload, attachments })
     }
 
     /// Fails unless `node` holds every reference.
+    #[inline]
     pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
-        if let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) {
-            let holder = reference.node().id();
-            return Err(format!("a reference belongs to another `Node` ({holder}); only its holder can pass it on"));
+        if let Some(attachments) = &self.attachments {
+            attachments.check_holder(node)?;
         }
         Ok(self)
     }
 
-    /// Moves the payload into a message. [`Self::start_streams`] must follow.
-    pub(crate) fn take_message(&mut self, endpoint: &mut Endpoint) -> OutgoingMessage {
-        self.stream_ids.extend(self.sources.iter().map(|_| endpoint.create_stream()));
-        OutgoingMessage {
-            payload: std::mem::take(&mut self.payload),
-            references: self.references.iter().map(Reference::to_gift).collect(),
-            streams: self.stream_ids.clone(),
+    /// Returns the message. [`Attachments::start_streams`] must follow, without the node's lock.
+    #[inline]
+    pub(crate) fn into_message(mut self, endpoint: &mut Endpoint) -> (OutgoingMessage, Option<Box<Attachments>>) {
+        let mut message = OutgoingMessage { payload: self.payload, ..OutgoingMessage::default() };
+        if let Some(attachments) = &mut self.attachments {
+            attachments.add_to_message(&mut message, endpoint);
         }
+        (message, self.attachments)
     }
+}
 
+/// The references and streams of an encoded value. They must be dropped without the node's lock.
+#[derive(Default)]
+pub(crate) struct Attachments {
+    references: Vec<Reference>,
+    sources: Vec<Source>,
+    stream_ids: Vec<StreamId>,
+    /// Whether the value is a result whose first reference receives pipelined calls. They must not reach, for example,
+    /// a reference inside an `Err`.
+    pub is_pipeline_target: bool,
+}
+
+impl Attachments {
     pub(crate) fn start_streams(self, shared: &Arc<Shared>) {
         for (id, source) in self.stream_ids.into_iter().zip(self.sources) {
             spawn_sender(shared, id, source);
         }
+    }
+
+    fn check_holder(&self, node: &Node) -> Result<(), String> {
+        let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) else {
+            return Ok(());
+        };
+        Err(format!(
+            "a reference belongs to another `Node` ({}); only its holder can pass it on",
+            reference.node().id()
+        ))
+    }
+
+    fn add_to_message(&mut self, message: &mut OutgoingMessage, endpoint: &mut Endpoint) {
+        self.stream_ids = self.sources.iter().map(|_| endpoint.create_stream()).collect();
+        message.streams = self.stream_ids.clone();
+        message.references = self.references.iter().map(Reference::to_gift).collect();
     }
 }
 
@@ -70,19 +94,18 @@ impl Encoded {
 #[derive(Default)]
 pub(crate) struct Received {
     payload: Vec<u8>,
-    tables: IncomingTables,
+    tables: Option<Box<IncomingTables>>,
 }
 
 impl Received {
-    pub(crate) fn new(node: &Node, message: IncomingMessage) -> Self {
-        let tables = IncomingTables {
-            references: message.references.iter().map(|&id| Reference::new(node, id)).collect(),
-            streams: message.streams.iter().map(|&id| Some(ByteStream::new_incoming(node, id))).collect(),
-        };
-        Self { payload: message.payload, tables }
+    #[inline]
+    pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams }: IncomingMessage) -> Self {
+        let has_tables = !references.is_empty() || !streams.is_empty();
+        Self { payload, tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
     }
 
     /// Decodes the payload, and releases the references and streams that `T` has no field for.
+    #[inline]
     pub(crate) fn decode<T: DeserializeOwned>(self) -> Result<T, String> {
         decode_payload(&self.payload, self.tables)
     }

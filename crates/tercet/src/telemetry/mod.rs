@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use metrics::Histogram;
 use tracing::field::{Empty, display};
+use tracing::level_filters::LevelFilter;
 use tracing::{Instrument, Span, debug_span};
 
 pub(crate) use self::recording::{Histograms, spawn_metrics_task};
@@ -33,7 +34,7 @@ macro_rules! create_span {
 impl Observation {
     pub(crate) fn start_call(node: &Node, method: &str) -> Option<Box<Self>> {
         let histogram = node.shared().settings.histograms.as_ref().map(|histograms| &histograms.call_duration);
-        Self::start(create_span!("call", method), TraceContext::current(), histogram)
+        Self::start(|| create_span!("call", method), TraceContext::current(), histogram)
     }
 
     pub(crate) fn start_handler(
@@ -43,12 +44,22 @@ impl Observation {
         parent: Option<&tercet_proto::TraceContext>,
     ) -> Option<Box<Self>> {
         let histogram = node.shared().settings.histograms.as_ref().map(|histograms| &histograms.handler_duration);
-        Self::start(create_span!("handler", method, %caller), parent.and_then(TraceContext::decode), histogram)
+        Self::start(|| create_span!("handler", method, %caller), parent.and_then(TraceContext::decode), histogram)
     }
 
     #[inline]
-    fn start(span: Span, parent: Option<TraceContext>, histogram: Option<&Histogram>) -> Option<Box<Self>> {
-        if span.is_disabled() && parent.is_none() && histogram.is_none() {
+    fn start(
+        create_span: impl FnOnce() -> Span,
+        parent: Option<TraceContext>,
+        histogram: Option<&Histogram>,
+    ) -> Option<Box<Self>> {
+        let needs_span = parent.is_none() && histogram.is_none();
+        // Even a disabled span costs about 150 instructions if a dependency enables the `log` feature of `tracing`.
+        if needs_span && LevelFilter::current() < LevelFilter::DEBUG {
+            return None;
+        }
+        let span = create_span();
+        if needs_span && span.is_disabled() {
             return None;
         }
         // A node that records no span passes its parent on, so that the trace has no gap.
