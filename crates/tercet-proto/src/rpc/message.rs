@@ -64,10 +64,15 @@ impl Endpoint {
     }
 
     /// Takes the fence of each gift.
+    #[inline]
     pub(super) fn prepare_message(&mut self, message: OutgoingMessage) -> PreparedMessage {
         let OutgoingMessage { payload, references, streams } = message;
         streams.iter().for_each(|&stream| self.attach_stream(stream));
-        PreparedMessage { payload, gifts: references.into_iter().map(|gift| self.fence_gift(gift)).collect(), streams }
+        let mut gifts = Vec::new();
+        if !references.is_empty() {
+            gifts.extend(references.into_iter().map(|gift| self.fence_gift(gift)));
+        }
+        PreparedMessage { payload, gifts, streams }
     }
 
     pub(super) fn discard_prepared_message(&mut self, message: PreparedMessage, error: &StreamError) {

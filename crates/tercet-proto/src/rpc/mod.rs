@@ -37,7 +37,9 @@ use self::holder::reference::{Evidence, Reference};
 use self::holder::revoker::Revoker;
 use self::host::publication::Publication;
 use self::host::queue::{Object, Queue};
+use self::host::request::{QueuedCall, RunningCall};
 use self::host::rights::{RevocationIndex, RevokerName};
+use self::host::spare::SpareBuffers;
 use self::ids::QueueId;
 use self::peer::{Peer, Peers};
 use self::quota::Quotas;
@@ -78,6 +80,8 @@ pub struct Endpoint {
     objects: SlotMap<ObjectKey, Object>,
     object_count: u64,
     queues: SlotMap<QueueId, Box<Queue>>,
+    spare_calls: SpareBuffers<QueuedCall>,
+    spare_running_calls: SpareBuffers<RunningCall>,
     publications: BTreeMap<Tag, Publication>,
     revocation_index: RevocationIndex,
     unconfirmed_revocations: Vec<RevokerName>,
@@ -149,6 +153,8 @@ impl Endpoint {
             objects: SlotMap::default(),
             object_count: 0,
             queues: SlotMap::default(),
+            spare_calls: SpareBuffers::new(),
+            spare_running_calls: SpareBuffers::new(),
             publications: BTreeMap::new(),
             revocation_index: RevocationIndex::default(),
             unconfirmed_revocations: Vec::new(),

@@ -6,5 +6,6 @@ pub(super) mod publication;
 pub(super) mod queue;
 mod redemption;
 mod reply;
-mod request;
+pub(super) mod request;
 pub(super) mod rights;
+pub(super) mod spare;

@@ -267,7 +267,8 @@ impl Endpoint {
             return;
         }
         // An idle queue keeps no buffers.
-        (queue.calls, queue.running_calls) = (VecDeque::new(), VecDeque::new());
+        self.spare_calls.reclaim(&mut queue.calls);
+        self.spare_running_calls.reclaim(&mut queue.running_calls);
         if queue.release.is_some() && retention.is_none() && queue.pending_gift_count == 0 {
             self.remove_queue(id);
         } else if is_broken {

@@ -19,7 +19,7 @@ use crate::{
 /// A session may have this much unacknowledged even when the node is short of memory.
 const MIN_REPLY_BACKLOG_BYTES: usize = 16 * KIB;
 
-pub(super) struct QueuedCall {
+pub(in crate::rpc) struct QueuedCall {
     pub running: RunningCall,
     trace: Option<Box<TraceContext>>,
     message: IncomingMessage,
@@ -31,7 +31,7 @@ pub(super) struct QueuedCall {
 }
 
 /// What the host keeps of a call until it replies.
-pub(super) struct RunningCall {
+pub(in crate::rpc) struct RunningCall {
     pub position: u64,
     pub method: MethodName,
     pub charge: usize,
@@ -129,7 +129,7 @@ impl Endpoint {
         };
         let made_at = Time::ZERO + (self.now() - Time::ZERO).saturating_sub(elapsed);
         let call = QueuedCall { running, trace, message, payload_stream, made_at, is_cancelled: false };
-        self.queues[id.queue].calls.push_back(call);
+        self.spare_calls.supply(&mut self.queues[id.queue].calls).push_back(call);
     }
 
     pub(super) fn create_stream_terms(&self, id: QueueId, timeout: Duration) -> StreamTerms {
@@ -212,7 +212,7 @@ impl Endpoint {
         let deadline = running.streams.is_empty().then(|| made_at + running.timeout);
         peer.hosted.running_count += 1;
         queue.blocking_position = Some(running.position);
-        queue.running_calls.push_back(running);
+        self.spare_running_calls.supply(&mut queue.running_calls).push_back(running);
         // A pipelined call arrives before its queue's grant is known.
         if let Err(reason) = queue.rights.grant.check_method(&method) {
             self.answer_request(id, Err(CallError::NotExecuted(reason)));
