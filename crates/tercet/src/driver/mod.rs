@@ -9,6 +9,7 @@ mod datagram;
 mod dispatch;
 mod listener;
 mod request;
+mod udp;
 
 use std::future::poll_fn;
 use std::net::IpAddr;
