@@ -7,7 +7,7 @@ use std::{
     cell::Cell,
     hint::black_box,
     io::{self, IoSlice, IoSliceMut},
-    net::SocketAddr,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     os::fd::AsRawFd,
     time::Duration,
 };
@@ -18,7 +18,10 @@ use aws_lc_rs::{
     error::Unspecified,
 };
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmmsg, setsockopt, sockopt};
-use tokio::{io::Interest, net::UdpSocket, time::timeout};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    time::timeout,
+};
 
 use super::{Client, Network, Operation, System, cipher::Cipher};
 use crate::pattern;
@@ -30,29 +33,27 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TRANSMISSIONS: usize = 10;
 
 pub struct UdpClient {
-    socket: UdpSocket,
+    socket: AsyncFd<UdpSocket>,
     cipher: Cipher,
     /// The first 8 bytes of each plaintext. The number 0 marks a first contact.
     sequence_number: Cell<u64>,
 }
 
 pub fn start_host(network: Network) -> Result<SocketAddr> {
-    let socket = std::net::UdpSocket::bind((network.bind_ip, 0))?;
-    socket.set_nonblocking(true)?;
+    let socket = bind_socket(network.bind_ip)?;
     setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
-    let address = network.translate_address(socket.local_addr()?);
-    let socket = UdpSocket::from_std(socket)?;
+    let address = network.translate_address(socket.get_ref().local_addr()?);
     tokio::task::spawn_local(async move { serve_datagrams(socket).await.expect("serving datagrams failed") });
     Ok(address)
 }
 
-async fn serve_datagrams(socket: UdpSocket) -> Result<()> {
+async fn serve_datagrams(socket: AsyncFd<UdpSocket>) -> Result<()> {
     let cipher = Cipher::new()?;
     let [mut requests, mut replies] = [[[0; DATAGRAM_BYTES]; BATCH_SIZE]; 2];
     let [mut receive_headers, mut send_headers] =
         [(); 2].map(|()| MultiHeaders::<SockaddrIn>::preallocate(BATCH_SIZE, None));
     loop {
-        let receive_batch = || -> io::Result<(Vec<_>, Vec<_>)> {
+        let receive_batch = |socket: &UdpSocket| -> io::Result<(Vec<_>, Vec<_>)> {
             let mut slices = requests.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
             let messages = recvmmsg(socket.as_raw_fd(), &mut receive_headers, &mut slices, MsgFlags::empty(), None)?;
             Ok(messages.map(|message| (message.bytes, message.address)).unzip())
@@ -73,8 +74,8 @@ async fn serve_datagrams(socket: UdpSocket) -> Result<()> {
 
 impl UdpClient {
     pub async fn bind(host_address: SocketAddr) -> Result<Self> {
-        let socket = UdpSocket::bind((Network::LOOPBACK.bind_ip, 0)).await?;
-        socket.connect(host_address).await?;
+        let socket = bind_socket(Ipv4Addr::LOCALHOST)?;
+        socket.get_ref().connect(host_address)?;
         Ok(Self { socket, cipher: Cipher::new()?, sequence_number: Cell::new(0) })
     }
 
@@ -82,7 +83,7 @@ impl UdpClient {
     async fn receive_reply(&self, header: &[u8]) -> Result<Vec<u8>> {
         let mut buffer = [0; DATAGRAM_BYTES];
         loop {
-            let length = self.socket.recv(&mut buffer).await?;
+            let length = self.socket.async_io(Interest::READABLE, |socket| socket.recv(&mut buffer)).await?;
             if let Some(payload) = self.cipher.open_record(&mut buffer[..length])?.strip_prefix(header) {
                 return Ok(payload.to_vec());
             }
@@ -94,7 +95,7 @@ impl UdpClient {
         let mut buffer = [0; DATAGRAM_BYTES];
         let length = self.cipher.seal_record(&[&header, payload].concat(), &mut buffer)?;
         for _ in 0..MAX_TRANSMISSIONS {
-            self.socket.send(&buffer[..length]).await?;
+            self.socket.get_ref().send(&buffer[..length])?;
             if let Ok(reply) = timeout(RETRANSMISSION_TIMEOUT, self.receive_reply(&header)).await {
                 return reply;
             }
@@ -115,6 +116,14 @@ impl Client for UdpClient {
         let Operation::Echo { byte_count } = operation else { return Err(operation.reject(System::UdpFloor)) };
         pattern::check_echo(call_id, byte_count, async |payload| self.echo_payload(&payload).await).await
     }
+}
+
+/// Registers the socket only for reading, so that a send causes no readiness event.
+#[allow(deprecated, reason = "`with_interest` is unsound only for types that do not own their descriptor")]
+fn bind_socket(ip: Ipv4Addr) -> io::Result<AsyncFd<UdpSocket>> {
+    let socket = UdpSocket::bind((ip, 0))?;
+    socket.set_nonblocking(true)?;
+    AsyncFd::with_interest(socket, Interest::READABLE)
 }
 
 fn perform_key_exchange() -> Result<(), Unspecified> {

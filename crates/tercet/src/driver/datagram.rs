@@ -42,17 +42,19 @@ impl DatagramSocket {
         })
     }
 
-    /// Ready when there are datagrams to receive, or when blocked datagrams can be sent.
+    /// Ready when there are datagrams to receive.
     pub(super) fn poll_ready(&self, context: &mut Context<'_>) -> Poll<()> {
-        if !self.unsent.transmits.is_empty() && self.udp.socket.poll_send_ready(context).is_ready() {
-            return Poll::Ready(());
-        }
-        self.udp.socket.poll_recv_ready(context).map(drop)
+        self.udp.socket.poll_read_ready(context).map(drop)
+    }
+
+    /// Whether datagrams wait for room in the socket's send buffer.
+    pub(super) fn is_send_blocked(&self) -> bool {
+        !self.unsent.transmits.is_empty()
     }
 
     /// Passes one batch of datagrams to the endpoint, and returns whether the socket may have more.
     pub(super) fn receive_batch(&self, shared: &Shared) -> bool {
-        let result = self.udp.socket.try_io(Interest::READABLE, || {
+        let result = self.udp.socket.try_io(Interest::READABLE, |_| {
             let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_into(buffer, shared))?;
             // A partial batch shows that the socket is empty, without another system call.
             if slot_count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }

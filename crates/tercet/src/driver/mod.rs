@@ -38,6 +38,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
+const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// Starts the tasks of `node`.
 pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
@@ -139,7 +140,11 @@ impl Driver {
         }
         let drain_deadline = self.advance_shutdown(&mut state);
         let handshake = state.endpoint.poll_handshake();
-        let deadline = state.endpoint.poll_timeout().into_iter().chain(drain_deadline).min();
+        let deadline = if self.socket.is_send_blocked() {
+            Some(state.time + SEND_RETRY_DELAY)
+        } else {
+            state.endpoint.poll_timeout().into_iter().chain(drain_deadline).min()
+        };
         // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
         self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
         state.is_dirty |= self.expired_deadline.is_some();

@@ -1,30 +1,36 @@
 //! System calls on the node's UDP socket, each for a batch of datagrams.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::Socket;
 use tercet_proto::Transmit;
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
 
 pub(super) struct BatchSocket {
-    pub socket: UdpSocket,
+    /// Registered only for reading, because the kernel would report it as writable after every datagram.
+    pub socket: AsyncFd<UdpSocket>,
     offload: UdpSocketState,
     is_ipv6: bool,
 }
 
 impl BatchSocket {
+    #[allow(deprecated, reason = "`with_interest` is unsound only for types that do not own their descriptor")]
     pub(super) fn new(socket: Socket, buffer_bytes: usize) -> io::Result<Self> {
         // Linux clamps these sizes to its limits, and other systems refuse them. Either way the default size works.
         _ = socket.set_recv_buffer_size(buffer_bytes);
         _ = socket.set_send_buffer_size(buffer_bytes);
-        let socket = UdpSocket::from_std(socket.into())?;
+        let socket = UdpSocket::from(socket);
         let offload = UdpSocketState::new((&socket).into())?;
         #[cfg(target_os = "linux")]
         disable_unused_metadata(&socket);
-        Ok(Self { offload, is_ipv6: socket.local_addr()?.is_ipv6(), socket })
+        Ok(Self {
+            offload,
+            is_ipv6: socket.local_addr()?.is_ipv6(),
+            socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
+        })
     }
 
     pub(super) fn max_segments(&self) -> usize {
@@ -38,16 +44,7 @@ impl BatchSocket {
     /// Sends a prefix of `transmits`, whose bytes are consecutive in `contents`, and returns its length. The length is
     /// zero only if the socket's send buffer is full.
     pub(super) fn send_prefix(&self, transmits: &[Transmit], contents: &[u8]) -> usize {
-        let result = self.socket.try_io(Interest::WRITABLE, || {
-            #[cfg(target_os = "linux")]
-            if let count @ 2.. =
-                transmits.iter().take_while(|transmit| transmit.length <= transmit.segment_size).count()
-            {
-                return self.send_single_datagrams(&transmits[..count], contents);
-            }
-            self.send_segments(&transmits[0], contents).map(|()| 1)
-        });
-        result.unwrap_or_else(|error| {
+        self.try_send_prefix(transmits, contents).unwrap_or_else(|error| {
             if error.kind() == io::ErrorKind::WouldBlock {
                 return 0;
             }
@@ -55,6 +52,14 @@ impl BatchSocket {
             tracing::debug!(destination = %transmits[0].destination, %error, "cannot send datagram");
             1
         })
+    }
+
+    fn try_send_prefix(&self, transmits: &[Transmit], contents: &[u8]) -> io::Result<usize> {
+        #[cfg(target_os = "linux")]
+        if let count @ 2.. = transmits.iter().take_while(|transmit| transmit.length <= transmit.segment_size).count() {
+            return self.send_single_datagrams(&transmits[..count], contents);
+        }
+        self.send_segments(&transmits[0], contents).map(|()| 1)
     }
 
     fn send_segments(&self, transmit: &Transmit, contents: &[u8]) -> io::Result<()> {
