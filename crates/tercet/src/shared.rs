@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
     pub runtime: Handle,
+    /// The number of worker threads of `runtime`.
+    pub thread_count: usize,
     /// Cancelled when the driver has closed the node's sockets.
     pub stopped: CancellationToken,
 }
@@ -55,6 +57,7 @@ pub(crate) struct State {
     pub cancellations: FxHashMap<RequestId, CancellationToken>,
     /// The requests that were moved to a task whose handler has not started.
     pub offloaded_request_count: usize,
+    pub handshake_task_count: usize,
     pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
     pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
@@ -87,6 +90,7 @@ impl Shared {
             objects: SecondaryMap::new(),
             cancellations: FxHashMap::default(),
             offloaded_request_count: 0,
+            handshake_task_count: 0,
             reference_waiters: FxHashMap::default(),
             stream_wakers: FxHashMap::default(),
             revocations: FxHashMap::default(),
@@ -100,6 +104,7 @@ impl Shared {
             settings,
             accept_ready: Notify::new(),
             runtime: Handle::current(),
+            thread_count: Handle::current().metrics().num_workers(),
             stopped: CancellationToken::new(),
         }
     }

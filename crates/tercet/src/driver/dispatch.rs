@@ -5,7 +5,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tercet_proto::{Event, Request};
-use tokio::runtime::RuntimeFlavor;
 
 use super::action::{Action, convert_event};
 use super::request::{Reply, start_request};
@@ -35,7 +34,7 @@ impl Dispatcher {
         Self {
             shared: node.shared().clone(),
             node: node.downgrade(),
-            is_multi_threaded: node.shared().runtime.runtime_flavor() != RuntimeFlavor::CurrentThread,
+            is_multi_threaded: node.shared().thread_count > 1,
             actions: Vec::new(),
             replies: Vec::new(),
             submitted: Vec::new(),

@@ -1,12 +1,14 @@
 //! The task that connects a node's endpoint to sockets, timers and handlers.
 //!
 //! Each iteration receives datagrams, runs handlers, sends datagrams and performs at most one handshake. An idle driver
-//! waits without periodic wake-ups. TCP connections have tasks of their own.
+//! waits without periodic wake-ups. TCP connections have tasks of their own, and so do handshakes on a runtime with
+//! several threads.
 
 mod action;
 mod connection;
 mod datagram;
 mod dispatch;
+mod handshake;
 mod listener;
 mod request;
 mod udp;
@@ -139,7 +141,14 @@ impl Driver {
             tasks.extend(self.handle_io_event(&mut state, event));
         }
         let drain_deadline = self.advance_shutdown(&mut state);
-        let handshake = state.endpoint.poll_handshake();
+        let spare_thread_count = self.shared.thread_count - 1;
+        while state.handshake_task_count < spare_thread_count
+            && let Some(job) = state.endpoint.poll_handshake()
+        {
+            state.handshake_task_count += 1;
+            tasks.push(Box::pin(handshake::run_handshakes(self.shared.clone(), job)));
+        }
+        let handshake = if spare_thread_count == 0 { state.endpoint.poll_handshake() } else { None };
         let deadline = if self.socket.is_send_blocked() {
             Some(state.time + SEND_RETRY_DELAY)
         } else {
