@@ -1,7 +1,6 @@
 //! Delivers the endpoint's events to handlers and waiting tasks.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use tercet_proto::{Event, Request};
@@ -47,7 +46,7 @@ impl Dispatcher {
         self.run_time_slice();
         if self.yield_count > 0 {
             for _ in 0..self.yield_count {
-                reschedule_task().await;
+                super::reschedule_task(&self.shared).await;
             }
             self.run_time_slice();
             self.yield_count = 0;
@@ -123,17 +122,4 @@ fn count_yields(event: &Event) -> usize {
         Event::CallEnded { .. } | Event::ReferenceChanged(_) | Event::StreamReady(_) => 1,
         _ => 0,
     }
-}
-
-/// Moves the task to the end of the run queue. Unlike `yield_now`, this makes no system call.
-async fn reschedule_task() {
-    let mut has_suspended = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut has_suspended, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

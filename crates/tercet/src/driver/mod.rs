@@ -220,16 +220,13 @@ impl Driver {
     /// Suspends at least once, so that a busy driver does not starve other tasks.
     async fn wait_for_work(&mut self) {
         let mut has_suspended = false;
-        poll_fn(|context| {
-            if std::mem::replace(&mut has_suspended, true) {
-                return Poll::Ready(());
-            }
-            if self.poll_work(context).is_ready() {
-                context.waker().wake_by_ref();
-            }
-            Poll::Pending
-        })
-        .await;
+        let has_work = poll_fn(|context| match std::mem::replace(&mut has_suspended, true) {
+            true => Poll::Ready(false),
+            false => self.poll_work(context).map(|()| true),
+        });
+        if has_work.await {
+            reschedule_task(&self.shared).await;
+        }
     }
 
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -245,6 +242,23 @@ impl Driver {
         state.driver_waker = Some(context.waker().clone());
         Poll::Pending
     }
+}
+
+/// Moves the task to the end of its thread's run queue.
+async fn reschedule_task(shared: &Shared) {
+    // A task that wakes itself needs no system call, but it also wakes an idle worker thread, which then steals it.
+    if shared.thread_count > 1 {
+        return yield_now().await;
+    }
+    let mut has_suspended = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_suspended, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }
 
 async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
