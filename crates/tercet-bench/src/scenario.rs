@@ -6,7 +6,7 @@ use crate::{
     handoff::{Handoff, TokenRoute},
     load::{Load, Schedule},
     metric::Metric::{self, *},
-    systems::{Operation, System},
+    systems::{Layout, Operation, System},
     trial::{Task, Trial},
 };
 
@@ -207,8 +207,12 @@ impl Plan {
         ];
         for (name, load, metrics) in loads {
             for host_core_count in [1, 2, 4, 8].into_iter().filter(|&count| count <= core_count.div_ceil(2)) {
-                let trial = Trial { host_core_count, ..Trial::new(System::Tercet, load) };
-                self.add_trial(&format!("{name}_{host_core_count}"), trial, metrics);
+                let mut trial = Trial { host_core_count, ..Trial::new(System::Tercet, load) };
+                self.add_trial(&format!("{name}_{host_core_count}"), trial.clone(), metrics);
+                if host_core_count > 1 {
+                    trial.host.layout = Layout::Partitions(host_core_count);
+                    self.add_trial(&format!("{name}_{host_core_count}_partitioned"), trial, metrics);
+                }
             }
         }
     }
@@ -246,7 +250,7 @@ impl Plan {
         self.add_trial("clients_5000", create_limited_trial(Load { peer_count: 5000, operation, schedule }), METRICS);
 
         let mut trial = Trial::new(System::Tercet, Load { peer_count: 400, operation, schedule });
-        trial.host.node_count = 400;
+        trial.host.layout = Layout::Shards(400);
         self.add_trial("hosts_400", trial.clone(), METRICS);
 
         trial.host.config.lease_duration = self.duration * 5;

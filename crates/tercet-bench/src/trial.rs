@@ -62,8 +62,7 @@ impl Trial {
     fn measure(mut self, network: Network, cores: &[usize]) -> Result<Measurement> {
         let (other_cores, host_cores) = cores.split_at(cores.len() - self.host_core_count);
         let other_cores = if other_cores.is_empty() { cores } else { other_cores };
-        // The client of several hosts is one node, so it cannot be divided among processes.
-        let client_count = if self.host.node_count > 1 { 1 } else { self.load.peer_count };
+        let client_count = if self.host.layout.has_one_client() { 1 } else { self.load.peer_count };
         let generator_count = other_cores.len().min(GENERATORS_PER_HOST_CORE * self.host_core_count).min(client_count);
         let mut free_cores = other_cores.iter().copied().rev().cycle();
 

@@ -106,16 +106,39 @@ pub struct Host {
     pub descriptor_limit: Option<u64>,
     /// Tercet only: the configuration of each node.
     pub config: ::tercet::Config,
-    /// Tercet only: the number of nodes in the process.
-    pub node_count: usize,
+    /// Tercet only.
+    pub layout: Layout,
     /// tonic only: the host to which uploads are forwarded.
     pub relay_target: Option<Target>,
+}
+
+/// The Tercet nodes of a host process.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Layout {
+    OneNode,
+    /// This many nodes, all with the same client node.
+    Shards(usize),
+    /// This many nodes, each with a single-threaded runtime of its own and a part of the clients.
+    Partitions(usize),
+}
+
+impl Layout {
+    pub fn has_one_client(self) -> bool {
+        matches!(self, Self::Shards(_))
+    }
 }
 
 impl Host {
     pub fn new(system: System) -> Self {
         let config = ::tercet::Config::default();
-        Self { system, network: Network::LOOPBACK, descriptor_limit: None, config, node_count: 1, relay_target: None }
+        Self {
+            system,
+            network: Network::LOOPBACK,
+            descriptor_limit: None,
+            config,
+            layout: Layout::OneNode,
+            relay_target: None,
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, Certificate, Config, Context, Node, Remote, Uri};
 use tokio::sync::OnceCell;
 
-use super::{Client, Host, Network, Operation, SMALL_CALL_BYTES, System};
+use super::{Client, Host, Layout, Network, Operation, SMALL_CALL_BYTES, System};
 use crate::{handoff::read_clock_ns, pattern};
 
 const MAX_REFERENCES_PER_REPLY: usize = 1000;
@@ -38,6 +38,7 @@ pub struct Tree {
 pub struct TercetTarget {
     /// One URI for each node of the host process.
     uris: Vec<String>,
+    layout: Layout,
     lease_duration: Duration,
 }
 
@@ -58,8 +59,21 @@ pub struct TercetClient {
 }
 
 pub async fn start_host(host: &Host) -> Result<TercetTarget> {
-    let uris = try_join_all((0..host.node_count).map(|_| start_service(host.network, host.config.clone()))).await?;
-    Ok(TercetTarget { uris: uris.iter().map(Uri::expose).collect(), lease_duration: host.config.lease_duration })
+    let start_node = || start_service(host.network, host.config.clone());
+    let uris = match host.layout {
+        Layout::OneNode => vec![start_node().await?],
+        Layout::Shards(count) => try_join_all((0..count).map(|_| start_node())).await?,
+        Layout::Partitions(count) => try_join_all((0..count).map(|_| start_on_new_thread(start_node()))).await?,
+    };
+    let uris = uris.iter().map(Uri::expose).collect();
+    Ok(TercetTarget { uris, layout: host.layout, lease_duration: host.config.lease_duration })
+}
+
+async fn start_on_new_thread(start_node: impl Future<Output = Result<Uri>> + Send + 'static) -> Result<Uri> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let task = runtime.spawn(start_node);
+    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    task.await?
 }
 
 /// Starts a node that serves until the runtime ends, and returns the URI of its `Bench` object.
@@ -122,7 +136,7 @@ impl Bench for Service {
 }
 
 impl TercetTarget {
-    /// Issues `count` certificates: to `count` new nodes for one host, or to one new node for several hosts.
+    /// Issues `count` certificates to new nodes, for the host's nodes in turn.
     pub async fn issue_tickets(&self, count: usize) -> Result<Vec<Ticket>> {
         let config = Config { lease_duration: self.lease_duration, ..Config::default() };
         let start_node = || Node::builder().config(config.clone()).start();
@@ -134,7 +148,7 @@ impl TercetTarget {
         let mut tickets: Vec<Ticket> = Vec::new();
         for reference in references.iter().cycle().take(count) {
             let node = match tickets.first() {
-                Some(ticket) if references.len() > 1 => ticket.node.clone(),
+                Some(ticket) if self.layout.has_one_client() => ticket.node.clone(),
                 _ => start_node().await?,
             };
             let certificate = reference.issue_certificate(node.id()).await?;
