@@ -173,14 +173,7 @@ impl Endpoint {
     /// Returns the next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
-            self.run_tasks();
-            if let Some(event) = self.events.pop_front() {
-                // These IDs are not reused before the driver has seen their last event.
-                match event {
-                    Event::CallEnded { call, .. } => self.release_call(call),
-                    Event::ObjectReleased(object) => drop(self.objects.remove(object)),
-                    _ => {}
-                }
+            if let Some(event) = self.poll_ready_event() {
                 return Some(event);
             }
             if self.unconfirmed_revocations.is_empty() {
@@ -189,6 +182,19 @@ impl Endpoint {
             }
             self.confirm_revocations();
         }
+    }
+
+    /// Like [`Endpoint::poll_event`], but leaves the bookkeeping of sessions to its next call. A driver
+    /// uses this between the calls of a batch.
+    pub fn poll_ready_event(&mut self) -> Option<Event> {
+        self.run_tasks();
+        // These IDs are not reused before the driver has seen their last event.
+        match *self.events.front()? {
+            Event::CallEnded { call, .. } => self.release_call(call),
+            Event::ObjectReleased(object) => drop(self.objects.remove(object)),
+            _ => {}
+        }
+        self.events.pop_front()
     }
 
     /// Returns when to call [`Endpoint::handle_timeout`] and poll again. It is the current time if a
@@ -233,8 +239,11 @@ impl Endpoint {
         }
     }
 
+    #[inline]
     fn handle_transport_events(&mut self) {
-        while let Some(event) = self.transport.poll_event() {
+        while self.transport.has_inputs()
+            && let Some(event) = self.transport.poll_event()
+        {
             self.handle_transport_event(event);
         }
     }

@@ -192,6 +192,10 @@ impl Transport {
                 > 0
     }
 
+    pub fn has_inputs(&self) -> bool {
+        !(self.context.inputs.is_empty() && self.loopback_messages.is_empty())
+    }
+
     pub fn next_deadline(&self) -> Option<Time> {
         self.timers.next_deadline()
     }

@@ -65,9 +65,10 @@ impl Dispatcher {
                 }
             }
             state.driver_waker = None;
+            let is_first_round = slice_end.is_none();
             state.is_dirty = now > *slice_end.get_or_insert(now + TIME_SLICE);
             if !state.is_dirty {
-                collect_actions(&mut state, &mut self.actions, &mut self.yield_count);
+                collect_actions(&mut state, &mut self.actions, &mut self.yield_count, is_first_round);
             }
             drop(state);
 
@@ -95,14 +96,20 @@ impl Dispatcher {
     }
 }
 
-fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &mut usize) {
+fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &mut usize, is_first_round: bool) {
     loop {
         // No handler may start after a revocation is confirmed, and a connection's task can send that at any time.
         let has_unstarted_handlers = !actions.is_empty() || state.offloaded_request_count > 0;
         if has_unstarted_handlers && state.endpoint.is_confirming_revocation() {
             return;
         }
-        let Some(event) = state.endpoint.poll_event() else { return };
+        // A round with actions is followed by another, so only the first and last do the bookkeeping of sessions.
+        let event = if is_first_round || actions.is_empty() {
+            state.endpoint.poll_event()
+        } else {
+            state.endpoint.poll_ready_event()
+        };
+        let Some(event) = event else { return };
         *yield_count = count_yields(&event).max(*yield_count);
         if let Some(action) = convert_event(state, event) {
             actions.push(action);
