@@ -3,14 +3,12 @@
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta};
 use socket2::Socket;
 use tercet_proto::Transmit;
 use tokio::io::Interest;
-use tokio::task::JoinHandle;
 
 use super::udp::BatchSocket;
 use crate::Config;
@@ -22,8 +20,6 @@ const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
 const MAX_SEND_BYTES: usize = 65_000;
 /// The most sends between two reads of the socket.
 const MAX_SENDS_PER_BATCH: usize = 64;
-/// Fewer sends take less time than waking another thread.
-const MIN_SENDS_PER_TASK: usize = 16;
 
 thread_local! {
     /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
@@ -31,21 +27,18 @@ thread_local! {
 }
 
 pub(super) struct DatagramSocket {
-    udp: Arc<BatchSocket>,
+    udp: BatchSocket,
     max_segments: usize,
     /// Datagrams remain here after a batch only if the socket was full.
     unsent: SendQueue,
-    /// Each sends a part of the previous batch, and returns what did not fit in the socket.
-    send_tasks: Vec<JoinHandle<SendQueue>>,
 }
 
 impl DatagramSocket {
     pub(super) fn new(socket: Socket, config: &Config) -> io::Result<Self> {
         Ok(Self {
-            udp: BatchSocket::new(socket, config.socket_buffer_bytes)?.into(),
+            udp: BatchSocket::new(socket, config.socket_buffer_bytes)?,
             max_segments: (MAX_SEND_BYTES / config.max_datagram_bytes).max(1),
             unsent: SendQueue::default(),
-            send_tasks: Vec::new(),
         })
     }
 
@@ -85,11 +78,7 @@ impl DatagramSocket {
     }
 
     /// Sends the endpoint's datagrams, and marks the state as dirty if it may have more.
-    pub(super) async fn send_batch(&mut self, shared: &Shared) {
-        // The previous batch goes first, so that a session's datagrams stay in order.
-        for task in self.send_tasks.drain(..) {
-            self.unsent.append(task.await.unwrap_or_default());
-        }
+    pub(super) fn send_batch(&mut self, shared: &Shared) {
         if !self.unsent.flush(&self.udp) {
             return;
         }
@@ -100,25 +89,7 @@ impl DatagramSocket {
         transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_SENDS_PER_BATCH));
         state.is_dirty |= transmits.len() == MAX_SENDS_PER_BATCH;
         drop(state);
-        self.spawn_send_tasks(shared.thread_count - 1);
         self.unsent.flush(&self.udp);
-    }
-
-    /// Divides a large batch among at most `max_task_count` tasks, since sending takes half of a small call's time.
-    fn spawn_send_tasks(&mut self, max_task_count: usize) {
-        let task_count = max_task_count.min(self.unsent.transmits.len() / MIN_SENDS_PER_TASK);
-        for remaining_count in (1..=task_count).rev() {
-            let (udp, mut queue) =
-                (self.udp.clone(), self.unsent.take_last(self.unsent.transmits.len() / remaining_count));
-            self.send_tasks.push(tokio::spawn(async move {
-                queue.flush(&udp);
-                queue
-            }));
-        }
-        if task_count > 0 {
-            // Tokio keeps the most recently spawned task for the current thread, so this releases the last sender.
-            tokio::spawn(async {});
-        }
     }
 }
 
@@ -130,16 +101,6 @@ struct SendQueue {
 }
 
 impl SendQueue {
-    fn append(&mut self, other: Self) {
-        self.transmits.extend(other.transmits);
-        self.contents.extend(other.contents);
-    }
-
-    fn take_last(&mut self, count: usize) -> Self {
-        let transmits = self.transmits.split_off(self.transmits.len() - count);
-        Self { contents: self.contents.split_off(self.contents.len() - count_bytes(&transmits)), transmits }
-    }
-
     /// Returns false if datagrams remain because the socket's send buffer is full.
     fn flush(&mut self, udp: &BatchSocket) -> bool {
         let (mut index, mut offset) = (0, 0);

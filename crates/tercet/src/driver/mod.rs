@@ -108,7 +108,7 @@ impl Driver {
                 self.handle_timeout(deadline).await;
             }
             self.dispatcher.dispatch_events().await;
-            self.socket.send_batch(&self.shared).await;
+            self.socket.send_batch(&self.shared);
             let (phase, handshake) = self.finish_iteration();
             if phase == Phase::Stopped {
                 return;
