@@ -78,7 +78,8 @@ impl Generator {
         let create_dialers = |target: &TlsTarget| anyhow::Ok(vec![target.create_dialer()?; ticket_count]);
         match &self.target {
             Target::Tercet(target) => {
-                self.run_with::<TercetClient>(target.issue_tickets(ticket_count).await?, barrier).await
+                self.run_with::<TercetClient>(target.issue_tickets(self.peer_indexes[0], ticket_count).await?, barrier)
+                    .await
             }
             Target::Tonic(target) => self.run_with::<TonicClient>(create_dialers(target)?, barrier).await,
             Target::Tarpc(target) => self.run_with::<BenchClient>(create_dialers(target)?, barrier).await,

@@ -136,8 +136,8 @@ impl Bench for Service {
 }
 
 impl TercetTarget {
-    /// Issues `count` certificates to new nodes, for the host's nodes in turn.
-    pub async fn issue_tickets(&self, count: usize) -> Result<Vec<Ticket>> {
+    /// Issues `count` certificates to new nodes, for the host's nodes in turn from `first_index`.
+    pub async fn issue_tickets(&self, first_index: usize, count: usize) -> Result<Vec<Ticket>> {
         let config = Config { lease_duration: self.lease_duration, ..Config::default() };
         let start_node = || Node::builder().config(config.clone()).start();
         let giver = start_node().await?;
@@ -146,7 +146,7 @@ impl TercetTarget {
             references.push(giver.connect(&uri.parse()?).await?);
         }
         let mut tickets: Vec<Ticket> = Vec::new();
-        for reference in references.iter().cycle().take(count) {
+        for reference in references.iter().cycle().skip(first_index).take(count) {
             let node = match tickets.first() {
                 Some(ticket) if self.layout.has_one_client() => ticket.node.clone(),
                 _ => start_node().await?,
