@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU32;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,8 +27,8 @@ pub trait Object: Send + Sync + 'static {
 
 pub(crate) struct HostedObject {
     object: Arc<dyn Object>,
-    /// Whether the most recent handler used much CPU time before its first suspension.
-    pub is_slow: AtomicBool,
+    /// The moving average of the time that handlers run before their first suspension.
+    pub mean_poll_ns: AtomicU32,
 }
 
 impl HostedObject {
@@ -43,7 +43,7 @@ impl HostedObject {
 
 /// Hosts `object` on `node`, and returns its first reference.
 pub fn host_object(node: &Node, object: impl Object) -> Reference {
-    let hosted = Arc::new(HostedObject { object: Arc::new(object), is_slow: AtomicBool::new(false) });
+    let hosted = Arc::new(HostedObject { object: Arc::new(object), mean_poll_ns: AtomicU32::new(0) });
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object();
         state.objects.insert(key, hosted);

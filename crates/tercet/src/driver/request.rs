@@ -20,8 +20,10 @@ use crate::shared::State;
 use crate::telemetry::Observation;
 use crate::{Node, RequestError};
 
-/// On a multi-threaded runtime, an object whose handler computes for longer runs its next call on another task.
-const SLOW_POLL_THRESHOLD: Duration = Duration::from_micros(25);
+/// On a multi-threaded runtime, an object whose handlers compute for longer on average runs them on other tasks.
+const SLOW_POLL_THRESHOLD_NS: u32 = 25_000;
+/// Limits the effect of one poll, so that an object returns to the driver's task soon after a preemption.
+const MAX_POLL_SAMPLE: Duration = Duration::from_micros(250);
 
 pub(super) struct Reply {
     id: RequestId,
@@ -69,7 +71,7 @@ pub(super) fn start_request(
         return start_handler(node, request, &object, cancellation);
     }
     // The first calls on a received reference must be made before the driver sends its handshake.
-    if !object.is_slow.load(Relaxed) || !request.message.references.is_empty() {
+    if object.mean_poll_ns.load(Relaxed) < SLOW_POLL_THRESHOLD_NS || !request.message.references.is_empty() {
         return start_timed_handler(node, request, &object, cancellation);
     }
     offload_request(node.clone(), request, object, cancellation.unwrap_or_default());
@@ -99,7 +101,8 @@ fn start_timed_handler(
 ) -> Option<Reply> {
     let start = Instant::now();
     let reply = start_handler(node, request, object, cancellation);
-    object.is_slow.store(start.elapsed() > SLOW_POLL_THRESHOLD, Relaxed);
+    let sample_ns = start.elapsed().min(MAX_POLL_SAMPLE).subsec_nanos();
+    object.mean_poll_ns.store((7 * object.mean_poll_ns.load(Relaxed) + sample_ns) / 8, Relaxed);
     reply
 }
 
