@@ -245,3 +245,58 @@ fn serve_a_reference_while_others_saturate_a_limit_of_the_session() {
         assert!(has_started, "the call starves with {config:?}");
     }
 }
+
+#[test]
+fn cancel_the_running_and_queued_calls_of_an_ended_session() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    for _ in 0..2 {
+        network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    }
+    let running = network.take_request(HOST).filter(|request| !request.is_cancelled).unwrap();
+    network.endpoints[HOST].evict(running.caller);
+    assert!(matches!(network.take_events(HOST)[..], [Event::RequestCancelled(id)] if id == running.id));
+    network.endpoints[HOST].finish_request(running.id, Ok(OutgoingMessage::default()));
+    assert!(network.take_request(HOST).unwrap().is_cancelled);
+}
+
+#[test]
+fn close_an_empty_session_at_the_responder_only_after_two_leases() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    // The initiator keeps its own entry, so it renews the session and never closes it.
+    let route = network.endpoints[CALLER].references[reference].route.unwrap();
+    let release = Frame::Release { reference: route.number, certificates: Default::default() };
+    network.endpoints[CALLER].send_frame(route.session, &release);
+    for expected_session_count in [1, 1, 0] {
+        network.run_for(config.lease_duration * 3 / 4);
+        assert_eq!(network.endpoints[HOST].statistics().session_count, expected_session_count);
+    }
+}
+
+#[test]
+fn retain_a_released_reference_for_at_most_the_hosts_certificate_ttl() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let giver = &mut network.endpoints[CALLER];
+    giver.references[reference].certificates = frame::IssuedCertificates { count: 1, last_expiry: Time::MAX };
+    giver.release_reference(reference);
+    for expected_retained_count in [1, 0] {
+        network.run_for(config.certificate_ttl * 3 / 5);
+        assert_eq!(network.endpoints[HOST].statistics().retained_session_count, expected_retained_count);
+    }
+}
+
+#[test]
+fn redeem_a_certificate_while_the_handshake_of_an_invalid_one_is_pending() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let valid = network.issue_certificate(reference);
+    let invalid = Certificate { mac: [0; 32], ..valid.clone() };
+    let gifts = [invalid, valid].map(|certificate| network.endpoints[CALLEE].redeem(certificate));
+    network.run_for(Duration::from_secs(1));
+    let results = gifts.map(|gift| network.endpoints[CALLEE].poll_reference(gift));
+    assert_eq!(results, [Err(ReferenceError::InvalidCertificate), Ok(())].map(Poll::Ready));
+}

@@ -85,3 +85,52 @@ fn reject_packets_forged_after_relaying_another_nodes_first_message() {
     send_packet(&mut host, create_data_packet(relay_session, initiator_id_at_host, 2));
     assert_eq!(list_deliveries(&mut host), []);
 }
+
+#[test]
+fn retransmit_both_handshake_messages_unchanged() {
+    let [mut host, mut initiator] = [1, 2].map(create_transport);
+    let id = start_handshake(&mut initiator, &host);
+    let exchanges = [0, 1].map(|elapsed_seconds| {
+        let now = Time::ZERO + Duration::from_secs(elapsed_seconds);
+        initiator.set_time(now);
+        initiator.write_message(id, |output| output.extend(b"call"));
+        let first_message = take_datagram(&mut initiator);
+        host.set_time(now);
+        host.handle_datagram(ADDRESS, &mut first_message.clone());
+        accept_session(&mut host);
+        let response = Header::decode(&mut &take_datagram(&mut host)[..]).unwrap().encode_to_vec();
+        (first_message, response)
+    });
+    assert_eq!(exchanges[0], exchanges[1]);
+    assert_eq!(host.sessions.len(), 1);
+}
+
+/// Both directions have the same pre-shared key, so only the prologue tells them apart.
+#[test]
+fn reject_a_first_message_that_is_reflected_to_its_initiator() {
+    let [host, mut initiator] = [1, 2].map(create_transport);
+    start_handshake(&mut initiator, &host);
+    let mut packet = take_datagram(&mut initiator);
+    let offset = packet.windows(32).position(|bytes| bytes == initiator.context.key.id().as_bytes()).unwrap();
+    packet[offset..][..32].copy_from_slice(host.context.key.id().as_bytes());
+    packet.truncate(packet.len() - crypto::TAG_BYTES);
+    packet.extend(crypto::compute_tag(&CREDENTIAL_KEY, "initiation", &packet));
+    initiator.handle_datagram(ADDRESS, &mut packet);
+    assert_eq!(accept_session(&mut initiator), None);
+}
+
+#[test]
+fn deliver_a_wormhole_only_with_its_serial_and_without_renewing_the_lease() {
+    let [mut host, mut giver] = [1, 2].map(create_transport);
+    let (id, id_at_host) = establish_session(&mut giver, &mut host);
+    let end = giver.write_message(id, |output| output.extend(b"call"));
+    let wormhole = giver.seal_wormhole(id, 5, end).unwrap();
+    host.set_time(Time::ZERO + Duration::from_secs(1));
+
+    assert_eq!(host.sessions.get_mut(&id_at_host).unwrap().receive_keys.open(5, &mut wormhole.clone(), 0), None);
+    host.receive_wormhole(id_at_host, 6, wormhole.clone());
+    assert_eq!(list_deliveries(&mut host), []);
+    host.receive_wormhole(id_at_host, 5, wormhole);
+    assert_eq!(list_deliveries(&mut host), [id_at_host]);
+    assert_eq!(host.get_last_arrival(id_at_host), Time::ZERO);
+}
