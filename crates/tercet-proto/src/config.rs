@@ -48,7 +48,7 @@ pub struct Config {
     pub max_connections: usize,
     /// Largest encoded argument list or result. Default: 16 MiB.
     pub max_message_bytes: usize,
-    /// Most references that a peer holds through one session. Default: 65,536.
+    /// Most references, and most result streams, that a peer holds through one session. Default: 65,536.
     pub max_references_per_peer: usize,
     /// Most references that all peers hold, at about 500 bytes each. Default: 2,097,152.
     pub max_references: usize,

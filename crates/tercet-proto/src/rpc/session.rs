@@ -10,6 +10,8 @@ use crate::{Limit, LimitError, NodeId, ReferenceError, SessionError, SessionId, 
 
 /// A session that buffers less is never closed to free memory.
 const MIN_CLOSABLE_BYTES: usize = 256 * KIB;
+/// An estimate of the table entries and the task behind an outgoing stream.
+const STREAM_OVERHEAD_BYTES: usize = KIB;
 
 impl Endpoint {
     pub(super) fn handle_established(&mut self, session: SessionId, node_id: NodeId, info: Box<SessionInfo>) {
@@ -176,7 +178,8 @@ impl Endpoint {
     fn update_charge(&mut self, session: SessionId) {
         let (usage, peer) = (self.transport.get_buffer_usage(session), &mut self.peers[session]);
         let unreserved = usage.message_bytes + peer.partial_frame.len() + peer.hosted.ledger.byte_count();
-        let reserved = usage.stream_bytes + peer.hosted.call_bytes + peer.streams.window_bytes;
+        let outgoing_bytes = usage.stream_bytes + peer.streams.outgoing.len() * STREAM_OVERHEAD_BYTES;
+        let reserved = outgoing_bytes + peer.hosted.call_bytes + peer.streams.window_bytes;
         let previous = std::mem::replace(&mut peer.charged_bytes, reserved + unreserved);
         self.quotas.update(peer.account, Resource::Bytes, previous, peer.charged_bytes);
         if peer.charged_bytes > previous

@@ -6,7 +6,7 @@ use tercet::{Config, RejectReason, Remote};
 
 use crate::network::Conditions;
 use crate::peer::{Peer, wait_for, wait_until};
-use crate::store::{MIB, StoreRef, create_padding, generate_stream, transfer_streams};
+use crate::store::{MIB, StoreRef, create_padding, generate_stream, transfer_streams, verify_stream};
 
 const PEER_BUDGET_BYTES: usize = MIB as usize;
 
@@ -104,4 +104,17 @@ async fn recipient_with_many_identities_does_not_get_others_refused() {
 
     earlier_gift.append(1).await.unwrap();
     other_recipient.redeem_gift(&store).await.append(2).await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_result_streams_are_limited() {
+    let [host, caller] = Peer::start_configured_group(Config { max_references_per_peer: 4, ..Config::default() }).await;
+    let store = caller.connect_to(&host).await;
+    let unread_streams = try_join_all([10; 4].map(|length| store.download(length))).await;
+    let error = verify_stream(store.download(10).await.unwrap()).await.unwrap_err();
+    assert!(error.to_string().contains("5 exceeds max_references_per_peer = 4"), "{error}");
+    for stream in unread_streams.unwrap() {
+        assert_eq!(verify_stream(stream).await.unwrap(), 10);
+    }
+    assert_eq!(verify_stream(store.download(10).await.unwrap()).await.unwrap(), 10);
 }

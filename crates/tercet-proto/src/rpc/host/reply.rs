@@ -8,7 +8,10 @@ use crate::rpc::frame::{CallName, Descriptor, Frame};
 use crate::rpc::holder::gift::FencedGift;
 use crate::rpc::ids::QueueId;
 use crate::rpc::message::PreparedMessage;
-use crate::{CallError, OutgoingMessage, RejectReason, RequestError, RequestId, StreamError, UnknownReason};
+use crate::{
+    CallError, Limit, OutgoingMessage, ReferenceError, RejectReason, RequestError, RequestId, StreamError,
+    UnknownReason,
+};
 
 impl Endpoint {
     /// Ends a request. Each request needs exactly one such call.
@@ -69,8 +72,9 @@ impl Endpoint {
             gift.called_queue = Some(id);
             self.queues[id].pending_gift_count += 1;
         }
-        // A handler that outlives its gift's revocation cannot open a stream through it.
-        if let Err(error) = self.queues[id].check_unbroken() {
+        if !message.streams.is_empty()
+            && let Err(error) = self.admit_result_streams(id, message.streams.len())
+        {
             message.streams.iter().for_each(|&stream| self.fail_stream(stream, StreamError::Broken(error.clone())));
         }
         let mut references = Vec::new();
@@ -87,6 +91,13 @@ impl Endpoint {
             message,
         });
         self.open_message_channels(session, message, |endpoint| endpoint.create_stream_terms(id, timeout));
+    }
+
+    fn admit_result_streams(&self, id: QueueId, stream_count: usize) -> Result<(), ReferenceError> {
+        // A handler that outlives its gift's revocation cannot open a stream through it.
+        self.queues[id].check_unbroken()?;
+        let open_count = self.peers[self.queues[id].session].streams.outgoing.len();
+        Ok(Limit::ReferencesPerPeer.check(open_count + stream_count, self.config.max_references_per_peer)?)
     }
 
     /// Makes the promise's queue a fork of the result, if this node hosts it. Otherwise no pipelined
