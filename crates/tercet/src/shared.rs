@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use tercet_proto::{ConnectionId, Endpoint, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId, Time};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,9 @@ use crate::object::HostedObject;
 use crate::telemetry::Histograms;
 use crate::{Address, Config, NodeId, ReferenceError};
 
+/// Peers choose the host names, and each lookup occupies a thread of the runtime's blocking pool.
+const MAX_CONCURRENT_LOOKUPS: usize = 64;
+
 pub(crate) struct Shared {
     state: Mutex<State>,
     /// The instant of `Time::ZERO`.
@@ -30,6 +33,7 @@ pub(crate) struct Shared {
     pub settings: Settings,
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
+    pub resolver_permits: Semaphore,
     pub runtime: Handle,
     /// The number of worker threads of `runtime`.
     pub thread_count: usize,
@@ -103,6 +107,7 @@ impl Shared {
             origin: Instant::now(),
             settings,
             accept_ready: Notify::new(),
+            resolver_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
             runtime: Handle::current(),
             thread_count: Handle::current().metrics().num_workers(),
             stopped: CancellationToken::new(),

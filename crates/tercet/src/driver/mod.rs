@@ -262,6 +262,8 @@ async fn reschedule_task(shared: &Shared) {
 }
 
 async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
+    let permit = tokio::time::timeout(shared.settings.config.handoff_timeout, shared.resolver_permits.acquire());
+    let Ok(_permit) = permit.await else { return };
     let result = tokio::net::lookup_host((host.as_str(), port)).await;
     let addresses = result.map(Iterator::collect).unwrap_or_else(|error| {
         tracing::debug!(?host, %error, "cannot resolve host name");
