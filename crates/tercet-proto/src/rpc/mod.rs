@@ -26,6 +26,7 @@ mod session;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod wait_queue;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -10,6 +10,7 @@ use super::holder::invitation::Origin;
 use super::host::ledger::Ledger;
 use super::ids::{QueueId, ReferenceNumber};
 use super::quota::AccountId;
+use super::wait_queue::WaitQueue;
 use crate::time::Timer;
 use crate::transport::{ChannelId, SessionInfo};
 use crate::{Address, NodeId, ReferenceId, RevokerId, SessionId, StreamId, Time};
@@ -74,8 +75,7 @@ pub(super) struct HostedTable {
     pub queues: BTreeMap<ReferenceNumber, QueueId>,
     pub unreleased_count: usize,
     /// Queues that wait for the peer to acknowledge replies, or for one of its handlers to finish.
-    pub throttled: BTreeMap<u64, QueueId>,
-    pub throttle_count: u64,
+    pub throttled: WaitQueue<QueueId>,
     /// The charges of calls that are queued or running.
     pub call_bytes: usize,
     pub call_count: usize,
@@ -94,7 +94,7 @@ pub(super) struct StreamTable {
     pub outgoing_channel_count: u64,
     pub incoming_channel_count: u64,
     /// Outgoing streams that wait for the transport's backlog to shrink.
-    pub blocked: Vec<StreamId>,
+    pub blocked: WaitQueue<StreamId>,
     /// The sum of the receive windows.
     pub window_bytes: usize,
 }

@@ -136,15 +136,15 @@ impl Endpoint {
         let Some(peer) = self.peers.get_mut(session) else { return };
         peer.is_scheduled = false;
         self.transport.set_awaiting(session, peer.is_awaited());
-        let (references, streams) = (std::mem::take(&mut peer.held.blocked), std::mem::take(&mut peer.streams.blocked));
+        let references = std::mem::take(&mut peer.held.blocked);
         // Only the first waiters are tried. One that proceeds schedules the session again.
         let (credit_waiter, throttled_queue) =
-            (peer.held.credit_waiters.values().next().copied(), peer.hosted.throttled.values().next().copied());
+            (peer.held.credit_waiters.values().next().copied(), peer.hosted.throttled.first());
         references.into_iter().for_each(|reference| self.unblock_reference(reference));
         credit_waiter.inspect(|&reference| self.schedule_reference(reference));
         throttled_queue.inspect(|&queue| self.schedule_queue(queue));
         self.update_charge(session);
-        streams.into_iter().for_each(|stream| self.unblock_stream(stream));
+        self.resume_streams(session);
         self.update_idleness(session);
 
         let peer = &mut self.peers[session];

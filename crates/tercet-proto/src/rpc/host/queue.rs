@@ -9,6 +9,7 @@ use crate::rpc::frame::{Frame, IssuedCertificates};
 use crate::rpc::holder::reference::Status;
 use crate::rpc::ids::{QueueId, ReferenceNumber};
 use crate::rpc::quota::{AccountId, Resource};
+use crate::rpc::wait_queue::WaitPosition;
 use crate::rpc::{Endpoint, Task, TimerKey};
 use crate::time::Timer;
 use crate::{Event, Limit, LimitError, ObjectKey, ReferenceError, ReferenceId, SessionId, StreamError, Time};
@@ -48,8 +49,7 @@ pub(in crate::rpc) struct Queue {
     pub redeemed_count: u64,
     /// References in its replies that are still placeholders, and will inherit its rights.
     pub pending_gift_count: u32,
-    /// Its key in its session's throttled queues.
-    pub throttle_rank: Option<u64>,
+    pub throttle_position: WaitPosition,
     is_scheduled: bool,
     timer: Timer,
 }
@@ -151,7 +151,7 @@ impl Endpoint {
             release: None,
             redeemed_count: 0,
             pending_gift_count: 0,
-            throttle_rank: None,
+            throttle_position: WaitPosition::default(),
             is_scheduled: false,
             timer: Timer::default(),
         }));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::queue::State;
+use super::queue::{Queue, State};
 use crate::config::KIB;
 use crate::rpc::dispatch::Violation;
 use crate::rpc::frame::{CallFrame, CallName, Frame, MAX_METHOD_NAME_BYTES, Payload};
@@ -227,19 +227,17 @@ impl Endpoint {
     fn throttle_queue(&mut self, id: QueueId) -> bool {
         let (is_throttled, queue) = (self.is_throttled(self.queues[id].session), &mut self.queues[id]);
         let table = &mut self.peers[queue.session].hosted;
-        if !is_throttled && table.throttled.values().next().is_none_or(|&first| first == id) {
+        if !is_throttled && table.throttled.first().is_none_or(|first| first == id) {
             self.stop_throttling(id);
             return false;
         }
-        table.throttle_count += 1;
-        table.throttled.insert(*queue.throttle_rank.get_or_insert(table.throttle_count), id);
+        table.throttled.push(&mut queue.throttle_position, id);
         true
     }
 
     pub(super) fn stop_throttling(&mut self, id: QueueId) {
-        if let Some(rank) = self.queues[id].throttle_rank.take() {
-            let session = self.queues[id].session;
-            self.peers[session].hosted.throttled.remove(&rank);
+        let Queue { session, ref mut throttle_position, .. } = *self.queues[id];
+        if self.peers[session].hosted.throttled.remove(throttle_position) {
             self.schedule_peer(session);
         }
     }

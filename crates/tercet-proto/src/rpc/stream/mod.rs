@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::frame::Frame;
 use super::host::rights::Revocable;
 use super::message::StreamTerms;
+use super::wait_queue::WaitPosition;
 use super::{Endpoint, TimerKey};
 use crate::time::Timer;
 use crate::transport::{BULK_BYTES, ChannelId};
@@ -40,7 +41,7 @@ pub(super) struct Stream {
     timer: Timer,
     /// The application got `Pending` and needs an event.
     is_waiting: bool,
-    is_blocked: bool,
+    blocked_position: WaitPosition,
 }
 
 #[derive(Default)]
@@ -177,6 +178,7 @@ impl Endpoint {
             self.transport.close_receive_channel(session, channel);
         } else {
             table.outgoing.remove(&channel);
+            table.blocked.remove(&mut stream.blocked_position);
             self.transport.close_send_channel(session, channel);
         }
         self.schedule_peer(session);

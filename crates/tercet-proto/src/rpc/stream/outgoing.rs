@@ -30,6 +30,10 @@ impl Endpoint {
         }
         let capacity = self.compute_stream_capacity(id);
         self.streams[id].is_waiting |= capacity == 0;
+        // The stream may leave its turn unused, so the next one is tried.
+        if let Link::Channel(session, _) = self.streams[id].link {
+            self.schedule_peer(session);
+        }
         if capacity == 0 { Poll::Pending } else { Poll::Ready(Ok(capacity)) }
     }
 
@@ -112,29 +116,40 @@ impl Endpoint {
         }
     }
 
-    pub(in crate::rpc) fn unblock_stream(&mut self, id: StreamId) {
-        let Some(stream) = self.streams.get_mut(id) else { return };
-        stream.is_blocked = false;
-        if self.compute_stream_capacity(id) > 0 {
-            self.wake_stream(id);
+    /// Wakes, in turn, only as many blocked streams as the session has room for.
+    pub(in crate::rpc) fn resume_streams(&mut self, session: SessionId) {
+        let mut assigned_bytes = 0;
+        for _ in 0..self.peers[session].streams.blocked.len() {
+            let (room, blocked) = (self.compute_session_room(session), &mut self.peers[session].streams.blocked);
+            let Some(id) = blocked.first().filter(|_| assigned_bytes < room) else { return };
+            blocked.remove(&mut self.streams[id].blocked_position);
+            let capacity = self.compute_stream_capacity(id);
+            if capacity > 0 && self.streams[id].is_waiting {
+                assigned_bytes += capacity;
+                self.wake_stream(id);
+            }
         }
+    }
+
+    fn compute_session_room(&self, session: SessionId) -> usize {
+        let account = self.peers[session].account;
+        let has_memory = self.quotas.check(account, Resource::Bytes, self.config.max_buffered_bytes / 2).is_ok();
+        let session_limit = if has_memory { self.config.max_buffered_bytes_per_peer / 2 } else { INITIAL_WINDOW_BYTES };
+        session_limit.saturating_sub(self.transport.get_buffer_usage(session).stream_bytes)
     }
 
     /// Registers the stream with its session if only the transport's backlog stops it.
     fn compute_stream_capacity(&mut self, id: StreamId) -> usize {
-        let stream = &mut self.streams[id];
-        let Link::Channel(session, channel) = stream.link else { return 0 };
+        let Link::Channel(session, channel) = self.streams[id].link else { return 0 };
+        let (session_room, stream) = (self.compute_session_room(session), &mut self.streams[id]);
         let (peer, backlog) = (&mut self.peers[session], self.transport.get_channel_backlog(session, channel));
         // The read-ahead grows with progress, so that streams which wait for a connection buffer little.
         let delivered = (stream.offset - backlog.unacknowledged as u64).min(MAX_UNSENT_BYTES as u64);
         let read_ahead = (4 * delivered as usize).clamp(INITIAL_WINDOW_BYTES, MAX_UNSENT_BYTES);
-        let has_memory = self.quotas.check(peer.account, Resource::Bytes, self.config.max_buffered_bytes / 2).is_ok();
-        let session_limit = if has_memory { self.config.max_buffered_bytes_per_peer / 2 } else { INITIAL_WINDOW_BYTES };
-        let session_room = session_limit.saturating_sub(self.transport.get_buffer_usage(session).stream_bytes);
         // A large chunk is not split while there is any room, which keeps packets large.
         let room = if backlog.unsent < read_ahead { read_ahead.min(session_room) } else { 0 };
-        if room == 0 && !std::mem::replace(&mut stream.is_blocked, true) {
-            peer.streams.blocked.push(id);
+        if room == 0 {
+            peer.streams.blocked.push(&mut stream.blocked_position, id);
         }
         (stream.limit - stream.offset).min(room as u64) as usize
     }

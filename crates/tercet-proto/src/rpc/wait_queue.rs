@@ -1,0 +1,33 @@
+//! A FIFO queue that an entry can leave at any time.
+
+use std::collections::BTreeMap;
+
+/// The position under which its owner is registered in a [`WaitQueue`].
+#[derive(Default)]
+pub(super) struct WaitPosition(Option<u64>);
+
+#[derive(Default)]
+pub(super) struct WaitQueue<K> {
+    entries: BTreeMap<u64, K>,
+}
+
+impl<K: Copy> WaitQueue<K> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn first(&self) -> Option<K> {
+        self.entries.values().next().copied()
+    }
+
+    /// Appends `key`, unless it is already waiting.
+    pub fn push(&mut self, position: &mut WaitPosition, key: K) {
+        let end = self.entries.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.entries.insert(*position.0.get_or_insert(end), key);
+    }
+
+    /// Returns whether the owner of `position` was waiting.
+    pub fn remove(&mut self, position: &mut WaitPosition) -> bool {
+        position.0.take().and_then(|position| self.entries.remove(&position)).is_some()
+    }
+}
