@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::network::{Network, PORT};
 use crate::process::Process;
 use crate::random::Random;
-use crate::scenario::{Impairments, Profile, ProgramSettings, Scenario};
+use crate::scenario::{Impairments, ProgramSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 /// A run that exceeds this is a livelock. A typical run has a few thousand steps.
@@ -134,13 +134,14 @@ impl Simulation {
     }
 
     fn check_histories(&mut self, is_complete: bool) -> Result<(), String> {
+        let has_crash = !self.world.ledger.terminated_nodes.is_empty();
         self.processes.drain(..).flatten().for_each(|process| process.terminate(&mut self.world, true));
         let scenario = &self.world.scenario;
         let options = Options {
             handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
             slack: Duration::from_secs(1),
             shared_clock: true,
-            fault_free: matches!(scenario.profile, Profile::FaultFree | Profile::MaskedFaults),
+            fault_free: !scenario.profile.has_all_faults() && !has_crash,
             ..Options::default()
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);

@@ -107,9 +107,8 @@ impl Lineage {
         let missing_call = self.first_missing_call.filter(|call| call.position < gift.fence);
         self.missing_predecessor = self.missing_predecessor.or(missing_call);
         let (giver, recipient) = (parent.holder.node.identity, gift.recipient_identity);
-        let is_host_involved =
-            index.get_host(self.object).is_none_or(|host| [giver, recipient].contains(&host.node.identity));
-        if !self.grant.onward_gifts && giver != recipient && !is_host_involved {
+        let is_for_host = index.get_host(self.object).is_none_or(|host| host.node.identity == recipient);
+        if !self.grant.onward_gifts && giver != recipient && !is_for_host {
             self.defect.get_or_insert(Defect::ForbiddenGift(gift.id));
         }
         self.narrow_grant(gift.grant.unwrap_or_default());

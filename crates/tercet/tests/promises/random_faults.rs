@@ -170,6 +170,7 @@ impl<'a> Workload<'a> {
                 // These can also follow a confirmation before this task runs. The calls, which end now, tell.
                 Err(ReferenceError::Revoked | ReferenceError::Session(_)) => {
                     sleep(Duration::from_millis(100)).await;
+                    assert_matches!(reference.as_reference().describe().await, Err(CallError::NotExecuted(_)));
                     has_result.load(Ordering::Relaxed)
                 }
                 result => result.is_ok(),
