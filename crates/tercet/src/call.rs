@@ -85,7 +85,8 @@ impl<T> Call<T> {
 impl<T: Pipeline> Call<T> {
     /// Returns the reference that this call will return, which can be called and passed on at once.
     ///
-    /// If the call fails or returns no reference, calls on the pipelined reference end as [`CallError::NotExecuted`].
+    /// If the call is not executed or returns no reference, calls on the pipelined reference end as
+    /// [`CallError::NotExecuted`]. If its outcome is unknown, theirs can be too.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {

@@ -19,7 +19,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
 
     /// Waits until the host has confirmed the reference. From then on it does not depend on its giver.
     ///
-    /// Calls need not wait for this. It takes at most [`Config::handoff_timeout`](crate::Config::handoff_timeout).
+    /// Calls need not wait for this. It takes at most [`Config::handoff_timeout`](crate::Config::handoff_timeout),
+    /// which for a pipelined reference starts when its call returns.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
@@ -45,7 +46,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
         })
     }
 
-    /// Waits until the reference's queue has capacity for another call, or the reference is broken.
+    /// Waits until the reference's queue has capacity for another call. Calls that end free their share.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
