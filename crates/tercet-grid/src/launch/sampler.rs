@@ -24,6 +24,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// The interval for a stampeded shard, within `STAMPEDE_MARGIN` of its stampede's window.
 const STAMPEDE_INTERVAL: Duration = Duration::from_millis(100);
 const STAMPEDE_MARGIN: Duration = Duration::from_secs(2);
+/// Limits sampling to 1% of the machine's CPU time. With thousands of sockets on few cores, samples become rarer.
+const IDLE_FACTOR: u32 = 100;
 
 /// The handle of the sampling thread.
 pub(super) struct Sampler {
@@ -34,11 +36,14 @@ pub(super) struct Sampler {
 impl Sampler {
     pub fn start(plan: Arc<Plan>, directory: &Path, processes: ProcessTable, clock: RunClock) -> Result<Self> {
         let mut log = Log::open(&directory.join(SAMPLE_FILE))?;
+        let core_count = thread::available_parallelism()?.get() as u32;
         let (stop_sender, stop_receiver) = mpsc::channel();
         let thread = thread::Builder::new().name("sampler".into()).spawn(move || {
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19)?;
             let mut next_full_sample = clock.to_instant(Duration::ZERO);
-            while stop_receiver.recv_timeout(STAMPEDE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let mut delay = STAMPEDE_INTERVAL;
+            while stop_receiver.recv_timeout(delay) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let start_cpu_time = read_thread_cpu_time();
                 let identities = if next_full_sample.elapsed().is_zero() {
                     processes.list_identities(list_stampeded_shards(&plan, clock.now()))
                 } else {
@@ -48,6 +53,7 @@ impl Sampler {
                 if !identities.is_empty() {
                     log.append_records(&sample_processes(&plan, &identities, clock)?)?;
                 }
+                delay = ((read_thread_cpu_time() - start_cpu_time) * IDLE_FACTOR / core_count).max(STAMPEDE_INTERVAL);
             }
             Ok(())
         })?;
@@ -59,6 +65,10 @@ impl Sampler {
         drop(self.stop_sender);
         self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn list_stampeded_shards(plan: &Plan, now: Duration) -> impl Iterator<Item = u32> {
