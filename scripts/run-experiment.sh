@@ -1,0 +1,82 @@
+#!/usr/bin/env bash
+# Runs one experiment of docs/scale.md. Further arguments, such as `--output DIR`, go to `tercet-grid run`.
+set -euo pipefail
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+scale=scale.one_machine
+experiment=${1:?usage: run-experiment.sh EXPERIMENT --output DIR [ARGUMENT]...}
+shift
+extra_arguments=("$@")
+
+# run_workload WORKLOAD [KEY=VALUE]...
+run_workload() {
+    local workload=$1
+    shift
+    exec "${TERCET_GRID:-$root/target/release/tercet-grid}" run "$root/workloads/$workload.toml" \
+        "${@/#/--set=}" "${extra_arguments[@]}"
+}
+
+# run_steps KEY FACTOR...: the peak workload with one 8 s step for each factor of a base rate.
+run_steps() {
+    local key=$1 at_s=0 steps=""
+    shift
+    for factor in "$@"; do
+        steps+="{at_s=$at_s, $key=$factor},"
+        at_s=$((at_s + 8))
+    done
+    run_workload peak warmup_s=10 "duration_s=$at_s" 'probe=[]' 'pass={}' "step=[$steps]"
+}
+
+# run_giver_fault FAULTS: a grid of 244 nodes, with long-lived objects only, under faults of the schedulers.
+run_giver_fault() {
+    run_workload smoke $scale.workers=200 $scale.shards=40 $scale.schedulers=4 $scale.handoffs_per_min=6000 \
+        jobs.fresh_object_share=0 duration_s=18 drain_s=20 'pass={}' "fault=[$1]"
+}
+
+short_peak=(peak warmup_s=10 duration_s=30 'probe=[]')
+short_wide=(wide warmup_s=10 duration_s=30 probe.0.at_s=1)
+loss='at_s=0, kind="lossy", loss=0.01'
+giver_link='at_s=1, target="schedulers", peer="shards"'
+five_gib=$((5 << 30))
+
+case $experiment in
+    peak | stampede | wide) run_workload "$experiment" ;;
+    peak-short) run_workload "${short_peak[@]}" 'pass={}' ;;
+    wide-short) run_workload "${short_wide[@]}" 'pass={}' ;;
+    peak-loss) run_workload "${short_peak[@]}" 'pass={}' "fault=[{$loss, length_s=30}]" ;;
+    wide-loss) run_workload "${short_wide[@]}" 'probe=[]' 'pass={}' "fault=[{$loss, length_s=30}]" ;;
+    stampede-loss) run_workload stampede 'pass={}' "fault=[{$loss, length_s=14}]" ;;
+    stampede-instant) run_workload stampede stampede.0.window_ms=0 'pass={stampede_success=1}' ;;
+    stampede-large)
+        run_workload stampede $scale.workers=19850 stampede.0.recipients=19800 'pass={stampede_success=1}'
+        ;;
+    stampede-download)
+        run_workload stampede 'stampede.0.read_bytes={fixed=1048576}' node.max_connections=256 \
+            'pass={stampede_success=1}'
+        ;;
+    stampede-restart)
+        run_workload stampede stampede.0.at_s=4 'pass={}' \
+            'fault=[{at_s=1, kind="kill_restart", target="hot", length_s=0.5}]'
+        ;;
+    transfer)
+        run_workload stampede $scale.workers=1 $scale.shards=1 $scale.schedulers=1 $scale.handoffs_per_min=0 \
+            $scale.calls_per_s=0 stampede.0.recipients=1 stampede.0.givers=1 stampede.0.giver_calls=0 \
+            "stampede.0.read_bytes={fixed=$five_gib}" \
+            "probe=[{at_s=2, kind=\"volume_pair\", pairs=1, streams=1, bytes=$five_gib, call_gap_ms=10}]" \
+            'pass={stampede_success=1, scheduler_bytes_per_handoff=4096, scheduler_volume_extra_bytes=4096}'
+        ;;
+    call-steps) run_steps call_factor 0.25 0.5 0.75 1 1.25 1.5 2 ;;
+    handoff-steps) run_steps handoff_factor 1 2 4 7 10 15 20 ;;
+    giver-delay) run_giver_fault "{$giver_link, kind=\"delay\", delay_ms=200, length_s=15}" ;;
+    giver-cut) run_giver_fault "{$giver_link, kind=\"cut\", length_s=15}" ;;
+    giver-kill)
+        # Each of 200 schedulers dies after its next assignment, and its direct packets to the shards are lost.
+        extra_arguments=(--set $scale.schedulers=200 --set jobs.scheduler_zipf=0 "${extra_arguments[@]}")
+        run_giver_fault "{$giver_link, kind=\"cut\", length_s=17},
+            {at_s=1.2, kind=\"kill_giver\", target=\"schedulers\", trigger=\"after_send\", length_s=60}"
+        ;;
+    *)
+        echo "error: unknown experiment '$experiment'; docs/scale.md lists them" >&2
+        exit 2
+        ;;
+esac
