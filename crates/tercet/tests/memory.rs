@@ -120,10 +120,10 @@ fn memory_of_a_stream_does_not_depend_on_its_length() {
 
 #[test]
 fn idle_session_with_one_reference_takes_at_most_3_kib() {
-    const NODE_COUNT: usize = 50;
+    const MEMBER_COUNT: usize = 50;
     run_alone(Config::default(), async |_host, _sink| {
         let (mut nodes, mut uris, mut references) = (Vec::new(), Vec::new(), Vec::<SinkRef>::new());
-        for _ in 0..NODE_COUNT {
+        for _ in 0..MEMBER_COUNT {
             let host = Node::bind("127.0.0.1:0").await.unwrap();
             uris.push(host.publish("sink", &SinkRef::new(&host, NullSink)).unwrap());
             nodes.push((host, start_client().await));

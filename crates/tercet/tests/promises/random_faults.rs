@@ -17,7 +17,7 @@ use crate::network::Conditions;
 use crate::peer::{Peer, wait_for, wait_until};
 use crate::store::create_padding;
 
-const NODE_COUNT: usize = 4;
+const MEMBER_COUNT: usize = 4;
 const TIMEOUT: Duration = Duration::from_millis(800);
 
 #[tercet::interface]
@@ -70,7 +70,7 @@ impl Holding {
 struct Workload<'a> {
     peers: &'a [Peer],
     recorders: Vec<Arc<Recorder>>,
-    /// The first `NODE_COUNT` squared are each node's references to each node, and are never released.
+    /// The first `MEMBER_COUNT` squared are each node's references to each node, and are never released.
     holdings: Vec<Holding>,
     revokers: Vec<(usize, GiftId, Revoker)>,
     received_gifts: mpsc::UnboundedReceiver<Holding>,
@@ -108,7 +108,7 @@ impl<'a> Workload<'a> {
                 0 => self.inject_fault().await,
                 1..6 => self.revoke_gift(),
                 6..36 => self.give_reference(index, GiftId(step)),
-                36..76 if index >= NODE_COUNT * NODE_COUNT => drop(self.holdings.swap_remove(index)),
+                36..76 if index >= MEMBER_COUNT * MEMBER_COUNT => drop(self.holdings.swap_remove(index)),
                 _ => self.make_call(index),
             }
             if step % 3 == 0 {
@@ -146,7 +146,7 @@ impl<'a> Workload<'a> {
     fn give_reference(&mut self, index: usize, gift: GiftId) {
         self.make_call(index);
         let Holding { holder, next_call, ref reference, .. } = self.holdings[index];
-        let (mut reference, recipient) = (reference.clone(), self.random.random_range(0..NODE_COUNT));
+        let (mut reference, recipient) = (reference.clone(), self.random.random_range(0..MEMBER_COUNT));
         if self.random.random_bool(0.2) {
             let revoker;
             (reference, revoker) = reference.revocable();
@@ -157,7 +157,7 @@ impl<'a> Workload<'a> {
             reference: next_call.reference,
             recipient: get_name(recipient),
         });
-        drop(self.holdings[recipient * NODE_COUNT + holder].reference.receive_gift(gift.0, reference));
+        drop(self.holdings[recipient * MEMBER_COUNT + holder].reference.receive_gift(gift.0, reference));
     }
 
     fn accept_gift(&mut self, holding: Holding) {
@@ -188,7 +188,7 @@ impl<'a> Workload<'a> {
     }
 
     async fn inject_fault(&mut self) {
-        let source_index = self.random.random_range(0..NODE_COUNT);
+        let source_index = self.random.random_range(0..MEMBER_COUNT);
         let (source, destination) = (&self.peers[source_index], self.peers.choose(&mut self.random).unwrap());
         let (link, duration) = (source.get_link_to(destination), TIMEOUT.mul_f64(self.random.random_range(0.1..2.0)));
         let jitter = Duration::from_millis(20);
@@ -227,9 +227,9 @@ async fn check_seed(seed: u64) -> tercet_check::Counts {
         ..Config::default()
     };
     let options = Options { handoff_timeout: config.handoff_timeout, shared_clock: true, ..Options::default() };
-    let peers = Peer::start_configured_group::<NODE_COUNT>(config).await;
+    let peers = Peer::start_configured_group::<MEMBER_COUNT>(config).await;
     let directory = tempfile::tempdir().unwrap();
-    let recorders = (0..NODE_COUNT).map(|index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap()));
+    let recorders = (0..MEMBER_COUNT).map(|index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap()));
     Workload::connect_peers(&peers, recorders.collect(), seed).await.run_steps().await;
 
     let is_drained = |peer: &Peer| {
