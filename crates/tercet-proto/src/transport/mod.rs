@@ -48,6 +48,7 @@ use self::handshake::initiator::Initiator;
 use self::handshake::responder::Initiation;
 use self::packet::{Segment, Source};
 use self::pool::Pool;
+use self::recovery::RoundTripEstimator;
 use self::session::Session;
 use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
@@ -114,6 +115,8 @@ pub(crate) struct Context {
     pub addresses: Vec<Address>,
     pub counters: Counters,
     rng: StdRng,
+    /// Combines the samples of all sessions.
+    round_trip: RoundTripEstimator,
     reset_key: Secret,
     pre_shared_keys: PreSharedKeyCache,
     inputs: VecDeque<Input>,
@@ -146,6 +149,7 @@ impl Transport {
             addresses,
             counters: Counters::default(),
             rng,
+            round_trip: RoundTripEstimator::default(),
             reset_key: key.derive_secret("reset", &[]),
             key,
             pre_shared_keys: PreSharedKeyCache::default(),
@@ -265,7 +269,7 @@ impl Transport {
             address: session.remote_address.into(),
             uses_datagrams: session.uses_datagrams(),
             has_connection: session.connection.is_connected(),
-            round_trip_us: session.recovery.round_trip.as_micros() as u64,
+            round_trip_us: session.recovery.round_trip.smoothed.as_micros() as u64,
             held_reference_count: 0,
             hosted_reference_count: 0,
             incoming_call_count: 0,

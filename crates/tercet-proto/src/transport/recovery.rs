@@ -18,10 +18,40 @@ const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// A longer sample measures a pause of the peer, not the path.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
-pub(super) struct Recovery {
+#[derive(Default)]
+pub(super) struct RoundTripEstimator {
     /// Zero before the first sample.
-    pub round_trip: Duration,
-    round_trip_variation: Duration,
+    pub smoothed: Duration,
+    variation: Duration,
+}
+
+impl RoundTripEstimator {
+    pub fn add_sample(&mut self, sample: Duration) {
+        if sample > MAX_ROUND_TRIP {
+            return;
+        }
+        if self.smoothed.is_zero() {
+            (self.smoothed, self.variation) = (sample.max(Duration::from_micros(1)), sample / 2);
+        } else {
+            self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
+            self.smoothed = (self.smoothed * 7 + sample) / 8;
+        }
+    }
+
+    fn compute_timeout(&self) -> Option<Duration> {
+        (!self.smoothed.is_zero()).then(|| self.smoothed + 4 * self.variation + MAX_ACK_DELAY + TIMER_SLACK)
+    }
+}
+
+impl Context {
+    /// The retransmission timeout for a peer without a sample, which is assumed to be as close as the others.
+    pub(super) fn compute_initial_timeout(&self) -> Duration {
+        self.round_trip.compute_timeout().map_or(INITIAL_TIMEOUT, |timeout| timeout.min(INITIAL_TIMEOUT))
+    }
+}
+
+pub(super) struct Recovery {
+    pub round_trip: RoundTripEstimator,
     pub window: usize,
     slow_start_threshold: usize,
     /// Losses until this time belong to the congestion event that was already handled.
@@ -35,8 +65,7 @@ pub(super) struct Recovery {
 impl Recovery {
     pub fn new() -> Self {
         Self {
-            round_trip: Duration::ZERO,
-            round_trip_variation: Duration::ZERO,
+            round_trip: RoundTripEstimator::default(),
             window: INITIAL_WINDOW_BYTES,
             slow_start_threshold: MAX_WINDOW_BYTES,
             recovery_end: Time::ZERO,
@@ -46,24 +75,9 @@ impl Recovery {
         }
     }
 
-    pub fn add_sample(&mut self, sample: Duration) {
-        if sample > MAX_ROUND_TRIP {
-            return;
-        }
-        if self.round_trip.is_zero() {
-            (self.round_trip, self.round_trip_variation) = (sample.max(Duration::from_micros(1)), sample / 2);
-        } else {
-            self.round_trip_variation = (self.round_trip_variation * 3 + self.round_trip.abs_diff(sample)) / 4;
-            self.round_trip = (self.round_trip * 7 + sample) / 8;
-        }
-    }
-
     pub fn start_timer(&mut self, context: &mut Context) {
         if self.retransmit_at.is_none() {
-            let timeout = match self.round_trip {
-                Duration::ZERO => INITIAL_TIMEOUT,
-                round_trip => round_trip + 4 * self.round_trip_variation + MAX_ACK_DELAY + TIMER_SLACK,
-            };
+            let timeout = self.round_trip.compute_timeout().unwrap_or_else(|| context.compute_initial_timeout());
             self.retransmit_at = Some(context.compute_backoff(timeout, self.timeout_count));
         }
     }
@@ -79,7 +93,7 @@ impl Recovery {
 
     pub fn handle_loss(&mut self, now: Time) {
         if now >= self.recovery_end {
-            self.recovery_end = now + self.round_trip;
+            self.recovery_end = now + self.round_trip.smoothed;
             self.window = (self.window / 2).max(MIN_WINDOW_BYTES);
             self.slow_start_threshold = self.window.max(INITIAL_WINDOW_BYTES);
         }

@@ -229,7 +229,8 @@ async fn check_seed(seed: u64) -> tercet_check::Counts {
     let options = Options { handoff_timeout: config.handoff_timeout, shared_clock: true, ..Options::default() };
     let peers = Peer::start_configured_group::<MEMBER_COUNT>(config).await;
     let directory = tempfile::tempdir().unwrap();
-    let recorders = (0..MEMBER_COUNT).map(|index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap()));
+    let recorders =
+        (0..MEMBER_COUNT).map(|index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap()));
     Workload::connect_peers(&peers, recorders.collect(), seed).await.run_steps().await;
 
     let is_drained = |peer: &Peer| {

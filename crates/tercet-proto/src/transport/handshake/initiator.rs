@@ -11,7 +11,6 @@ use crate::crypto::{self, TAG_BYTES, Tag, noise};
 use crate::time::Timer;
 use crate::transport::packet::{Header, PROTOCOL_VERSION, Source};
 use crate::transport::path::{ConnectionPath, ConnectionState};
-use crate::transport::recovery::INITIAL_TIMEOUT;
 use crate::transport::sender::Sender;
 use crate::transport::session::Session;
 use crate::transport::{Context, TimerKey, Transport, TransportEvent};
@@ -234,7 +233,7 @@ impl Initiator {
         self.transmit_at = Time::MAX;
         if context.config.paths == Paths::Auto {
             context.datagrams.extend(self.connection.addresses.iter().map(|&address| (address, packet.clone())));
-            self.transmit_at = context.compute_backoff(INITIAL_TIMEOUT, self.transmission_count);
+            self.transmit_at = context.compute_backoff(context.compute_initial_timeout(), self.transmission_count);
             self.transmission_count += 1;
         }
         Some(())

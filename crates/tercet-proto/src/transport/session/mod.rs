@@ -163,7 +163,8 @@ impl Session {
     pub fn detach_connection(&mut self, context: &mut Context) {
         if self.connection.is_validated() && !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
-            self.connection.next_dial_at = context.now + 3 * self.recovery.round_trip + Duration::from_millis(2);
+            self.connection.next_dial_at =
+                context.now + 3 * self.recovery.round_trip.smoothed + Duration::from_millis(2);
         }
         self.connection.detach(context);
         self.connection.is_unavailable |= self.is_initiator && self.connection.has_failed_repeatedly();

@@ -36,7 +36,7 @@ impl Session {
             return false;
         }
         *fresh_number = header.number + 1;
-        if context.now - self.lease.renewed_at > MAX_ACK_DELAY + self.recovery.round_trip {
+        if context.now - self.lease.renewed_at > MAX_ACK_DELAY + self.recovery.round_trip.smoothed {
             self.control.quick_ack_end = context.now + QUICK_ACK_PERIOD;
         }
         self.lease.renew(context.now);
@@ -67,7 +67,8 @@ impl Session {
         if is_fresh {
             self.clock.add_sample(now, timestamp.sent_at);
             if let Some(echo) = timestamp.echo {
-                self.recovery.add_sample(now - echo);
+                self.recovery.round_trip.add_sample(now - echo);
+                context.round_trip.add_sample(now - echo);
             }
         }
         while !plaintext.is_empty() {
