@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Context;
-use crate::Time;
+use crate::{Paths, Time};
 
 /// Renewals in one lease. A session lasts one more interval, since a pause can begin just before a renewal.
 const RENEWAL_COUNT: u32 = 6;
@@ -14,6 +14,9 @@ pub(super) struct Lease {
     pub duration: Duration,
     /// The silence after which an idle session pings.
     renewal_interval: Duration,
+    /// Short at an initiator until its first ping is answered: a responder at its amplification limit cannot
+    /// retransmit, so only a ping recovers from a loss.
+    probe_interval: Duration,
     pub renewed_at: Time,
     /// Since when the message channel has waited for an acknowledgement.
     pub unacknowledged_since: Option<Time>,
@@ -30,6 +33,11 @@ impl Lease {
         Self {
             duration,
             renewal_interval: context.add_jitter(interval * 3 / 4),
+            probe_interval: if is_initiator && context.config.paths == Paths::Auto {
+                context.compute_initial_timeout()
+            } else {
+                PROBE_INTERVAL
+            },
             renewed_at: context.now,
             unacknowledged_since: None,
             awaiting_since: None,
@@ -58,13 +66,20 @@ impl Lease {
     pub fn next_ping_at(&self) -> Time {
         match self.awaiting_since {
             _ if self.unanswered_ping_count > 0 => self.ping_retry_at,
-            Some(since) => (since.max(self.renewed_at) + PROBE_INTERVAL).min(self.renewed_at + self.renewal_interval),
+            Some(since) => {
+                (since.max(self.renewed_at) + self.probe_interval).min(self.renewed_at + self.renewal_interval)
+            }
             None => self.renewed_at + self.renewal_interval,
         }
     }
 
     pub fn record_ping(&mut self, context: &mut Context) {
         self.unanswered_ping_count += 1;
-        self.ping_retry_at = context.now + context.add_jitter(PROBE_INTERVAL.min(self.duration / 32));
+        self.probe_interval = PROBE_INTERVAL.min(2 * self.probe_interval);
+        self.ping_retry_at = context.now + context.add_jitter(self.probe_interval.min(self.duration / 32));
+    }
+
+    pub fn record_pong(&mut self) {
+        self.probe_interval = PROBE_INTERVAL;
     }
 }

@@ -91,7 +91,10 @@ impl Session {
                     self.control.pong = Some(token);
                     (self.control.reply_at, self.control.replies_on_connection) = (Some(now), false);
                 }
-                Frame::Pong(token) => self.datagram.handle_pong(token),
+                Frame::Pong(token) => {
+                    self.datagram.handle_pong(token);
+                    self.lease.record_pong();
+                }
                 Frame::DialRequest => self.handle_dial_request(),
                 Frame::DialFailed => self.connection.is_unavailable = !self.connection.is_validated(),
             }
