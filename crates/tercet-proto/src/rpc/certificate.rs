@@ -45,9 +45,11 @@ pub(crate) struct Claims {
     pub ttl: Duration,
     pub grant: Grant,
     pub revokers: Vec<RevokerId>,
+    /// How long the host may stay silent because of the giver's other recent gifts.
+    pub backlog: Duration,
 }
 
-wire_struct!(Claims { object, issuer, reference, recipient, serial, fence, issued_at, ttl, grant, revokers });
+wire_struct!(Claims { object, issuer, reference, recipient, serial, fence, issued_at, ttl, grant, revokers, backlog });
 
 impl Claims {
     pub fn compute_mac(&self, certificate_key: &Secret) -> Secret {

@@ -66,6 +66,8 @@ pub(super) struct HeldTable {
     /// The value of the last `KeepOpen` frame that was sent.
     pub keeps_open: bool,
     pub next_serial: u64,
+    /// When the peer should have served the recipients of this node's certificates.
+    pub gift_backlog_end: Time,
     number_count: u64,
 }
 

@@ -14,7 +14,7 @@ fn create_transport(index: u8) -> Transport {
 }
 
 fn start_handshake(initiator: &mut Transport, host: &Transport) -> SessionId {
-    let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY };
+    let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, backlog: Duration::ZERO };
     initiator.connect(host.context.key.id(), &[ADDRESS.into()], credential)
 }
 

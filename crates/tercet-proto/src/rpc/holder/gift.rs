@@ -1,6 +1,7 @@
 //! Passes references: the giver's descriptors and certificates, and what the recipient does with them.
 
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use super::invitation::Invitation;
 use super::reference::{Evidence, Route};
@@ -14,6 +15,9 @@ use crate::{Certificate, Gift, Limit, NodeId, ReferenceError, ReferenceId, Revok
 
 /// Only this many certificates of a message carry a wormhole, which bounds the frame's size.
 const MAX_WORMHOLES: usize = 64;
+/// What one gift adds to the estimate of the host's backlog: a handshake, if a hundred givers do the same.
+const GIFT_BACKLOG: Duration = Duration::from_millis(20);
+const MAX_GIFT_BACKLOG: Duration = Duration::from_secs(4);
 
 /// A gift whose position in the order is fixed. It holds a handle to its reference and revokers.
 #[derive(Clone)]
@@ -128,7 +132,7 @@ impl Endpoint {
         recipient: NodeId,
         has_wormhole: bool,
     ) -> Result<Certificate, ReferenceError> {
-        let (host, reference) = (&mut self.peers[session], &mut self.references[gift.reference]);
+        let (now, host, reference) = (self.now(), &mut self.peers[session], &mut self.references[gift.reference]);
         let (info, object) = host.info.as_ref().zip(reference.object).ok_or(ReferenceError::InvalidCertificate)?;
         let claims = Claims {
             object,
@@ -141,8 +145,10 @@ impl Endpoint {
             ttl: self.config.certificate_ttl.min(info.limits.certificate_ttl),
             grant: gift.grant.with_default_lifetime(self.config.gift_lifetime),
             revokers: gift.revokers.clone(),
+            backlog: (host.held.gift_backlog_end - now).min(MAX_GIFT_BACKLOG),
         };
         host.held.next_serial += 1;
+        host.held.gift_backlog_end = now + claims.backlog + GIFT_BACKLOG;
         reference.certificates.count += 1;
         reference.certificates.last_expiry = reference.certificates.last_expiry.max(claims.expiry());
 

@@ -1,5 +1,7 @@
 //! Obtains a reference from a URI or a certificate: selects or starts a session, and asks the host.
 
+use std::time::Duration;
+
 use super::reference::Evidence;
 use crate::crypto::Tag;
 use crate::identity::Incarnation;
@@ -194,6 +196,8 @@ impl Invitation {
                 (CredentialIdentifier::Certificate(Box::new(certificate.claims.clone())), certificate.mac)
             }
         };
-        Credential { identifier: identifier.encode_to_vec(), key }
+        let backlog =
+            if let Self::Certificate { certificate, .. } = self { certificate.claims.backlog } else { Duration::ZERO };
+        Credential { identifier: identifier.encode_to_vec(), key, backlog }
     }
 }

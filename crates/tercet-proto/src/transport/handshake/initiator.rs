@@ -95,6 +95,8 @@ impl Transport {
 
     pub fn handle_resolved(&mut self, id: SessionId, addresses: Vec<SocketAddr>) {
         let Some(initiator) = self.initiators.get_mut(&id) else { return };
+        let timeout = self.context.config.handoff_timeout;
+        let backlog = self.context.add_jitter(initiator.credential.backlog.min(timeout / 3));
         let Context { now, config, .. } = &self.context;
         initiator.unresolved_name_count = initiator.unresolved_name_count.saturating_sub(1);
         for address in addresses.into_iter().map(address::canonicalize) {
@@ -107,7 +109,7 @@ impl Transport {
             let is_blocked = config.paths == Paths::TcpOnly
                 || self.blocked_addresses.contains(&address)
                 || !(self.has_received_datagram || self.blocked_addresses.is_empty());
-            let delay = if is_blocked { Duration::ZERO } else { FALLBACK_DELAY.min(config.handoff_timeout / 4) };
+            let delay = if is_blocked { Duration::ZERO } else { FALLBACK_DELAY.min(timeout / 4) + backlog };
             initiator.dial_at = initiator.dial_at.min(*now + delay);
             initiator.transmit_at = *now;
         }
@@ -233,7 +235,9 @@ impl Initiator {
         self.transmit_at = Time::MAX;
         if context.config.paths == Paths::Auto {
             context.datagrams.extend(self.connection.addresses.iter().map(|&address| (address, packet.clone())));
-            self.transmit_at = context.compute_backoff(context.compute_initial_timeout(), self.transmission_count);
+            let timeout =
+                context.compute_initial_timeout() + self.credential.backlog.min(context.config.handoff_timeout) / 32;
+            self.transmit_at = context.compute_backoff(timeout, self.transmission_count);
             self.transmission_count += 1;
         }
         Some(())

@@ -21,6 +21,9 @@ pub(crate) struct Credential {
     /// Sent in clear. The host computes `key` from it.
     pub identifier: Vec<u8>,
     pub key: Secret,
+    /// Silence for this long means that the host is busy, not that datagrams are blocked. Dialling or
+    /// retransmitting early would add to a stampede.
+    pub backlog: Duration,
 }
 
 /// What the RPC layer learns about the peer of a new session.

@@ -30,8 +30,9 @@ pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// waiting for a turn causes no timeout.
 const STREAM_QUOTA_BYTES: usize = 8 * KIB;
 const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
-/// The datagram path counts as blocked after timeouts for this long, or after this many pings.
-const BLOCKED_AFTER: Duration = Duration::from_millis(400);
+/// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long. With less,
+/// the peers of an overloaded host would all dial it.
+const BLOCKED_AFTER: Duration = Duration::from_millis(1500);
 const BLOCKED_AFTER_PINGS: u32 = 3;
 
 pub(super) struct Session {
@@ -177,14 +178,15 @@ impl Session {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        let now = context.now;
+        let (now, blocked_after) = (context.now, BLOCKED_AFTER.min(self.lease.duration / 8));
         if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
             context.counters.retransmissions += 1;
-            self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= BLOCKED_AFTER.min(self.lease.duration / 8);
+            self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;
             self.sender.rewind(PathKind::Datagram);
         }
         if self.lease.next_ping_at() <= now {
-            self.datagram.is_blocked |= self.lease.unanswered_ping_count >= BLOCKED_AFTER_PINGS;
+            self.datagram.is_blocked |=
+                self.lease.unanswered_ping_count >= BLOCKED_AFTER_PINGS && now - self.lease.renewed_at >= blocked_after;
             self.lease.record_ping(context);
             if self.uses_datagrams() {
                 self.control.is_ping_due = true;
