@@ -106,6 +106,8 @@ enum Task {
     /// Also releases the handle of the promise's call.
     BreakPromise(ReferenceId, Evidence),
     DiscardQueue(QueueId),
+    /// The peer did not complete the payload of a call.
+    CloseSession(SessionId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -228,6 +230,7 @@ impl Endpoint {
             match task {
                 Task::AdvanceReference(id) => self.advance_reference(id),
                 Task::AdvanceQueue(id) => self.advance_queue(id),
+                Task::CloseSession(session) => self.close_session(session, stream::create_payload_violation()),
                 Task::DiscardQueue(id) => self.discard_queue(id),
                 Task::BreakPromise(id, evidence) => {
                     self.break_reference(id, ReferenceError::PipelineFailed, evidence);

@@ -206,6 +206,18 @@ fn reject_a_certificate_with_an_oversized_wormhole() {
 
 #[test]
 fn keep_a_confirmed_gift_when_a_shutdown_interrupts_a_later_large_call() {
+    check_gift_after_interrupted_call(Endpoint::close);
+}
+
+#[test]
+fn keep_a_confirmed_gift_when_its_giver_aborts_a_later_large_call() {
+    check_gift_after_interrupted_call(|giver| {
+        let payload = giver.streams.keys().next().unwrap();
+        giver.fail_stream(payload, crate::StreamError::Stopped);
+    });
+}
+
+fn check_gift_after_interrupted_call(interrupt: fn(&mut Endpoint)) {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
     network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
@@ -216,7 +228,7 @@ fn keep_a_confirmed_gift_when_a_shutdown_interrupts_a_later_large_call() {
 
     network.endpoints[CALLER].start_call(reference, create_call(vec![0; 1 << 20])).unwrap();
     network.run_for(Duration::ZERO);
-    network.endpoints[CALLER].close();
+    interrupt(&mut network.endpoints[CALLER]);
     network.run_for(Duration::from_secs(2));
     network.endpoints[HOST].finish_request(earlier_request.id, Ok(OutgoingMessage::default()));
     network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();

@@ -12,7 +12,7 @@ use super::frame::Frame;
 use super::host::rights::Revocable;
 use super::message::StreamTerms;
 use super::wait_queue::WaitPosition;
-use super::{Endpoint, TimerKey};
+use super::{Endpoint, Task, TimerKey};
 use crate::time::Timer;
 use crate::transport::{BULK_BYTES, ChannelId};
 use crate::{
@@ -122,8 +122,8 @@ impl Endpoint {
                 return;
             }
             Owner::Nobody => {}
-            // No call may be dropped from the middle of a reference's order.
-            Owner::Request(request) => self.break_queue(request.queue, convert_payload_error(error)),
+            // No call may be dropped from the middle of a reference's order. Ending the session keeps the earlier ones.
+            Owner::Request(request) => self.tasks.push_back(Task::CloseSession(self.queues[request.queue].session)),
             Owner::Reply(call, result) => {
                 self.discard_message(*result);
                 let reason = UnknownReason::BrokenReference(convert_payload_error(error));
@@ -202,6 +202,10 @@ impl Endpoint {
 fn convert_payload_error(error: StreamError) -> ReferenceError {
     match error {
         StreamError::Broken(error) => error,
-        _ => ReferenceError::Session(SessionError::ProtocolViolation("a large payload was not completed".to_owned())),
+        _ => ReferenceError::Session(create_payload_violation()),
     }
+}
+
+pub(super) fn create_payload_violation() -> SessionError {
+    SessionError::ProtocolViolation("a large payload was not completed".to_owned())
 }
