@@ -312,3 +312,18 @@ fn redeem_a_certificate_while_the_handshake_of_an_invalid_one_is_pending() {
     let results = gifts.map(|gift| network.endpoints[CALLEE].poll_reference(gift));
     assert_eq!(results, [Err(ReferenceError::InvalidCertificate), Ok(())].map(Poll::Ready));
 }
+
+#[test]
+fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
+    for (gift_count, expects_dial) in [(1, true), (200, false)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = (0..gift_count).map(|_| network.issue_certificate(reference)).collect::<Vec<_>>().pop();
+        let silent_addresses = vec![get_address(9).into()];
+        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate.unwrap() });
+        network.run_for(Duration::from_millis(300));
+        assert_eq!(network.endpoints[CALLEE].poll_io_event().is_some(), expects_dial);
+        network.run_for(Duration::from_secs(5));
+        assert!(network.endpoints[CALLEE].poll_io_event().is_some());
+    }
+}

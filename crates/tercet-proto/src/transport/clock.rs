@@ -38,3 +38,28 @@ impl PeerClock {
         Timestamp { sent_at: now, echo: (age <= MAX_ECHO_AGE).then(|| self.latest_sample + age) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_time(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn keep_the_estimate_when_old_packets_are_read_after_a_pause() {
+        let mut clock = PeerClock::new(create_time(0), create_time(1000));
+        for old_sample in 1001..1040 {
+            clock.add_sample(create_time(56), create_time(old_sample));
+            assert_eq!(clock.estimate_time(create_time(56)), create_time(1049));
+        }
+    }
+
+    #[test]
+    fn follow_a_slower_clock() {
+        let mut clock = PeerClock::new(create_time(0), create_time(0));
+        (1..=1000).for_each(|index| clock.add_sample(create_time(10 * index), create_time(9 * index)));
+        assert_eq!(clock.estimate_time(create_time(10_000)), create_time(9000));
+    }
+}
