@@ -121,6 +121,7 @@ impl Simulation {
     fn check_recovery(&mut self) -> Result<(), String> {
         let host = self.world.random.draw_integer(0..=1);
         let caller = (host + self.world.random.draw_integer(1..=self.processes.len() - 1)) % self.processes.len();
+        while self.run_step(self.world.timeline.now)? {}
         self.world.ledger.require_success();
         self.run_command(host, Application::publish_object);
         self.run_command(caller, |application, world| {

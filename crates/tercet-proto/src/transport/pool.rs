@@ -187,6 +187,10 @@ impl Transport {
             return;
         }
         connection.changed_at = self.context.now;
+        if let Some(session) = self.sessions.get_mut(&session_id).filter(|session| !session.is_initiator) {
+            // The source of the first message, which a responder dials, may have been false.
+            session.connection.addresses.iter_mut().for_each(|address| address.set_ip(connection.address.ip()));
+        }
         let current = self.get_connection_path(session_id).and_then(|path| path.id());
         if let Some(replaced) = current.filter(|&current| current != id) {
             self.drain_connection(replaced);
