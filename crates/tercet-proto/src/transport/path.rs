@@ -116,7 +116,7 @@ impl ConnectionPath {
 
     pub fn validate(&mut self, id: ConnectionId) {
         (self.state, self.dial_failure_count, self.next_dial_at) = (ConnectionState::Validated(id), 0, Time::ZERO);
-        (self.is_dial_requested, self.is_unavailable) = (false, false);
+        (self.is_dial_requested, self.is_unavailable, self.is_ping_unanswered) = (false, false, false);
     }
 
     pub fn record_dial_failure(&mut self, context: &mut Context) {

@@ -22,6 +22,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 pub(super) struct RoundTripEstimator {
     /// Zero before the first sample.
     pub smoothed: Duration,
+    /// The lowest sample, which excludes delayed datagrams and time in accept queues.
+    pub minimum: Duration,
     variation: Duration,
 }
 
@@ -30,6 +32,7 @@ impl RoundTripEstimator {
         if sample > MAX_ROUND_TRIP {
             return;
         }
+        self.minimum = if self.smoothed.is_zero() { sample } else { self.minimum.min(sample) };
         if self.smoothed.is_zero() {
             (self.smoothed, self.variation) = (sample.max(Duration::from_micros(1)), sample / 2);
         } else {
