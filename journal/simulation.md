@@ -1,0 +1,87 @@
+# Simulation, model and fuzzing
+
+## Problem
+
+The promises concern rare interleavings: a reply lost just before a restart, a certificate that overtakes a handshake.
+Socket tests reach only the interleavings that their author thought of, and wait for real timeouts.
+
+## Design of the simulator
+
+| Decision | Reason |
+|---|---|
+| Drive `Endpoint` directly, with real cryptography | Replay and incarnation rules live in keys and MACs; a stub would remove what is under test. A seed costs about 6 ms and makes about 140 successful calls and 90 handoffs. |
+| Inject faults after a random step, not at a random time | Most simulated time is idle. Faults by step fall into handshakes and transfers. |
+| Draw each feature's probability for each seed, often as zero | With grants and revocation in every seed, most failures would have an excuse. |
+| Profiles that forbid failures | A history checker accepts a system that fails every call honestly. Findings 1, 2 and 4 to 9 below came from these profiles, none from the checker. |
+| Record which operation explains which failure | A fault-free seed can then revoke, cancel and abort, and still require success of everything unrelated. |
+
+## Findings
+
+No seed has shown a violation of at-most-once execution, order, outcome honesty or single use in the unmodified code. (Its nodes
+follow the protocol; hostile peers are left to the fuzzer and to unit tests.) All
+findings are failures or stalls that should not have happened. Seeds are omitted, since each change renumbers them.
+
+| | Symptom | Cause | Fix | Frequency |
+|---|---|---|---|---|
+| 1 | `InvalidCertificate` with no fault | A host gave and confirmed its own object in its first message. The holder's certificate reached the host through a third node before the handshake response, and so before the key. A stale first message could also "confirm" a reference of an abandoned session. | No `Confirm` until the session is established | 4 in 30,000 |
+| 2 | A placeholder failed with `Reset` | An idle session closed although its last frames were unacknowledged. The same could lose a reply. | Unacknowledged bytes keep a session from being idle | 1 in 30,000 |
+| 3 | `revoke` failed with `Idle`, and the gift lived on | The giver had released its reference, so the host saw an empty session. Found by reading, and visible in the outcome counts. | The `KeepOpen` frame. It goes with a release, so that a gift still sends the host nothing. | 34 of 220,000 revocations |
+| 4 | A call timed out with no fault | Crossed TCP dials made each side abort its own and adopt the other's. The aborted dial's fixed 50 ms backoff survived, so the dials crossed again, for 30 s. | A validated connection clears the backoff | 1 in 30,000 |
+| 5 | A reply was never sent, beside a working connection | A replayed datagram moved the return address, whose amplification allowance then ran out. Nothing was in flight, so no timer marked the path as blocked. | An unvalidated address yields to a validated connection | 1 in 30,000 |
+| 6 | Handoffs timed out with pools of one or two connections and no UDP | Each pool was full of dials that waited in the others' accept queues, 1.5 s at a time. | If an accept waits and every connection is such a dial, one is aborted after a random delay | 28 in 30,000; 0 in 60,000 after fixes 4 to 6 |
+| 7 | A stream timed out at the instant it opened | Its call came through a wormhole, and the giver's silence was counted from its last packet. | Count from the stream's start at the earliest | 1 in 60,000 |
+| 8 | `NotPublished` for a valid URI | A bit flip in the first message's tag left the Noise message intact, so the host sent an authentic refusal. | A 16-byte proof of the credential inside the Noise payload; the host drops the packet if it matches | 31 in 40,000 |
+| 9 | A lookup timed out with UDP blocked in one direction | The lookup was acknowledged and its confirmation lost. The holder had no call outstanding, so it never probed or fell back to TCP. | An unconfirmed reference counts as awaiting the peer | 7 in 300,000 |
+| 10 | No connection with `handoff_timeout` of 250 ms and UDP blocked | The TCP fallback began at 250 ms. | It begins by a quarter of the timeout | Always |
+| 11 | Eviction left certificates of released references valid | Only unreleased queues lost their retention. Found by reading. | Eviction discards the session's MAC key | Always |
+| 12 | A handoff timed out with UDP blocked | A responder dialled the false source address of a replayed first message for the rest of the session. | It dials the address of the last validated connection | 1 in 1,000,000 |
+| 13 | A connection kept the only slot for seconds | Turns scaled with the smoothed round trip, which delayed datagrams had raised to hundreds of milliseconds. | Turns use the minimum round trip | 2 in 1,000,000 |
+| 14 | A working connection was aborted after 2 s | The packet that validated it did not count as the answer to its ping. Seen in the traces of 7 and 13. | It counts | Not counted |
+
+## Wrong expectations
+
+These failures were errors of the simulator, or led to a narrower check:
+
+- **Leaked references.** A timed-out call delivered its gifts after the application had released everything. The
+  application now releases late gifts.
+- **Livelocks.** The step limit counted the pings of a 2 s lease over 500 s. Delays now scale with the lease.
+- **Gaps in the order.** A call was cancelled, and then refused by the host for lack of memory or by an inherited grant.
+  The caller had recorded only "unknown". Returned references now tell the checker what they inherit, and the new
+  `calls_refused` counter marks the seeds in which a refusal can explain a gap.
+- **Corrupted TCP bytes are not always masked.** A flipped length prefix in a handshake response looks like waiting in an
+  accept queue, so the handoff times out (1 in 40,000). This fault is now only in the profiles that allow failures.
+- **Tiny pools can be overloaded.** Five TCP-only nodes with one or two connections and up to 40 ms of latency missed
+  `handoff_timeout` (1 in 40,000 after fix 6). Without UDP and at that latency, `MaskedFaults` uses at least three
+  connections; the other fault profiles keep one.
+- **`handoff_timeout` of 250 ms** cannot cover a 120 ms handshake and two round trips of 80 ms, so it is at least 1 s.
+
+## Mutations
+
+Five removals were caught within the first 30 seeds. Removing the `NotExecuted` proof rule was caught by 1 seed in 3,000:
+it needs a host that runs a first message's calls and then restarts before it answers. A fault that does exactly that
+raised it to 29 in 3,000.
+
+## Model
+
+The first version recorded results and unknown outcomes, and had 1.1 to 7.0 million states for each mechanism. An unknown
+outcome promises nothing, so it equals a holder that stops. Removing both gave 90,000 to 520,000 states, which fits the
+ordinary test run, and 7.0 million with all mechanisms. The model found no error in the design. It has no sessions in
+their handshake, so it could not have shown finding 1.
+
+## Fuzzing
+
+No target has found a failure. With AddressSanitizer and raw byte slices, the `session` target ran 176 inputs a second,
+and its inputs were still under 20 bytes after 90 s. Without the sanitizer, with no length control and with frames built
+from mostly small integers, it ran about 760 a second (these three changes were measured only together).
+
+| Target | Inputs | Duration on a loaded machine |
+|---|---|---|
+| `frame` | 4,494,503 | 90 s |
+| `certificate` | 1,427,264 | 90 s |
+| `uri` | 1,416,050 | 90 s |
+| `payload` | 1,132,302 | 90 s |
+| `packet` | 96,137 | 120 s |
+| `session` | 491,664 | 120 s, then 600 s in four processes |
+
+These runs are short. `session` also checks only for panics, hangs and leaks: reading the code found that a hostile callee
+could shift a promise's results by one call, which this target would not have noticed.
