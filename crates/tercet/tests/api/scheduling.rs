@@ -1,4 +1,4 @@
-//! Handlers that compute for a long time on a multi-threaded runtime.
+//! Handlers and handshakes on a multi-threaded runtime.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -73,6 +73,23 @@ async fn revocation_waits_until_dispatched_calls_have_started() -> Result<()> {
         revoker.revoke().await?;
         assert_eq!(calculator.start_count.load(SeqCst), expected_count);
         dispatched.await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn concurrent_handshakes_give_each_client_its_own_session() -> Result<()> {
+    let host = start_node().await;
+    let uri = publish_server(&host);
+    let check_new_client = async || {
+        let client = start_node().await;
+        let (caller, _) = client.connect::<ServiceRef>(&uri).await?.inspect_context().await?;
+        assert_eq!(caller, client.id());
+        anyhow::Ok(())
+    };
+    // The second round starts after the handshake tasks of the first have ended.
+    for _ in 0..2 {
+        futures_util::future::try_join_all((0..50).map(|_| check_new_client())).await?;
     }
     Ok(())
 }
