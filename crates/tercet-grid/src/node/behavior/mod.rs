@@ -58,6 +58,7 @@ pub struct Misbehavior {
 #[derive(Default)]
 struct State {
     assignment_count: u64,
+    pause_end: Duration,
     /// With their times of arrival, oldest first.
     certificates: Vec<(Duration, GiftCertificate)>,
     references: Vec<Arc<ScoredReference>>,
@@ -91,7 +92,7 @@ impl Misbehavior {
             Behavior::NeverRedeem => return None,
             Behavior::DelayedRedeem => sleep_within_load(driver, delay).await?,
             Behavior::Crash => self.schedule_crash(delay),
-            Behavior::Pause => self.count_assignment(delay),
+            Behavior::Pause => self.count_assignment(job, delay),
             Behavior::Replay => self.spawn_action(async move {
                 // This task runs after the job has started its own redemptions, and before they are confirmed.
                 join_all(certificates.iter().map(|used| presentation::present_again(driver, used))).await;
@@ -150,10 +151,16 @@ impl Misbehavior {
         });
     }
 
-    fn count_assignment(&self, pause_length: Duration) {
-        let count = &mut self.state.lock().assignment_count;
-        *count += 1;
-        if count.is_multiple_of(ASSIGNMENTS_PER_PAUSE) && self.driver.now() < self.driver.load_end() {
+    /// Assignments that queued during a pause do not count. They would start the next pause at once, and the worker
+    /// would never run long enough to be paused with working references.
+    fn count_assignment(&self, job: Job, pause_length: Duration) {
+        let (mut state, now) = (self.state.lock(), self.driver.now());
+        if job.start() < state.pause_end || now >= self.driver.load_end() {
+            return;
+        }
+        state.assignment_count += 1;
+        if state.assignment_count.is_multiple_of(ASSIGNMENTS_PER_PAUSE) {
+            state.pause_end = now + pause_length;
             self.driver.process.pause(pause_length);
         }
     }
