@@ -51,6 +51,7 @@ impl Launch {
         let address = &mut manifest.machines[manifest.machine_index].address;
         *address = round_trip::start_echo_server(manifest.start_at.map(|_| *address))?;
         let plan = Arc::new(Plan::new(manifest.clone())?);
+        plan.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         let network = NetworkFaults::install(&plan)?;
 
         let previous_record = output::find_previous_record(&directory, &manifest);

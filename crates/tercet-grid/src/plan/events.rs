@@ -134,10 +134,11 @@ impl Plan {
                 let delay = Duration::from_secs_f64(spec.every_s.unwrap_or_default()) * position;
                 let (start, end) = (start + delay, end + delay);
                 let count = targets.len();
-                ensure!(
-                    start < self.workload.get_scored_range().end,
-                    "only {position} of {count} restarts fit in `duration_s`; lower `every_s` or `share`"
-                );
+                if start >= self.workload.get_scored_range().end {
+                    self.warnings
+                        .push(format!("in fault[{index}]: only {position} of {count} restarts fit in `duration_s`"));
+                    break;
+                }
                 self.faults.push(PlannedFault {
                     spec: spec.clone(),
                     start,

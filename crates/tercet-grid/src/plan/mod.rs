@@ -56,6 +56,8 @@ pub struct Plan {
     pub probes: Vec<PlannedProbe>,
     /// In order of start. A rolling restart has one entry for each target.
     pub faults: Vec<PlannedFault>,
+    /// Descriptions of the parts of the workload that are left out.
+    pub warnings: Vec<String>,
     nodes: Vec<PlannedNode>,
     /// In order of time.
     address_changes: Vec<AddressChange>,
@@ -104,6 +106,7 @@ impl Plan {
             stampedes: Vec::new(),
             probes: Vec::new(),
             faults: Vec::new(),
+            warnings: Vec::new(),
             nodes: Vec::new(),
             address_changes: Vec::new(),
         };

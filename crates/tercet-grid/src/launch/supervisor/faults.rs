@@ -96,6 +96,19 @@ impl Supervisor<'_> {
         Ok(())
     }
 
+    /// Reports each `kill_giver` fault that killed none of its local targets.
+    pub(super) fn warn_of_untriggered_faults(&self) -> Result<()> {
+        let records = read_fault_log(self.directory)?;
+        for (index, fault) in self.plan.faults.iter().enumerate().filter(|(_, fault)| fault.spec.trigger.is_some()) {
+            // The first record is the planned one.
+            let is_triggered = records.iter().filter(|record| record.cause == Cause::Fault(index)).count() > 1;
+            if !is_triggered && !fault.spec.external && fault.targets.iter().any(|node| self.nodes.contains_key(node)) {
+                eprintln!("warning: kill_giver with at_s = {} killed no node: no target made a gift", fault.spec.at_s);
+            }
+        }
+        Ok(())
+    }
+
     fn start_fault(&mut self, index: usize, time: Duration) -> Result<()> {
         let fault = &self.plan.faults[index];
         let local_targets: Vec<_> =

@@ -99,6 +99,7 @@ impl<'a> Supervisor<'a> {
         self.end_network_faults()?;
         self.stop_nodes(|role| role != Role::Shard)?;
         self.stop_nodes(|role| role == Role::Shard)?;
+        self.warn_of_untriggered_faults()?;
         self.record.completed = true;
         self.record.save(self.directory)
     }
