@@ -12,7 +12,7 @@ Socket tests reach only the interleavings that their author thought of, and wait
 | Drive `Endpoint` directly, with real cryptography | Replay and incarnation rules live in keys and MACs; a stub would remove what is under test. A seed costs about 6 ms and makes about 140 successful calls and 90 handoffs. |
 | Inject faults after a random step, not at a random time | Most simulated time is idle. Faults by step fall into handshakes and transfers. |
 | Draw each feature's probability for each seed, often as zero | With grants and revocation in every seed, most failures would have an excuse. |
-| Profiles that forbid failures | A history checker accepts a system that fails every call honestly. Findings 1, 2 and 4 to 9 below came from these profiles, none from the checker. |
+| Profiles that forbid failures | A history checker accepts a system that fails every call honestly. Findings 1, 2, 4 to 9, 12 and 13 below came from these profiles, none from the checker. |
 | Record which operation explains which failure | A fault-free seed can then revoke, cancel and abort, and still require success of everything unrelated. |
 
 ## Findings
@@ -37,6 +37,16 @@ findings are failures or stalls that should not have happened. Seeds are omitted
 | 12 | A handoff timed out with UDP blocked | A responder dialled the false source address of a replayed first message for the rest of the session. | It dials the address of the last validated connection | 1 in 1,000,000 |
 | 13 | A connection kept the only slot for seconds | Turns scaled with the smoothed round trip, which delayed datagrams had raised to hundreds of milliseconds. | Turns use the minimum round trip | 2 in 1,000,000 |
 | 14 | A working connection was aborted after 2 s | The packet that validated it did not count as the answer to its ping. Seen in the traces of 7 and 13. | It counts | Not counted |
+
+## Long runs
+
+| Commit | Seeds | Failures | Successful calls | Duration |
+|---|---|---|---|---|
+| `1ee7cbd` | 0 to 999,999 | 4: findings 12 and 13, and one check that ran before a due wake-up | 141,528,576 | 27 minutes on shared cores |
+| `453ae64` | 1,000,000 to 1,999,999 | 0 | 141,518,916 | 12 minutes on eight cores |
+
+The four seeds passed after their fixes. The second run had 93,865,542 confirmed references, 33,155,295 gifts made
+behind unanswered calls, and 8,843,662 revocations.
 
 ## Wrong expectations
 
