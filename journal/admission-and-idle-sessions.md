@@ -1,6 +1,6 @@
 # Admission and idle sessions
 
-All figures are from `tercet-bench` with a one-core host, on the development machine while other builds were running.
+All figures are for a one-core host, on the development machine while other builds were running.
 
 ## Residents during a stampede at one instant
 
@@ -17,6 +17,27 @@ The endpoint now starts no handshake while a burst is still arriving, and releas
 | After | 18, 6.8, 8.9 | 997, 753, 665 |
 
 The two parts were not measured separately.
+
+## Residents beside 5,000 downloads
+
+`scripts/run-experiment.sh stampede-download`: each recipient also downloads from the shard, through 256 connections.
+The runtime gave the driver one turn, of 32 datagrams and one handshake, for each round of 256 connection tasks.
+Two changes were tried: a driver with a backlog keeps running for as long as the other tasks just did, and a semaphore
+limits how many busy connections run in a round. These are single runs.
+
+| Variant | Download | Failed handoffs | Resident p99, ms | Stampede p99, s | Download p99, s | Shard MiB |
+|---|---|---|---|---|---|---|
+| Handshakes get half of the time once they are 5 s old | 1 MiB | 0 | 3,178 | 5.6 | 2.8 | 420 |
+| Equal time | 1 MiB | 0 | 44 | 6.3 | 0.16 | 59 |
+| Equal time | 4 MiB | 2,591 | 2,195 | | | 316 |
+| Equal time, 16 connections a round | 1 MiB | 1,439 | 729 | | | 50 |
+| Equal time, 16 connections a round | 4 MiB | 2,318 | 7,733 | | | 614 |
+| Equal time, 2 connections a round (chosen) | 1 MiB | 0 | 6.3 | 4.5 | 5.5 | 553 |
+| Equal time, 2 connections a round (chosen) | 4 MiB | 0 | 14 | 6.0 | 41 | 1,055 |
+
+Equal time alone looked best until the downloads were larger. The chosen variant admits every recipient early, so all
+5,000 streams are open at once and take turns in the pool. That costs memory, and about 40% more time until the last
+1 MiB download ends.
 
 ## Memory of an idle session
 

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
     pub resolver_permits: Semaphore,
+    /// Limits how many busy connections run between two iterations of the driver.
+    pub bulk_permits: Semaphore,
     pub runtime: Handle,
     /// The number of worker threads of `runtime`.
     pub thread_count: usize,
@@ -108,6 +110,7 @@ impl Shared {
             settings,
             accept_ready: Notify::new(),
             resolver_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
+            bulk_permits: Semaphore::new(2 * Handle::current().metrics().num_workers()),
             runtime: Handle::current(),
             thread_count: Handle::current().metrics().num_workers(),
             stopped: CancellationToken::new(),

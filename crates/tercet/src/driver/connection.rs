@@ -95,7 +95,7 @@ impl Connection {
                 Ok(length) => {
                     reader.decrypt();
                     self.shared.update(|state| state.endpoint.handle_records(self.id, &mut reader));
-                    budget.consume(length).await;
+                    budget.consume(&self.shared, length).await;
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => reader.shrink(),
                 Err(error) => return Err(error),
@@ -114,7 +114,7 @@ impl Connection {
             socket.write_all(bytes).await?;
             let length = bytes.len();
             RECORD_BUFFER.set(buffer);
-            budget.consume(length).await;
+            budget.consume(&self.shared, length).await;
         }
         socket.shutdown().await
     }
@@ -140,10 +140,12 @@ impl Connection {
 struct Budget(usize);
 
 impl Budget {
-    async fn consume(&mut self, byte_count: usize) {
+    async fn consume(&mut self, shared: &Shared, byte_count: usize) {
         self.0 += byte_count;
         if self.0 >= YIELD_INTERVAL_BYTES {
             self.0 = 0;
+            // With a yield alone, datagrams and handshakes would wait for a turn of every busy connection.
+            let _permit = shared.bulk_permits.acquire().await;
             tokio::task::yield_now().await;
         }
     }

@@ -38,6 +38,8 @@ use crate::shared::{Phase, Shared, State};
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 /// A timer that would fire earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
 const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
+/// The longest that a busy driver runs without letting other tasks run.
+const MAX_TIME_SLICE: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -55,6 +57,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         timer_deadline: None,
         expired_deadline: None,
+        slice_end: Time::ZERO,
         shared,
     };
     let driver = tokio::spawn(driver.run());
@@ -97,12 +100,14 @@ struct Driver {
     timer_deadline: Option<Time>,
     /// A deadline that had already passed when the endpoint reported it.
     expired_deadline: Option<Time>,
+    /// Until when the driver works off a backlog without yielding.
+    slice_end: Time,
 }
 
 impl Driver {
     async fn run(mut self) {
         loop {
-            self.socket.receive_batch(&self.shared);
+            let has_datagrams = self.socket.receive_batch(&self.shared);
             let fired_deadline = self.timer_deadline.take_if(|_| self.timer.is_elapsed());
             if let Some(deadline) = fired_deadline.into_iter().chain(self.expired_deadline).min() {
                 self.handle_timeout(deadline).await;
@@ -115,6 +120,7 @@ impl Driver {
             }
             match handshake {
                 Some(job) => self.run_handshake(job).await,
+                None if has_datagrams => self.share_thread().await,
                 None => self.wait_for_work().await,
             }
         }
@@ -213,8 +219,18 @@ impl Driver {
     async fn run_handshake(&mut self, job: HandshakeJob) {
         let output = job.run();
         self.shared.lock_and_set_time().0.endpoint.finish_handshake(output);
-        // This makes the runtime poll the sockets, so established sessions are served before the next handshake.
-        yield_now().await;
+        self.share_thread().await;
+    }
+
+    /// Gives a driver with a backlog as much time as all other tasks together, however many they are. Yielding also
+    /// makes the runtime poll the socket, so established sessions are served before further handshakes.
+    async fn share_thread(&mut self) {
+        let start = self.shared.now();
+        if start >= self.slice_end {
+            yield_now().await;
+            let now = self.shared.now();
+            self.slice_end = now + (now - start).min(MAX_TIME_SLICE);
+        }
     }
 
     /// Suspends at least once, so that a busy driver does not starve other tasks.
