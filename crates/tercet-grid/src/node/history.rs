@@ -59,11 +59,6 @@ impl ReferenceHistory {
         Arc::new(Self { driver, object, id, state: Mutex::default(), idle: Notify::new() })
     }
 
-    /// Returns whether the handoff or a call has failed.
-    pub fn has_failed(&self) -> bool {
-        self.state.lock().has_failed
-    }
-
     /// Records a call, and returns its argument. The caller must submit it before it yields.
     pub fn record_send(&self, method: Method, shape: CallShape, timeout: Duration) -> (SentCall, Request) {
         let mut state = self.state.lock();

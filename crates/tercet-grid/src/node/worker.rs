@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
+use tercet::{ReferenceError, Remote};
 use tokio::sync::oneshot;
 
 use super::{
@@ -154,10 +155,11 @@ impl RunningJob {
         }
     }
 
-    /// Returns whether a reissued job takes over the work on `reference`. Work on a failed reference stays, and fails.
+    /// Returns whether a reissued job takes over the work on `reference`. Work on a reference that
+    /// has broken, other than by the revocation for that reissue, stays and counts as failed.
     fn is_superseded(&self, reference: &ScoredReference) -> bool {
         self.group.has_failed()
             && self.worker.driver.workload().reissue.is_some()
-            && !reference.recorded.history.has_failed()
+            && matches!(reference.recorded.remote.closed().now_or_never(), None | Some(ReferenceError::Revoked))
     }
 }

@@ -10,7 +10,7 @@ mod reading;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tercet::{Certificate, NodeId, Remote};
@@ -35,6 +35,8 @@ use crate::{
 
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(20);
 const ASSIGNMENTS_PER_PAUSE: u64 = 5;
+/// Assignments that queue during a pause cause the next one. In this time the worker transmits what it has released.
+const MIN_PAUSE_GAP: Duration = Duration::from_secs(1);
 /// A certificate is kept for this many times its TTL, so that it is also presented after its expiry.
 const RETAINED_TTL_COUNT: u32 = 2;
 
@@ -58,7 +60,7 @@ pub struct Misbehavior {
 #[derive(Default)]
 struct State {
     assignment_count: u64,
-    pause_end: Duration,
+    earliest_pause_start: Duration,
     /// With their times of arrival, oldest first.
     certificates: Vec<(Duration, GiftCertificate)>,
     references: Vec<Arc<ScoredReference>>,
@@ -92,7 +94,7 @@ impl Misbehavior {
             Behavior::NeverRedeem => return None,
             Behavior::DelayedRedeem => sleep_within_load(driver, delay).await?,
             Behavior::Crash => self.schedule_crash(delay),
-            Behavior::Pause => self.count_assignment(job, delay),
+            Behavior::Pause => self.count_assignment(delay),
             Behavior::Replay => self.spawn_action(async move {
                 // This task runs after the job has started its own redemptions, and before they are confirmed.
                 join_all(certificates.iter().map(|used| presentation::present_again(driver, used))).await;
@@ -151,17 +153,13 @@ impl Misbehavior {
         });
     }
 
-    /// Assignments that queued during a pause do not count. They would start the next pause at once, and the worker
-    /// would never run long enough to be paused with working references.
-    fn count_assignment(&self, job: Job, pause_length: Duration) {
-        let (mut state, now) = (self.state.lock(), self.driver.now());
-        if job.start() < state.pause_end || now >= self.driver.load_end() {
-            return;
-        }
+    fn count_assignment(&self, pause_length: Duration) {
+        let (driver, mut state) = (self.driver, self.state.lock());
         state.assignment_count += 1;
-        if state.assignment_count.is_multiple_of(ASSIGNMENTS_PER_PAUSE) {
-            state.pause_end = now + pause_length;
-            self.driver.process.pause(pause_length);
+        let start = driver.now().max(state.earliest_pause_start);
+        if state.assignment_count.is_multiple_of(ASSIGNMENTS_PER_PAUSE) && start < driver.load_end() {
+            state.earliest_pause_start = start + pause_length + MIN_PAUSE_GAP;
+            driver.spawn(driver.sleep_until(start).map(move |()| driver.process.pause(pause_length)));
         }
     }
 
