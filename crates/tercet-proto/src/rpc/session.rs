@@ -173,7 +173,7 @@ impl Endpoint {
         }
     }
 
-    /// Replies and control frames cannot be refused, so a session that piles them up beyond the
+    /// Replies and control frames cannot be refused, so a session that accumulates them beyond the
     /// node-wide limit is closed.
     fn update_charge(&mut self, session: SessionId) {
         let (usage, peer) = (self.transport.get_buffer_usage(session), &mut self.peers[session]);

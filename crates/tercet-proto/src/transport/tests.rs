@@ -3,6 +3,7 @@
 use super::packet::{Header, PathKind, SealedHeader, Timestamp};
 use super::record::RecordPacket;
 use super::*;
+use crate::crypto;
 use crate::wire::Wire;
 use crate::{Record, RecordReader};
 

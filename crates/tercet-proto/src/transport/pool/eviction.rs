@@ -1,0 +1,96 @@
+//! Selects the connections to close when the pool is full.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::connection::DIAL_TIMEOUT;
+use super::{AcceptState, Connection};
+use crate::ConnectionId;
+use crate::transport::Transport;
+use crate::transport::path::ConnectionState;
+
+/// The time for which a busy connection is safe from eviction, beyond a few round trips.
+const TURN_DURATION: Duration = Duration::from_millis(250);
+pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
+/// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
+const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
+/// Eviction considers only this many of the oldest connections.
+const MAX_EVICTION_CANDIDATES: usize = 256;
+
+/// Why a connection can be evicted, in order of preference.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Unauthenticated,
+    Idle,
+    TurnEnded,
+}
+
+impl Transport {
+    /// Closes up to an eighth of the pool at once, since a drain takes a round trip or longer.
+    pub(super) fn evict_connections(&mut self) {
+        if let Some(id) = self.find_deadlocked_dial() {
+            return self.abort_connection(id);
+        }
+        let batch_size = self.context.config.max_connections.div_ceil(8);
+        let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
+        let mut candidates: Vec<_> = open_connections
+            .take(MAX_EVICTION_CANDIDATES)
+            .filter_map(|(&id, connection)| Some((self.rank_for_eviction(connection)?, connection.active_at, id)))
+            .collect();
+        candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
+        // A busy connection is interrupted only if there is no other candidate.
+        if candidates.first().is_some_and(|&(rank, ..)| rank != Rank::TurnEnded) {
+            candidates.retain(|&(rank, ..)| rank != Rank::TurnEnded);
+        }
+        candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
+        if candidates.is_empty() {
+            self.pool.next_eviction_at = self.context.now + EVICTION_INTERVAL;
+        }
+        for (rank, _, id) in candidates {
+            self.context.counters.connections_evicted += 1;
+            if rank == Rank::Unauthenticated { self.abort_connection(id) } else { self.drain_connection(id) }
+        }
+    }
+
+    /// Nodes deadlock if each fills its pool with dials that wait in the others' accept queues. Returns the newest
+    /// dial if an accept waits and every connection is such a dial.
+    fn find_deadlocked_dial(&mut self) -> Option<ConnectionId> {
+        let is_unanswered = |connection: &Connection| {
+            // The first packet was written one round trip after the dial.
+            let round_trip = connection.active_at - connection.changed_at;
+            let state = connection.session.and_then(|id| match self.sessions.get(&id) {
+                Some(session) => Some(session.connection.state),
+                None => self.initiators.get(&id).map(|initiator| initiator.connection.state),
+            });
+            matches!(state, Some(ConnectionState::Connected(_)))
+                && !connection.is_draining
+                && self.context.now - connection.changed_at > (3 * round_trip + MIN_ACCEPT_WAIT).min(TURN_DURATION * 2)
+        };
+        let is_deadlocked =
+            self.pool.accept_state == AcceptState::Waiting && self.pool.connections.values().all(is_unanswered);
+        // A random delay lets one of two nodes yield first.
+        self.pool
+            .connections
+            .keys()
+            .next_back()
+            .copied()
+            .filter(|_| is_deadlocked && self.context.rng.random_ratio(1, 8))
+    }
+
+    fn rank_for_eviction(&self, connection: &Connection) -> Option<Rank> {
+        let (age, silence) = (self.context.now - connection.changed_at, self.context.now - connection.active_at);
+        if connection.session.is_none() && !connection.is_invited {
+            return (age >= TURN_DURATION).then_some(Rank::Unauthenticated);
+        }
+        let session = connection.session.and_then(|id| self.sessions.get(&id));
+        let Some(session) = session.filter(|session| session.connection.is_validated()) else {
+            return (age >= DIAL_TIMEOUT).then_some(Rank::TurnEnded);
+        };
+        let round_trip = session.recovery.round_trip.minimum;
+        if session.is_idle() && session.response.is_none() && silence >= round_trip + EVICTION_INTERVAL {
+            return Some(Rank::Idle);
+        }
+        (age >= TURN_DURATION + 4 * round_trip).then_some(Rank::TurnEnded)
+    }
+}
