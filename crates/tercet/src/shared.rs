@@ -104,15 +104,17 @@ impl Shared {
             is_dirty: false,
             driver_waker: None,
         };
+        let runtime = Handle::current();
+        let thread_count = runtime.metrics().num_workers();
         Self {
             state: Mutex::new(state),
             origin: Instant::now(),
             settings,
             accept_ready: Notify::new(),
             resolver_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
-            bulk_permits: Semaphore::new(2 * Handle::current().metrics().num_workers()),
-            runtime: Handle::current(),
-            thread_count: Handle::current().metrics().num_workers(),
+            bulk_permits: Semaphore::new(2 * thread_count),
+            runtime,
+            thread_count,
             stopped: CancellationToken::new(),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
-use std::net::SocketAddr;
 use std::task::{Context, Poll};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta};
@@ -71,7 +70,7 @@ impl DatagramSocket {
         let (mut state, _) = shared.lock_and_set_time();
         for (slot, metadata) in slots.iter_mut().zip(&metadata).take(slot_count) {
             for datagram in slot[..metadata.len].chunks_mut(metadata.stride.max(1)) {
-                state.endpoint.handle_datagram(canonicalize_address(metadata.addr), datagram);
+                state.endpoint.handle_datagram(metadata.addr, datagram);
             }
         }
         Ok(slot_count)
@@ -118,10 +117,4 @@ impl SendQueue {
 
 fn count_bytes(transmits: &[Transmit]) -> usize {
     transmits.iter().map(|transmit| transmit.length).sum()
-}
-
-/// Converts the IPv4-mapped addresses of a dual-stack socket to IPv4.
-pub(super) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
-    address.set_ip(address.ip().to_canonical());
-    address
 }

@@ -9,7 +9,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::net::TcpListener;
 
 use super::connection::Connection;
-use super::datagram::{DatagramSocket, canonicalize_address};
+use super::datagram::DatagramSocket;
 use crate::Config;
 use crate::shared::Shared;
 
@@ -76,7 +76,7 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
         match listener.accept().await {
             Ok((stream, source)) => {
                 is_failing = false;
-                let connection = admit_connection(&shared, canonicalize_address(source)).await;
+                let connection = admit_connection(&shared, source).await;
                 tokio::spawn(connection.run(std::future::ready(Ok(stream))));
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}

@@ -11,6 +11,7 @@ mod dispatch;
 mod handshake;
 mod listener;
 mod request;
+mod resolver;
 mod udp;
 
 use std::future::poll_fn;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tercet_proto::{HandshakeJob, IoEvent, SessionId, Time};
+use tercet_proto::{HandshakeJob, IoEvent, Time};
 use tokio::task::yield_now;
 use tokio::time::Sleep;
 use tokio_util::sync::DropGuard;
@@ -189,7 +190,7 @@ impl Driver {
                 return Some(Box::pin(connection.run(connection::dial(address, self.source_ip))));
             }
             IoEvent::Resolve { session, host, port } => {
-                return Some(Box::pin(resolve_host(self.shared.clone(), session, host, port)));
+                return Some(Box::pin(resolver::resolve_host(self.shared.clone(), session, host, port)));
             }
             IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
             IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
@@ -275,15 +276,4 @@ async fn reschedule_task(shared: &Shared) {
         Poll::Pending
     })
     .await;
-}
-
-async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
-    let permit = tokio::time::timeout(shared.settings.config.handoff_timeout, shared.resolver_permits.acquire());
-    let Ok(_permit) = permit.await else { return };
-    let result = tokio::net::lookup_host((host.as_str(), port)).await;
-    let addresses = result.map(Iterator::collect).unwrap_or_else(|error| {
-        tracing::debug!(?host, %error, "cannot resolve host name");
-        Vec::new()
-    });
-    shared.update(|state| state.endpoint.handle_resolved(session, addresses));
 }
