@@ -43,6 +43,8 @@ mod call;
 mod context;
 mod driver;
 mod dynamic;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod node;
 mod object;
 mod payload;
@@ -118,4 +120,4 @@ pub use tercet_proto::{
     ObjectId, ParseError, Paths, PeerStatistics, ReferenceError, RejectReason, RequestError, SessionError, Statistics,
     StreamError, UnknownReason, Uri,
 };
-pub use value::{DecodeError, Value};
+pub use value::Value;

@@ -6,7 +6,6 @@ use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
 use crate::payload::attachment::Attachment;
-use crate::payload::decode_payload;
 use crate::{ByteStream, Reference};
 
 /// Any value that a call can carry: MessagePack data, references and streams.
@@ -45,11 +44,6 @@ pub enum Value {
     Stream(ByteStream),
 }
 
-/// The input of [`Value::decode`] is not a valid payload.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct DecodeError(String);
-
 impl Value {
     /// Creates a map with string keys, such as the arguments of a call.
     pub fn from_fields<K: Into<String>>(fields: impl IntoIterator<Item = (K, Value)>) -> Self {
@@ -60,18 +54,6 @@ impl Value {
     pub fn get(&self, name: &str) -> Option<&Value> {
         let Self::Map(entries) = self else { return None };
         entries.iter().find(|(key, _)| matches!(key, Self::String(key) if key == name)).map(|(_, value)| value)
-    }
-
-    /// Decodes a MessagePack payload with the checks that apply to a peer's payloads.
-    ///
-    /// ```
-    /// # use tercet::Value;
-    /// assert_eq!(Value::decode(&[0x91, 0x07])?, Value::Array(vec![Value::Integer(7)]));
-    /// assert!(Value::decode(&[0xdd, 0xff, 0xff, 0xff, 0xff]).is_err());
-    /// # Ok::<_, tercet::DecodeError>(())
-    /// ```
-    pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
-        decode_payload(payload, None).map_err(DecodeError)
     }
 }
 
