@@ -5,11 +5,14 @@ mod baseline;
 mod demo;
 mod fault;
 mod launch;
+mod layout;
 mod measure;
 mod monitoring;
 mod node;
 mod plan;
 mod report;
+mod socket_table;
+mod storage;
 mod workload;
 
 use std::{path::PathBuf, process::ExitCode};
@@ -82,15 +85,15 @@ fn run_command(command: Option<Command>) -> Result<u8> {
         }
         Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
         Some(Command::PlainNode(arguments)) => baseline::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
-        Some(Command::Node(arguments)) => node::run(NodeProcess::attach(arguments)?).map(|()| 0),
+        Some(Command::Node(arguments)) => node::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
     }
 }
 
 fn run_workload(launch: &Launch) -> Result<u8> {
     let directory = &launch.directory;
-    node::prepare(&launch.plan, directory)?;
+    node::save_work_rates(&launch.plan, directory)?;
     if launch.run_nodes()? {
-        tercet_check::seal_directory(&directory.join(report::HISTORY_DIRECTORY))?;
+        tercet_check::seal_directory(&directory.join(layout::HISTORY_DIRECTORY))?;
     }
     report::summarize_machine(directory)?;
     if launch.plan.is_fleet() {

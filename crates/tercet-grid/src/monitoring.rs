@@ -9,10 +9,7 @@ use serde_json::json;
 use tercet::{Health, Node, NodeBuilder};
 use tokio::net::TcpListener;
 
-use crate::launch::{NodeProcess, save_json};
-
-/// The subdirectory of an output directory that holds a Prometheus service discovery file for each node.
-pub const TARGET_DIRECTORY: &str = "targets";
+use crate::{launch::NodeProcess, layout::TARGET_DIRECTORY, storage::save_json};
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 const DURATION_BUCKETS_S: [f64; 11] = [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0];

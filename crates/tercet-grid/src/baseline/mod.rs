@@ -7,7 +7,7 @@ mod transport;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::{FutureExt, future::join_all};
 use itertools::Itertools;
 use rand::Rng;
@@ -16,33 +16,18 @@ use tokio_util::task::TaskTracker;
 
 use crate::{
     launch::{NodeProcess, RunClock},
+    layout::HISTORY_DIRECTORY,
     measure::{AssignmentOutcome, AssignmentStart, Class, Gauges, JobTiming, Meter, ReferenceStart, ReferenceToken},
     node::{
-        schedule::{Activity, Assignment, CallShape, Job, Operation, Transfer, WorkRates, draw_assignments},
+        schedule::{
+            Activity, Assignment, CallShape, Job, Operation, RESIDENT_CALL_INTERVAL, Transfer, WorkRates,
+            draw_assignments,
+        },
         timer::Timer,
     },
     plan::NodeIndex,
-    report::HISTORY_DIRECTORY,
-    workload::{FaultKind, LimitKind, Workload, get_limit_kind},
 };
 use transport::{Message, Sizes, Transport};
-
-const RESIDENT_CALL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Reduces `workload` to what plain sockets can measure: its base traffic, stampedes and latency limits.
-pub fn adapt_workload(workload: &mut Workload) -> Result<()> {
-    let has_only_delays = workload.faults.iter().all(|fault| matches!(fault.kind, FaultKind::Delay | FaultKind::Lossy));
-    ensure!(
-        has_only_delays && workload.recipients.is_empty() && workload.regift.is_none(),
-        "--plain-sockets supports no [regift], no [[recipients]], and no [[fault]] other than \"delay\" and \"lossy\""
-    );
-    if !workload.probes.is_empty() {
-        eprintln!("warning: with --plain-sockets, the nodes of [[probe]] tables stay idle");
-    }
-    workload.pass.retain(|name, _| get_limit_kind(name) == Some(LimitKind::Latency) && name != "beside_bulk_call_p99");
-    workload.name += " on plain sockets";
-    Ok(())
-}
 
 /// Runs the node of `process` until the run ends.
 #[tokio::main(flavor = "current_thread")]

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     app::History,
-    report::{HISTORY_DIRECTORY, Verdict, describe_check},
+    layout::HISTORY_DIRECTORY,
+    report::{Verdict, describe_check},
 };
 use client::{Client, Progress};
 pub use process::run_process;

@@ -19,7 +19,7 @@ use crate::{
     app::{
         ConcatenatingWorker, DiskShard, History, RecordedShard, RoundRobinScheduler, SchedulerRef, ShardRef, WorkerRef,
     },
-    report::HISTORY_DIRECTORY,
+    layout::HISTORY_DIRECTORY,
 };
 
 /// How to reach the object of a process.

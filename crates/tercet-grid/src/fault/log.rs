@@ -5,10 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{launch::Log, plan::NodeIndex, workload::FaultKind};
-
-/// The name of the fault log in an output directory.
-pub const FAULT_FILE: &str = "faults.jsonl";
+use crate::{layout::FAULT_FILE, plan::NodeIndex, storage::Log, workload::FaultKind};
 
 /// A period of run time during which `nodes` were dead, paused or behind a faulty network.
 ///

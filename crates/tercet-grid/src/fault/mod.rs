@@ -7,7 +7,7 @@ mod namespace;
 mod network;
 mod wall_clock;
 
-pub use log::{Cause, FAULT_FILE, FaultRecord, read_fault_log};
+pub use log::{Cause, FaultRecord, read_fault_log};
 pub use namespace::enter_namespace;
 pub use network::NetworkFaults;
 pub use wall_clock::schedule_clock_steps;

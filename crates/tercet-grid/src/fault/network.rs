@@ -6,8 +6,8 @@ use anyhow::Result;
 
 use super::{firewall::FaultTable, forwarder::Forwarder};
 use crate::{
-    launch::destroy_connections,
     plan::{NodeIndex, Plan, PlannedFault},
+    socket_table::destroy_connections,
     workload::FaultKind,
 };
 

@@ -48,7 +48,7 @@ impl RunArguments {
     pub(super) fn build_manifest(&self) -> Result<Manifest> {
         let mut workload = Workload::load(&self.workload, &self.overrides)?;
         if self.plain_sockets {
-            crate::baseline::adapt_workload(&mut workload)?;
+            workload.adapt_to_plain_sockets()?;
         }
         let machines = match &self.hosts {
             Some(path) => load_machines(path)?,

@@ -23,11 +23,11 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
-use super::{
-    control::{Command, Notification, Phase, write_message},
-    output::NODE_LOG_FILE,
+use super::control::{Command, Notification, Phase, write_message};
+use crate::{
+    layout::NODE_LOG_FILE,
+    plan::{NodeIndex, Plan},
 };
-use crate::plan::{NodeIndex, Plan};
 
 /// Descriptors that the launcher needs besides one pipe for each node.
 const RESERVED_DESCRIPTORS: u64 = 64;

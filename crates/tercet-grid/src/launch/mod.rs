@@ -9,8 +9,6 @@ mod process;
 mod record;
 mod round_trip;
 mod sampler;
-mod socket_table;
-mod storage;
 mod supervisor;
 
 use std::{
@@ -26,8 +24,6 @@ pub use arguments::RunArguments;
 pub use clock::RunClock;
 pub use process::{NodeArguments, NodeProcess};
 pub use record::{MachineRecord, Sample, read_machine_record, read_samples};
-pub use socket_table::destroy_connections;
-pub use storage::{Log, load_json, save_json};
 
 /// This machine's part of a run, with its input validated and its resources reserved.
 pub struct Launch {

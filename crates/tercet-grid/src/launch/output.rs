@@ -7,24 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use super::{
-    MachineRecord, read_machine_record,
-    record::{MACHINE_FILE, SAMPLE_FILE},
-};
+use super::{MachineRecord, read_machine_record};
 use crate::{
-    fault::FAULT_FILE,
-    measure::MEASUREMENT_DIRECTORY,
-    monitoring::TARGET_DIRECTORY,
-    plan::{MANIFEST_FILE, Manifest},
-    report::{HISTORY_DIRECTORY, SUMMARY_DIRECTORY},
+    layout::{FILES, SUBDIRECTORIES},
+    plan::Manifest,
 };
-
-/// The standard error of every node.
-pub(super) const NODE_LOG_FILE: &str = "nodes.log";
-
-const FILES: [&str; 7] =
-    [MANIFEST_FILE, MACHINE_FILE, SAMPLE_FILE, FAULT_FILE, NODE_LOG_FILE, "report.json", "report.html"];
-const SUBDIRECTORIES: [&str; 4] = [HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];
 
 /// Creates `directory`, and keeps other runs out of it until the returned file is closed.
 pub(super) fn lock_directory(directory: &Path) -> Result<File> {

@@ -5,11 +5,11 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::Log;
-use crate::plan::NodeIndex;
-
-pub(super) const MACHINE_FILE: &str = "machine.json";
-pub(super) const SAMPLE_FILE: &str = "samples.jsonl";
+use crate::{
+    layout::{MACHINE_FILE, SAMPLE_FILE},
+    plan::NodeIndex,
+    storage::{Log, load_json, save_json},
+};
 
 /// Facts about one machine's part of a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct MachineRecord {
 
 impl MachineRecord {
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
-        super::save_json(&directory.join(MACHINE_FILE), self)
+        save_json(&directory.join(MACHINE_FILE), self)
     }
 }
 
@@ -57,7 +57,7 @@ pub struct Sample {
 
 /// Reads the machine record of the run in `directory`.
 pub fn read_machine_record(directory: &Path) -> Result<MachineRecord> {
-    super::load_json(&directory.join(MACHINE_FILE))
+    load_json(&directory.join(MACHINE_FILE))
 }
 
 /// Reads the samples of the run in `directory`, in order of time.

@@ -13,12 +13,15 @@ use std::{
 use anyhow::Result;
 
 use super::{
-    Log, RunClock, Sample,
+    RunClock, Sample,
     children::{ProcessIdentity, ProcessTable},
-    record::SAMPLE_FILE,
-    socket_table::{SocketEntry, list_sockets},
 };
-use crate::plan::Plan;
+use crate::{
+    layout::SAMPLE_FILE,
+    plan::Plan,
+    socket_table::{SocketEntry, list_sockets},
+    storage::Log,
+};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The interval for a stampeded shard, within `STAMPEDE_MARGIN` of its stampede's window.

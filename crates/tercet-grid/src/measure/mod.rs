@@ -16,14 +16,12 @@ use tercet_check::log::{LogReader, LogWriter, MAX_RECORD_BYTES};
 
 use crate::{
     launch::{NodeProcess, RunClock},
+    layout::MEASUREMENT_DIRECTORY,
     plan::NodeIndex,
 };
 pub use record::{
     AssignmentOutcome, AssignmentStart, Class, Gauges, JobTiming, ObjectEvent, Probe, Record, ReferenceStart,
 };
-
-/// The subdirectory of an output directory that holds the measurement logs.
-pub const MEASUREMENT_DIRECTORY: &str = "measurements";
 
 /// An assignment that has started.
 #[derive(Clone, Copy, Debug)]

@@ -24,9 +24,9 @@ use tokio_util::task::TaskTracker;
 use super::timer::Timer;
 use crate::{
     launch::{NodeProcess, RunClock},
+    layout::HISTORY_DIRECTORY,
     measure::{Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
-    report::HISTORY_DIRECTORY,
     workload::{Trigger, Workload},
 };
 

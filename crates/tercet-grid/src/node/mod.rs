@@ -34,16 +34,13 @@ use crate::{
 };
 
 /// Writes the part of the schedule that depends on every job to `directory`, so that no node has to compute it.
-pub fn prepare(plan: &Plan, directory: &Path) -> Result<()> {
+pub fn save_work_rates(plan: &Plan, directory: &Path) -> Result<()> {
     WorkRates::compute(plan).save(directory)
 }
 
 /// Runs the node of `process` until the run ends.
-pub fn run(process: NodeProcess) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run_node(process))
-}
-
-async fn run_node(process: NodeProcess) -> Result<()> {
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_node(process: NodeProcess) -> Result<()> {
     let driver = Driver::start(process).await?;
     let service = service::publish_service(driver)?;
     probe::serve_plain_tcp(driver).await?;

@@ -16,7 +16,7 @@ use super::{
     driver::Driver,
     interface::TransferOutcome,
     link::Link,
-    schedule::{Activity, Assignment, Handoff, Job, Transfer},
+    schedule::{Activity, Assignment, Handoff, Job, RESIDENT_CALL_INTERVAL, Transfer},
     scheduler::Scheduler,
     traffic::{OperationGroup, ScoredReference},
 };
@@ -26,7 +26,6 @@ use crate::{
     workload::ProbeKind,
 };
 
-const RESIDENT_CALL_GAP: Duration = Duration::from_millis(50);
 const SMALL_UPLOAD_BYTES: u64 = 1000;
 /// The time for the releases and acknowledgements that follow a job.
 const SETTLE_TIME: Duration = Duration::from_millis(200);
@@ -105,12 +104,12 @@ fn list_bulk_probes(driver: &Driver) -> impl Iterator<Item = (&PlannedProbe, u32
 
 async fn run_resident(driver: &'static Driver, class: Class, shard: NodeIndex) {
     let link = Link::start(driver, shard, vec![0]);
-    let phase = RESIDENT_CALL_GAP.mul_f64(driver.create_rng("resident").random());
+    let phase = RESIDENT_CALL_INTERVAL.mul_f64(driver.create_rng("resident").random());
     let send_calls = async {
         loop {
             let reference = open_reference(driver, class, &link).await;
             tokio::select! {
-                () = send_periodic_calls(&reference, driver.now() + phase, RESIDENT_CALL_GAP) => {}
+                () = send_periodic_calls(&reference, driver.now() + phase, RESIDENT_CALL_INTERVAL) => {}
                 // Calls on the broken reference go on, and count as failed, until there is a new one.
                 () = link.wait_for_reconnection() => {}
             }

@@ -6,10 +6,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
-use crate::workload::{ScaleName, Workload};
-
-/// The name of the manifest in an output directory.
-pub const MANIFEST_FILE: &str = "manifest.json";
+use crate::{
+    layout::MANIFEST_FILE,
+    storage::{load_json, save_json},
+    workload::{ScaleName, Workload},
+};
 
 /// Everything from which a [`super::Plan`] is derived.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,11 +28,11 @@ pub struct Manifest {
 impl Manifest {
     /// Reads the manifest of the run in `directory`.
     pub fn load(directory: &Path) -> Result<Self> {
-        crate::launch::load_json(&directory.join(MANIFEST_FILE))
+        load_json(&directory.join(MANIFEST_FILE))
     }
 
     /// Writes the manifest into `directory`.
     pub fn save(&self, directory: &Path) -> Result<()> {
-        crate::launch::save_json(&directory.join(MANIFEST_FILE), self)
+        save_json(&directory.join(MANIFEST_FILE), self)
     }
 }

@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tercet::NodeKey;
 
-use crate::workload::{Recipients, Scale, Workload};
+use crate::workload::{Recipients, Scale, Workload, display_as_serialized};
 pub use events::{PlannedFault, PlannedProbe, PlannedStampede};
 pub use machine::{Machine, load_machines};
-pub use manifest::{MANIFEST_FILE, Manifest};
+pub use manifest::Manifest;
 
 /// A node's position in the plan: schedulers, shards, workers, then the extra nodes of stampedes and probes.
 pub type NodeIndex = u32;
@@ -35,6 +35,8 @@ pub enum Role {
 impl Role {
     pub const ALL: [Self; 3] = [Self::Scheduler, Self::Shard, Self::Worker];
 }
+
+display_as_serialized!(Role);
 
 /// A run's nodes and events. Times are run times, which count from the start of the warmup.
 #[derive(Debug)]

@@ -14,7 +14,7 @@ use super::{
 use crate::{
     measure::Probe,
     plan::{Plan, PlannedFault, Role},
-    workload::FaultKind,
+    workload::{FaultKind, display_as_serialized},
 };
 
 const ONE_MACHINE_METHOD: &str = "All processes read one monotonic clock. Latencies start at the scheduled time.";
@@ -156,11 +156,7 @@ fn format_scope(scope: Scope) -> Option<String> {
     })
 }
 
-impl fmt::Display for Quantity {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
+display_as_serialized!(Quantity);
 
 /// A figure that may be infinite, or not measured.
 #[derive(Clone, Copy, Debug, PartialEq)]

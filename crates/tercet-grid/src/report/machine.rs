@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 use super::{
-    COMPACT_HISTORY_FILE, HISTORY_DIRECTORY, SUMMARY_DIRECTORY, SUMMARY_FILE, create_check_options,
+    COMPACT_HISTORY_FILE, SUMMARY_FILE, create_check_options,
     exposure::Exposure,
     process::score_process,
     score::Scorer,
@@ -15,6 +15,7 @@ use super::{
 use crate::{
     fault::{Cause, read_fault_log},
     launch::{read_machine_record, read_samples},
+    layout::{HISTORY_DIRECTORY, SUMMARY_DIRECTORY},
     measure,
     plan::{Manifest, Plan},
 };

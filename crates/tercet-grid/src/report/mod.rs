@@ -30,17 +30,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::plan::{MANIFEST_FILE, Plan};
+use crate::{
+    layout::{HISTORY_DIRECTORY, HTML_REPORT_FILE, JSON_REPORT_FILE, MANIFEST_FILE, SUMMARY_DIRECTORY},
+    plan::Plan,
+};
 use document::Report;
 pub use machine::summarize_machine;
 use summary::Summary;
 pub use table::describe_check;
 pub use verdict::Verdict;
 
-/// The subdirectory of an output directory that holds the histories.
-pub const HISTORY_DIRECTORY: &str = "history";
-/// The subdirectory of an output directory that holds all that the report needs from a machine of a fleet.
-pub const SUMMARY_DIRECTORY: &str = "summary";
 const SUMMARY_FILE: &str = "measurements.bin";
 const COMPACT_HISTORY_FILE: &str = "history.bin";
 
@@ -66,7 +65,7 @@ pub fn write_report(directories: &[impl AsRef<Path>], output_directory: &Path) -
     let report = Report::new(&plan, &summary, check);
 
     fs::create_dir_all(output_directory).with_context(|| format!("cannot create {output_directory:?}"))?;
-    let [json_path, html_path] = ["report.json", "report.html"].map(|name| output_directory.join(name));
+    let [json_path, html_path] = [JSON_REPORT_FILE, HTML_REPORT_FILE].map(|name| output_directory.join(name));
     let json = serde_json::to_string_pretty(&report)? + "\n";
     for (path, text) in [(&json_path, json), (&html_path, html::render_page(&plan, &summary, &report))] {
         fs::write(path, text).with_context(|| format!("cannot write {path:?}"))?;

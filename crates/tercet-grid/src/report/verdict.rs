@@ -1,7 +1,5 @@
 //! Compares the metrics with their limits, and decides whether a run was valid.
 
-use std::fmt;
-
 use serde::Serialize;
 
 use super::{
@@ -11,7 +9,7 @@ use super::{
 };
 use crate::{
     plan::Plan,
-    workload::{LimitKind, get_limit_kind},
+    workload::{LimitKind, display_as_serialized, get_limit_kind},
 };
 
 /// A driver whose p99 lateness exceeds this did not offer the load on schedule.
@@ -50,11 +48,7 @@ impl Verdict {
     }
 }
 
-impl fmt::Display for Verdict {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
+display_as_serialized!(Verdict);
 
 /// One key of `[pass]`.
 #[derive(Debug, Serialize)]

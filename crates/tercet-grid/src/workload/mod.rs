@@ -6,9 +6,10 @@ mod distribution;
 mod fault;
 mod limit;
 mod load;
+mod plain_sockets;
 mod validation;
 
-use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -293,17 +294,19 @@ pub enum ProbeKind {
     VolumePair,
 }
 
-/// Displays unit variants as they are written in a workload file.
+/// Displays unit variants by their serialized names.
 macro_rules! display_as_serialized {
     ($($name:ty),*) => {$(
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.serialize(formatter)
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                serde::Serialize::serialize(self, formatter)
             }
         }
     )*};
 }
-display_as_serialized!(ScaleName, Behavior, FaultKind, crate::plan::Role);
+pub(crate) use display_as_serialized;
+
+display_as_serialized!(ScaleName, Behavior, FaultKind);
 
 /// Returns `share` of `node_count`, rounded up.
 pub fn count_share(share: f64, node_count: usize) -> usize {

@@ -20,17 +20,18 @@ use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{
-    Launch, Log, MachineRecord, RunClock,
+    Launch, MachineRecord, RunClock,
     children::{Child, Children},
     clock::read_monotonic_ns,
     control::{Command, NodeEvent, Notification, Phase},
-    output::NODE_LOG_FILE,
     round_trip,
     sampler::Sampler,
 };
 use crate::{
-    fault::{Cause, FAULT_FILE, FaultRecord, NetworkFaults},
+    fault::{Cause, FaultRecord, NetworkFaults},
+    layout::{FAULT_FILE, NODE_LOG_FILE},
     plan::{NodeIndex, Plan, Role},
+    storage::Log,
     workload::FaultKind,
 };
 use faults::{NodeState, Timers};

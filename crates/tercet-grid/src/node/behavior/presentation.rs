@@ -10,8 +10,8 @@ use tercet_check::{Event, GiftId, NodeName, Recorder};
 
 use super::GiftCertificate;
 use crate::{
+    layout::HISTORY_DIRECTORY,
     node::{driver::Driver, interface::ObjectRef},
-    report::HISTORY_DIRECTORY,
 };
 
 /// The longest that a job waits for the refusal of an earlier presentation. A host need not answer one.

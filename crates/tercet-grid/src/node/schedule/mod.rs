@@ -20,6 +20,9 @@ pub use self::{
 };
 use crate::{measure::Class, plan::NodeIndex, workload::Calls};
 
+/// The time between two calls of a resident of a stampeded shard.
+pub const RESIDENT_CALL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// A job, its worker and its references.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {

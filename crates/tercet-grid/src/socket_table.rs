@@ -35,7 +35,7 @@ const DROP_COUNTER: usize = 8;
 type SocketId = [u8; SOCKET_ID.end - SOCKET_ID.start];
 
 /// One TCP or UDP socket.
-pub(super) struct SocketEntry {
+pub struct SocketEntry {
     pub local_address: SocketAddr,
     pub remote_ip: IpAddr,
     /// 0 if no process has the socket open.
@@ -48,7 +48,7 @@ pub(super) struct SocketEntry {
 }
 
 /// Returns the TCP and UDP sockets that have the address family of `example_ip`.
-pub(super) fn list_sockets(example_ip: IpAddr) -> Result<Vec<SocketEntry>> {
+pub fn list_sockets(example_ip: IpAddr) -> Result<Vec<SocketEntry>> {
     let family = if example_ip.is_ipv4() { AF_INET } else { AF_INET6 };
     let channel = open_channel()?;
     let mut entries = Vec::new();

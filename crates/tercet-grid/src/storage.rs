@@ -1,4 +1,4 @@
-//! The two file formats of the launcher's outputs: JSON documents, and logs that survive being cut short.
+//! The two file formats of a run's records: JSON documents, and logs that survive being cut short.
 
 use std::{
     fs::{self, File},

@@ -1,0 +1,27 @@
+//! The names of the files and subdirectories in the output directory of a run.
+
+/// The resolved input.
+pub const MANIFEST_FILE: &str = "manifest.json";
+/// The launcher's record of its machine.
+pub const MACHINE_FILE: &str = "machine.json";
+/// The CPU time, memory and sockets of each process.
+pub const SAMPLE_FILE: &str = "samples.jsonl";
+/// The log of all faults.
+pub const FAULT_FILE: &str = "faults.jsonl";
+/// The standard error of every node.
+pub const NODE_LOG_FILE: &str = "nodes.log";
+pub const JSON_REPORT_FILE: &str = "report.json";
+pub const HTML_REPORT_FILE: &str = "report.html";
+
+/// A history for each process.
+pub const HISTORY_DIRECTORY: &str = "history";
+/// A measurement log for each process.
+pub const MEASUREMENT_DIRECTORY: &str = "measurements";
+/// All that the report needs from a machine of a fleet.
+pub const SUMMARY_DIRECTORY: &str = "summary";
+/// A Prometheus service discovery file for each node.
+pub const TARGET_DIRECTORY: &str = "targets";
+
+pub const FILES: [&str; 7] =
+    [MANIFEST_FILE, MACHINE_FILE, SAMPLE_FILE, FAULT_FILE, NODE_LOG_FILE, JSON_REPORT_FILE, HTML_REPORT_FILE];
+pub const SUBDIRECTORIES: [&str; 4] = [HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];
