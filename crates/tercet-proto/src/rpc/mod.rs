@@ -86,6 +86,8 @@ pub struct Endpoint {
     publications: BTreeMap<Tag, Publication>,
     revocation_index: RevocationIndex,
     unconfirmed_revocations: Vec<RevokerName>,
+    /// How many of `events` were queued before the last of `unconfirmed_revocations`.
+    events_before_revocation: usize,
 
     timers: TimerSet<TimerKey>,
     tasks: VecDeque<Task>,
@@ -161,6 +163,7 @@ impl Endpoint {
             publications: BTreeMap::new(),
             revocation_index: RevocationIndex::default(),
             unconfirmed_revocations: Vec::new(),
+            events_before_revocation: 0,
             timers: TimerSet::new(),
             tasks: VecDeque::new(),
             scheduled_peers: VecDeque::new(),
@@ -176,6 +179,7 @@ impl Endpoint {
     /// Returns the next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
+            self.confirm_revocations();
             if let Some(event) = self.poll_ready_event() {
                 return Some(event);
             }
@@ -183,7 +187,6 @@ impl Endpoint {
                 let session = self.scheduled_peers.pop_front()?;
                 self.advance_peer(session);
             }
-            self.confirm_revocations();
         }
     }
 
@@ -197,6 +200,7 @@ impl Endpoint {
             Event::ObjectReleased(object) => drop(self.objects.remove(object)),
             _ => {}
         }
+        self.events_before_revocation = self.events_before_revocation.saturating_sub(1);
         self.events.pop_front()
     }
 

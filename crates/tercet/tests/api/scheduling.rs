@@ -93,3 +93,31 @@ async fn concurrent_handshakes_give_each_client_its_own_session() -> Result<()> 
     }
     Ok(())
 }
+
+#[tercet::interface]
+trait Tally {
+    async fn increment(&self);
+}
+
+impl Tally for AtomicUsize {
+    async fn increment(&self) {
+        self.fetch_add(1, SeqCst);
+    }
+}
+
+#[tokio::test]
+async fn revocation_does_not_wait_for_the_backlog_of_other_references() -> Result<()> {
+    const CALLS_PER_REFERENCE: usize = 10_000;
+    let (node, call_count) = (start_node().await, Arc::new(AtomicUsize::new(0)));
+    let references = [(); 2].map(|()| TallyRef::new(&node, call_count.clone()));
+    let (revocable, revoker) = references[0].revocable();
+    let gift: TallyRef = node.redeem(revocable.issue_certificate(node.id()).await?);
+    gift.ready().await?;
+    for reference in &references {
+        (0..CALLS_PER_REFERENCE).try_for_each(|_| reference.increment().detach())?;
+    }
+
+    revoker.revoke().await?;
+    assert!(call_count.load(SeqCst) < CALLS_PER_REFERENCE, "{call_count:?} calls ran first");
+    Ok(())
+}

@@ -91,6 +91,7 @@ impl Endpoint {
             }
         }
         self.unconfirmed_revocations.push((session, revoker));
+        self.events_before_revocation = self.events.len();
         Ok(())
     }
 
@@ -98,12 +99,13 @@ impl Endpoint {
     /// start the handler of every request that it has already polled.
     pub fn is_confirming_revocation(&mut self) -> bool {
         self.run_tasks();
-        !self.unconfirmed_revocations.is_empty()
+        !self.unconfirmed_revocations.is_empty() && self.events_before_revocation == 0
     }
 
-    /// Runs when no event is queued, so that every handler that a revocation did not stop has started.
+    /// Waits only for the earlier events, which include every request that a revocation did not stop.
     pub(in crate::rpc) fn confirm_revocations(&mut self) {
-        while let Some((session, revoker)) = self.unconfirmed_revocations.pop() {
+        while let Some((session, revoker)) = self.unconfirmed_revocations.pop_if(|_| self.events_before_revocation == 0)
+        {
             self.send_frame(session, &Frame::Revoked(revoker));
         }
     }
