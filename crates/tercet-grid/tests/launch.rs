@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    net::Ipv4Addr,
+    io::{self, Write},
+    net::{Ipv4Addr, TcpStream},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -167,4 +168,22 @@ fn fleet_refuses_what_it_cannot_do() {
     );
     fleet.start_at = 1;
     assert_exit(fleet.start_machine(0, &[]), 2, "--start-at is 1");
+}
+
+#[test]
+fn nodes_serve_metrics_and_health_with_monitoring() {
+    let directory = tempfile::tempdir().unwrap();
+    let launcher =
+        create_run_command(directory.path()).args(["--set=monitoring=true", "--set=duration_s=60"]).spawn().unwrap();
+    let target_path = directory.path().join("targets/0.json");
+    wait_until(|| target_path.exists());
+    let targets: Value = serde_json::from_slice(&fs::read(target_path).unwrap()).unwrap();
+    for (path, expected_text) in [("/health", "serving"), ("/metrics", "tercet_session_count{node=")] {
+        let mut stream = TcpStream::connect(targets[0]["targets"][0].as_str().unwrap()).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let response = io::read_to_string(stream).unwrap();
+        assert!(response.starts_with("HTTP/1.0 200") && response.contains(expected_text), "{response}");
+    }
+    kill_process(Pid::from_child(&launcher), Signal::INT).unwrap();
+    assert_exit(launcher, 3, "the run was interrupted");
 }

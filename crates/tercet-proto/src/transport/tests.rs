@@ -1,6 +1,6 @@
 //! Tests that need a session's keys or its exact packets.
 
-use super::packet::{Header, PathKind, SealedHeader, Timestamp};
+use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, Timestamp};
 use super::record::RecordPacket;
 use super::*;
 use crate::crypto;
@@ -134,4 +134,42 @@ fn deliver_a_wormhole_only_with_its_serial_and_without_renewing_the_lease() {
     host.receive_wormhole(id_at_host, 5, wormhole);
     assert_eq!(list_deliveries(&mut host), [id_at_host]);
     assert_eq!(host.get_last_arrival(id_at_host), Time::ZERO);
+}
+
+#[test]
+fn answer_a_first_message_of_another_version_with_the_hosts_version() {
+    let mut host = create_transport(1);
+    let session = SessionId(9);
+    host.handle_datagram(ADDRESS, &mut Header::Initiation { version: PROTOCOL_VERSION + 1, session }.encode_to_vec());
+    let expected = Header::VersionMismatch { version: PROTOCOL_VERSION, session }.encode_to_vec();
+    assert_eq!(take_datagram(&mut host), expected);
+    assert_eq!(accept_session(&mut host), None);
+}
+
+#[test]
+fn end_a_handshake_with_an_error_that_names_both_versions() {
+    let [host, mut initiator] = [1, 2].map(create_transport);
+    let (session, version) = (start_handshake(&mut initiator, &host), PROTOCOL_VERSION + 1);
+    initiator.handle_datagram(ADDRESS, &mut Header::VersionMismatch { version, session }.encode_to_vec());
+    let Some(TransportEvent::Ended { error, .. }) = initiator.poll_event() else { panic!("the handshake continues") };
+    assert_eq!(error, SessionError::VersionMismatch { local: PROTOCOL_VERSION, remote: version });
+}
+
+#[test]
+fn send_an_unvalidated_address_at_most_three_times_its_bytes() {
+    let [mut host, mut initiator] = [1, 2].map(create_transport);
+    start_handshake(&mut initiator, &host);
+    let mut first_message = take_datagram(&mut initiator);
+    host.handle_datagram(ADDRESS, &mut first_message);
+    let id = accept_session(&mut host).unwrap();
+    host.write_message(id, |output| output.extend([0; 10_000]));
+
+    let mut sent_bytes = Vec::new();
+    for elapsed_seconds in 0..60 {
+        host.set_time(Time::ZERO + Duration::from_secs(elapsed_seconds));
+        host.handle_timeout();
+        while host.poll_datagram(&mut sent_bytes, 1).is_some() {}
+    }
+    let expected_lengths = 2 * first_message.len()..=3 * first_message.len();
+    assert!(expected_lengths.contains(&sent_bytes.len()), "{} is not in {expected_lengths:?}", sent_bytes.len());
 }
