@@ -17,6 +17,13 @@ pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
+///
+/// ```
+/// # use tercet_proto::Config;
+/// let config = Config::from_toml("max_connections = 1024")?;
+/// assert_eq!(config, Config { max_connections: 1024, ..Config::default() });
+/// # Ok::<_, Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {

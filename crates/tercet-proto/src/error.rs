@@ -6,6 +6,16 @@ use std::time::Duration;
 use crate::wire::{wire_enum, wire_struct};
 
 /// Failure of a call, classified by whether the method executed.
+///
+/// ```
+/// # use tercet_proto::CallError;
+/// fn can_repeat(error: &CallError, is_idempotent: bool) -> bool {
+///     match error {
+///         CallError::NotExecuted(_) => true,
+///         CallError::OutcomeUnknown(_) => is_idempotent,
+///     }
+/// }
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     /// The method has not run and never will. Calling again is safe.

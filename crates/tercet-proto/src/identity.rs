@@ -54,6 +54,16 @@ wire_struct!(NodeId { 0 });
 serde_as_text!(NodeId, ToString::to_string);
 
 /// A node's private key. `Debug` shows only the node ID.
+///
+/// ```
+/// # use tercet_proto::NodeKey;
+/// # let directory = tempfile::tempdir()?;
+/// # let path = directory.path().join("shard.key");
+/// let key = NodeKey::generate();
+/// key.save(&path)?;
+/// assert_eq!(NodeKey::load(&path)?.id(), key.id());
+/// # Ok::<_, Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone)]
 pub struct NodeKey {
     secret: Zeroizing<Secret>,

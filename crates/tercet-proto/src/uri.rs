@@ -14,6 +14,13 @@ const SCHEME: &str = "tercet";
 ///
 /// Whoever knows the URI can call the object. `Debug` therefore omits the secret, and the text form
 /// needs an explicit [`Uri::expose`].
+///
+/// ```
+/// # use tercet_proto::{NodeKey, Uri};
+/// let uri = Uri::new(&NodeKey::generate(), "shard", ["shard.example:7400".parse()?]);
+/// assert_eq!(uri.expose().parse::<Uri>()?, uri);
+/// # Ok::<_, Box<dyn std::error::Error>>(())
+/// ```
 #[derive(Clone, PartialEq, Eq)]
 pub struct Uri {
     pub(crate) secret: Secret,

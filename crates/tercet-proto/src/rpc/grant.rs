@@ -10,6 +10,13 @@ const MAX_GRANT_BYTES: usize = 448;
 
 /// Restrictions on a gift. The host enforces them, also on onward gifts and on the references that
 /// it returns through the gift. A grant never widens the giver's own rights.
+///
+/// ```
+/// # use std::time::Duration;
+/// # use tercet_proto::Grant;
+/// let read_only = Grant::new().methods(["get"]).lifetime(Duration::from_secs(600)).no_onward_gifts();
+/// assert!(read_only.check_method("put").is_err());
+/// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[must_use]
 pub struct Grant {
