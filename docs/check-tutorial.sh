@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Follows tutorial.md in a temporary directory, against the committed state of this repository.
+# With --packaged, it uses the output of `cargo package` instead of the git URL.
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 export TERCET_GIT="file://$repository" CARGO_TARGET_DIR="$repository/target/tutorial"
@@ -19,11 +20,28 @@ wait_for_line() {
     return 1
 }
 
+# Unpacks the packaged crates here, and makes Cargo use them as if they were published.
+unpack_crates() {
+    local name names=(tercet tercet-check tercet-macros tercet-proto)
+    cargo package --manifest-path "$repository/Cargo.toml" --target-dir . --no-verify "${names[@]/#/--package=}"
+    mkdir .cargo "${names[@]}"
+    for name in "${names[@]}"; do
+        tar --extract --file package/"$name"-[0-9]*.crate --directory "$name" --strip-components 1
+        echo "patch.crates-io.$name.path = '$name'" >> .cargo/config.toml
+    done
+}
+
 directory=$(mktemp --directory)
 trap 'jobs -p | xargs --no-run-if-empty kill; rm -rf "$directory"' EXIT
 cd "$directory"
 
-eval "$(extract_blocks sh)"
+commands=$(extract_blocks sh)
+case ${1:-} in
+    "") ;;
+    --packaged) unpack_crates; commands=${commands/'--git "$TERCET_GIT"'/--path ../tercet} ;;
+    *) echo "unknown option \"$1\"; expected --packaged" >&2; exit 2 ;;
+esac
+eval "$commands"
 extract_blocks rust | awk '/^\/\/ src\// { path = $2 } { print > path }'
 cargo build
 
