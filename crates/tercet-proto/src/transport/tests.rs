@@ -173,3 +173,16 @@ fn send_an_unvalidated_address_at_most_three_times_its_bytes() {
     let expected_lengths = 2 * first_message.len()..=3 * first_message.len();
     assert!(expected_lengths.contains(&sent_bytes.len()), "{} is not in {expected_lengths:?}", sent_bytes.len());
 }
+
+#[test]
+fn dial_the_source_of_a_connection_only_within_allowed_networks() {
+    for (source, expected) in [("127.0.0.2:9", "127.0.0.2:1"), ("192.0.2.1:9", "127.0.0.1:1")] {
+        let [mut host, mut initiator] = [1, 2].map(create_transport);
+        host.context.config = Arc::new(Config::from_toml("allowed_networks = ['127.0.0.0/8']").unwrap());
+        initiator.context.addresses.push(ADDRESS.into());
+        let (_, id) = establish_session(&mut initiator, &mut host);
+        let connection = host.accept_connection(source.parse().unwrap()).unwrap();
+        host.attach_connection(connection, id);
+        assert_eq!(host.sessions[&id].connection.select_address(), expected.parse().ok());
+    }
+}

@@ -62,7 +62,9 @@ impl Transport {
             return;
         }
         connection.changed_at = self.context.now;
-        if let Some(session) = self.sessions.get_mut(&session_id).filter(|session| !session.is_initiator) {
+        if let Some(session) = self.sessions.get_mut(&session_id).filter(|session| !session.is_initiator)
+            && self.context.config.allows_dialing(connection.address)
+        {
             // The source of the first message, which a responder dials, may have been false.
             session.connection.addresses.iter_mut().for_each(|address| address.set_ip(connection.address.ip()));
         }
