@@ -73,7 +73,7 @@ impl Endpoint {
         for queue in self.queues.keys().collect::<Vec<_>>() {
             self.break_queue(queue, error.clone());
         }
-        // Large payloads end with their session. Aborting one would break its queue and the gifts that wait for it.
+        // Large payloads end with their session. The host would treat an aborted one as a protocol violation.
         let streams = self.streams.iter().filter(|(_, stream)| matches!(stream.owner, Owner::Application));
         for stream in streams.map(|(id, _)| id).collect::<Vec<_>>() {
             self.fail_stream(stream, StreamError::Broken(error.clone()));

@@ -62,7 +62,7 @@ pub(super) struct Recovery {
     pub retransmit_at: Option<Time>,
     /// Consecutive timeouts.
     timeout_count: u32,
-    first_timeout_at: Time,
+    unacknowledged_since: Time,
 }
 
 impl Recovery {
@@ -74,13 +74,16 @@ impl Recovery {
             recovery_end: Time::ZERO,
             retransmit_at: None,
             timeout_count: 0,
-            first_timeout_at: Time::ZERO,
+            unacknowledged_since: Time::ZERO,
         }
     }
 
     pub fn start_timer(&mut self, context: &mut Context) {
         if self.retransmit_at.is_none() {
             let timeout = self.round_trip.compute_timeout().unwrap_or_else(|| context.compute_initial_timeout());
+            if self.timeout_count == 0 {
+                self.unacknowledged_since = context.now;
+            }
             self.retransmit_at = Some(context.compute_backoff(timeout, self.timeout_count));
         }
     }
@@ -102,15 +105,14 @@ impl Recovery {
         }
     }
 
-    /// Returns the time since the first of the consecutive timeouts.
+    /// Returns the time without an acknowledgement, or zero for a single timeout, which any loss can cause.
     pub fn handle_timeout(&mut self, now: Time) -> Duration {
         if self.timeout_count == 0 {
-            self.first_timeout_at = now;
             self.handle_loss(now);
         }
         self.window = MIN_WINDOW_BYTES;
         self.timeout_count += 1;
         self.retransmit_at = None;
-        now - self.first_timeout_at
+        if self.timeout_count > 1 { now - self.unacknowledged_since } else { Duration::ZERO }
     }
 }

@@ -186,3 +186,15 @@ fn dial_the_source_of_a_connection_only_within_allowed_networks() {
         assert_eq!(host.sessions[&id].connection.select_address(), expected.parse().ok());
     }
 }
+
+#[test]
+fn include_the_first_timeout_in_the_time_without_an_acknowledgement() {
+    let (mut context, mut recovery) = (create_transport(1).context, recovery::Recovery::new());
+    recovery.round_trip.add_sample(Duration::from_millis(300));
+    let durations = [(); 2].map(|()| {
+        recovery.start_timer(&mut context);
+        context.now = recovery.retransmit_at.unwrap();
+        recovery.handle_timeout(context.now)
+    });
+    assert_eq!(durations, [Duration::ZERO, context.now - Time::ZERO]);
+}
