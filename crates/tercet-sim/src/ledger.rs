@@ -51,6 +51,8 @@ pub enum Detail {
     Recipient(ReferenceId),
     /// Whether the host confirmed a reference that was released or broken before its holder saw a confirmation.
     Confirmation(ReferenceId),
+    /// Whether a call's argument or result is large enough to postpone its timeout.
+    LargePayload(CallId),
 }
 
 #[derive(Default)]
@@ -61,8 +63,10 @@ pub struct Ledger {
     pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
     /// For each reference that is a gift, the reference that was given.
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
-    /// Whether a host refused a call because of a limit or a shutdown.
-    pub has_refused_calls: bool,
+    /// The number of calls that hosts refused because of a limit or a shutdown.
+    pub refusal_count: u64,
+    /// The number of those refusals that reached a caller which was still waiting.
+    pub observed_refusal_count: u64,
     pub terminated_nodes: Vec<usize>,
     histories: Vec<History>,
     last_id: u64,
@@ -84,7 +88,7 @@ impl Ledger {
     }
 
     pub fn finish_histories(&mut self) -> &[History] {
-        if self.has_refused_calls {
+        if self.refusal_count > self.observed_refusal_count {
             self.infer_refusals();
         }
         &self.histories
@@ -177,18 +181,25 @@ impl Ledger {
     /// A later call may follow a refused one, but a caller that has stopped waiting never records the refusal.
     /// Records one for each call without a result that never ran, so that the checker does not see a gap.
     fn infer_refusals(&mut self) {
-        let events = self.histories.iter().flat_map(|history| &history.records).map(|record| record.event);
-        let executed_calls: FxHashSet<_> =
-            events.filter_map(|event| if let Event::Run { call, .. } = event { Some(call) } else { None }).collect();
+        let (mut executed_calls, mut ended_calls) = (FxHashSet::default(), FxHashSet::default());
+        for record in self.histories.iter().flat_map(|history| &history.records) {
+            match record.event {
+                Event::Run { call, .. } => _ = executed_calls.insert(call),
+                Event::End { call, .. } => _ = ended_calls.insert(call),
+                _ => {}
+            }
+        }
+        let create_refusal = |call| Event::End { call, outcome: Outcome::NotExecuted };
         for history in &mut self.histories {
             for Record { time_us, event } in std::mem::take(&mut history.records) {
                 match event {
-                    Event::Send { call, .. } if !executed_calls.contains(&call) => {
+                    Event::Send { call, .. } if !executed_calls.contains(&call) && !ended_calls.contains(&call) => {
                         history.push(time_us, event);
-                        history.push(time_us, Event::End { call, outcome: Outcome::NotExecuted });
+                        history.push(time_us, create_refusal(call));
                     }
-                    Event::End { call, outcome: Outcome::NotExecuted | Outcome::Unknown }
-                        if !executed_calls.contains(&call) => {}
+                    Event::End { call, outcome: Outcome::Unknown } if !executed_calls.contains(&call) => {
+                        history.push(time_us, create_refusal(call));
+                    }
                     _ => history.push(time_us, event),
                 }
             }

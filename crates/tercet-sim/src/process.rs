@@ -57,7 +57,7 @@ impl Process {
     /// Closes the sockets. After a power loss, a TCP peer learns of it only when it sends.
     pub fn terminate(self, world: &mut World, is_power_loss: bool) {
         world.ledger.terminated_nodes.push(self.node);
-        world.ledger.has_refused_calls |= self.application.endpoint.statistics().counters.calls_refused > 0;
+        world.ledger.refusal_count += self.application.endpoint.statistics().counters.calls_refused;
         let interface = &mut world.network.interfaces[self.node];
         interface.is_listening = false;
         let backlog = std::mem::take(&mut interface.backlog);

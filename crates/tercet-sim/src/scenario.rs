@@ -75,6 +75,7 @@ impl Scenario {
         if profile == MaskedFaults {
             scenario.prevent_pool_overload();
         }
+        scenario.shorten_handoff_timeout();
         scenario
     }
 
@@ -95,6 +96,17 @@ impl Scenario {
     /// Converts a duration on any node's clock to an upper bound in milliseconds of true time.
     pub fn to_bound_ms(&self, duration: Duration) -> u32 {
         self.scale_to_slowest_clock(duration).as_millis() as u32 + 1
+    }
+
+    /// A `handoff_timeout` of 250 ms covers the TCP fallback and a 120 ms handshake, unless latency is high or a clock
+    /// is fast.
+    fn shorten_handoff_timeout(&mut self) {
+        if self.timeouts().handoff_timeout == Duration::from_secs(1)
+            && self.network.max_latency < Duration::from_millis(1)
+            && self.nodes.iter().all(|node| node.clock_percent <= 105)
+        {
+            self.nodes.iter_mut().for_each(|node| node.config.handoff_timeout /= 4);
+        }
     }
 
     /// Without UDP, each exchange of each session needs a turn of several round trips in the pool. On a slow

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tercet_check::{Event, Outcome, ReferenceId};
-use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, RejectReason};
 
-use super::message::{Role, compute_digest, create_message, find_description};
+use super::message::{Role, compute_digest, create_message, find_description, record_large_payload};
 use super::reference::Origin;
 use super::{Application, Task};
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -44,6 +44,9 @@ impl Application {
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
         self.record_end(world, call, result.as_ref());
+        if let Err(CallError::NotExecuted(RejectReason::Limit(_) | RejectReason::ShuttingDown)) = result {
+            world.ledger.observed_refusal_count += 1;
+        }
         if let Ok(mut message) = result {
             if let Some(target) = self.references.iter().find(|held| held.name == call.reference) {
                 self.update_reference(world, target.id);
@@ -111,10 +114,11 @@ impl Application {
             method: method_index as u8,
             digest: compute_digest(&message.payload),
             deadline_ms: world.scenario.to_bound_ms(timeout.unwrap_or(world.scenario.timeouts().call_timeout)),
-            // The transfer of a large argument or result postpones the timeout, as that of a stream does.
-            streaming: !message.streams.is_empty() || world.scenario.program.large_message > 0.0,
+            streaming: !message.streams.is_empty(),
         };
         world.record_event(self.node, event);
+        world.ledger.mark_incomplete(self.node, Detail::LargePayload(call));
+        record_large_payload(world, call, &message.payload);
         let method = METHODS[method_index].into();
         OutgoingCall { method, message, timeout, returns_reference: pipelined.is_some(), ..OutgoingCall::default() }
     }

@@ -4,7 +4,7 @@ use tercet_check::{CallId, Event};
 use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
 
 use super::gift::set_recipient;
-use super::message::{Role, compute_digest, create_message, find_description};
+use super::message::{Role, compute_digest, create_message, find_description, record_large_payload};
 use super::reference::bind_uri_reference;
 use super::{Application, Task};
 use crate::ledger::Operation;
@@ -93,6 +93,7 @@ impl Application {
             world.ledger.add_dependency(Operation::Handoff(name), Operation::Handoff(call.reference));
         }
         world.timeline.write_trace(self.node, format_args!("{} returns {} bytes", call, reply.payload.len()));
+        record_large_payload(world, call, &reply.payload);
         let streams = reply.streams.clone();
         self.endpoint.finish_request(id, Ok(reply));
         if let Some(index) = temporary_index {

@@ -4,17 +4,19 @@ use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use tercet_check::{CallId, Digest, ReferenceId};
+use tercet_check::{CallId, Digest, Event, ReferenceId};
 use tercet_proto::{IncomingMessage, OutgoingMessage, RequestId};
 
 use super::Application;
 use super::stream::Direction;
-use crate::ledger::MessageDescription;
+use crate::ledger::{Detail, MessageDescription};
 use crate::random::Random;
 use crate::scenario::KIB;
 use crate::simulation::World;
 
 const MAX_ATTACHMENTS: usize = 4;
+/// The transfer of a larger argument or result postpones its call's timeout, as that of a stream does.
+const MAX_INLINE_BYTES: usize = 66 * KIB;
 
 /// The bytes from which payloads and streams are cut.
 static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -83,6 +85,15 @@ pub fn create_message(world: &mut World, call: CallId, pipelined_reference: Opti
     let payload = [&world.ledger.messages.len().to_le_bytes(), draw_content(&mut world.random, max_length)].concat();
     world.ledger.messages.push(MessageDescription { call, references: vec![], streams: vec![], pipelined_reference });
     OutgoingMessage { payload, ..OutgoingMessage::default() }
+}
+
+/// Exempts `call` from its time bound if `payload` exceeds `MAX_INLINE_BYTES`.
+pub fn record_large_payload(world: &mut World, call: CallId, payload: &[u8]) {
+    if payload.len() > MAX_INLINE_BYTES
+        && let Some(Event::Send { streaming, .. }) = world.ledger.complete_event(Detail::LargePayload(call))
+    {
+        *streaming = true;
+    }
 }
 
 pub fn find_description(world: &World, payload: &[u8]) -> MessageDescription {
