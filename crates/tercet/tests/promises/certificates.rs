@@ -103,12 +103,7 @@ async fn expired_certificate_stays_unusable_after_its_record_is_purged() {
 async fn refusal_of_a_retransmitted_first_message_is_not_proof() {
     let [host, giver, recipient] = Peer::start_group().await;
     let store = giver.connect_to(&host).await;
-    host.set_conditions_to(&recipient, Conditions::CUT);
-    // The pause puts the call into the first message.
-    let pause = recipient.pause_node().await;
-    let call = recipient.redeem_gift(&store).await.append(1);
-    drop(pause);
-    host.wait_for_entries(&[1]).await;
+    let call = recipient.run_unanswered_first_call(&host, &store).await;
     host.node.evict(recipient.node.id());
     wait_until("the host refuses a copy", || host.node.statistics().counters.certificates_refused > 0).await;
     // A connection still holds the first session's response, which would lead to a reset instead.

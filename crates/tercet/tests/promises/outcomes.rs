@@ -102,11 +102,7 @@ async fn restarted_host_answers_for_nothing_of_its_earlier_incarnation() {
 async fn refusal_by_a_restarted_host_does_not_prove_that_a_first_call_never_ran() {
     let [mut host, giver, recipient] = Peer::start_group().await;
     let store = giver.connect_to(&host).await;
-    host.set_conditions_to(&recipient, Conditions::CUT);
-    let pause = recipient.pause_node().await;
-    let call = recipient.redeem_gift(&store).await.append(1);
-    drop(pause);
-    host.wait_for_entries(&[1]).await;
+    let call = recipient.run_unanswered_first_call(&host, &store).await;
 
     let restarted_host = host.restart_node().await;
     host.network.reset_connections();

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tercet::{Config, Node, NodeKey, Remote, Uri};
+use tercet::{Call, Config, Node, NodeKey, Remote, Uri};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -95,6 +95,18 @@ impl Peer {
     /// Issues a certificate for `reference` to this node, and starts to redeem it.
     pub async fn redeem_gift<R: Remote>(&self, reference: &R) -> R {
         self.node.redeem(reference.issue_certificate(self.node.id()).await.unwrap())
+    }
+
+    /// Redeems a gift of `store`, and waits until `host` has run `append(1)` from this node's first message. No answer
+    /// of `host` arrives.
+    pub async fn run_unanswered_first_call(&self, host: &Self, store: &StoreRef) -> Call<()> {
+        host.set_conditions_to(self, Conditions::CUT);
+        // The pause puts the call into the first message.
+        let pause = self.pause_node().await;
+        let call = self.redeem_gift(store).await.append(1);
+        drop(pause);
+        host.wait_for_entries(&[1]).await;
+        call
     }
 
     /// Waits for a reference that was passed to this node's `save_reference`.
