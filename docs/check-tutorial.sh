@@ -27,8 +27,10 @@ unpack_crates() {
     mkdir .cargo "${names[@]}"
     for name in "${names[@]}"; do
         tar --extract --file package/"$name"-[0-9]*.crate --directory "$name" --strip-components 1
-        echo "patch.crates-io.$name.path = '$name'" >> .cargo/config.toml
     done
+    for name in tercet-macros tercet-proto; do
+        echo "patch.crates-io.$name.path = '$name'"
+    done > .cargo/config.toml
 }
 
 directory=$(mktemp --directory)
