@@ -32,6 +32,8 @@ struct State {
     /// The position and the execution index of the latest reply.
     latest_reply: Option<(u32, u64)>,
     has_failed: bool,
+    /// The value of `call_count` when the handoff reported an error. No later call may return a result.
+    broken_position: Option<u32>,
 }
 
 /// A call that has been recorded as sent.
@@ -94,6 +96,10 @@ impl ReferenceHistory {
 
     /// Records the end of the handoff `gift`. Returns whether it was confirmed.
     pub async fn record_settle(&self, gift: GiftId, result: Result<(), ReferenceError>) -> bool {
+        if result.is_err() {
+            let mut state = self.state.lock();
+            state.broken_position = Some(state.call_count);
+        }
         let confirmed = match result.inspect_err(|error| self.log_failure(error)) {
             Ok(()) => true,
             // These also break a confirmed reference. After a pause, one can arrive together with the confirmation.
@@ -151,6 +157,9 @@ impl State {
         if actual != expected {
             return Err(format!("the reply's call, object and length are {actual:?}; expected {expected:?}"));
         }
+        if let Some(broken_position) = self.broken_position.filter(|&broken_position| position >= broken_position) {
+            return Err(format!("it has a result, but its reference broke before position {broken_position}"));
+        }
         // Replies of concurrent handlers arrive in any order, but the calls must have started in the order of sending.
         match self.latest_reply.replace((position, execution_index)) {
             Some((other, other_index)) if position.cmp(&other) != execution_index.cmp(&other_index) => {
@@ -178,6 +187,15 @@ mod tests {
         let mut state = State::default();
         for (position, execution_index, is_valid) in [(1, 20, true), (0, 10, true), (2, 30, true), (3, 25, false)] {
             let (call, reply) = create_exchange(position, execution_index);
+            assert_eq!(state.check_reply(call, OBJECT, &reply).is_ok(), is_valid, "position {position}");
+        }
+    }
+
+    #[test]
+    fn only_calls_made_before_a_reference_broke_may_have_a_result() {
+        let mut state = State { broken_position: Some(1), ..State::default() };
+        for (position, is_valid) in [(0, true), (1, false)] {
+            let (call, reply) = create_exchange(position, position.into());
             assert_eq!(state.check_reply(call, OBJECT, &reply).is_ok(), is_valid, "position {position}");
         }
     }
