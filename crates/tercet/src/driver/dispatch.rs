@@ -14,6 +14,10 @@ use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
 const TIME_SLICE: Duration = Duration::from_micros(500);
+/// Sending to a peer takes about this long. When many references have a backlog, the slice grows in proportion, so that
+/// each packet still carries several replies (`journal/fault-workloads.md`).
+const TIME_SLICE_PER_REPLY: Duration = Duration::from_micros(25);
+const MAX_TIME_SLICE: Duration = Duration::from_millis(25);
 
 pub(super) struct Dispatcher {
     shared: Arc<Shared>,
@@ -55,18 +59,19 @@ impl Dispatcher {
 
     fn run_time_slice(&mut self) {
         let mut node = None;
-        let mut slice_end = None;
+        let mut slice_start = None;
         let mut is_finished = false;
         while !is_finished {
             let (mut state, now) = self.shared.lock_and_set_time();
+            let time_slice = (TIME_SLICE_PER_REPLY * self.replies.len() as u32).clamp(TIME_SLICE, MAX_TIME_SLICE);
             for reply in self.replies.drain(..) {
                 if let Some(attachments) = reply.submit(&mut state) {
                     self.submitted.push(*attachments);
                 }
             }
             state.driver_waker = None;
-            let is_first_round = slice_end.is_none();
-            state.is_dirty = now > *slice_end.get_or_insert(now + TIME_SLICE);
+            let is_first_round = slice_start.is_none();
+            state.is_dirty = now > *slice_start.get_or_insert(now) + time_slice;
             if !state.is_dirty {
                 collect_actions(&mut state, &mut self.actions, &mut self.yield_count, is_first_round);
             }
