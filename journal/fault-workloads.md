@@ -34,6 +34,46 @@ scheduled time by a pipelined call, so their extra round trip is in the headline
 Payload generators, on one core: wyrand 6 GB/s; 8 lanes of three-shift xorshift 15 GB/s; 16 lanes of two-shift xorshift
 28 GB/s. Neither gzip nor xz shrinks the output of the last, which the driver uses.
 
+## A paused shard recovered too slowly
+
+The first full `faults.toml` run with enough CPU (seed 7) missed three limits: `all_ready_p99` 53 ms, `call_success`
+0.99984 and `recovery_s`. At a sixth of the call rate it had passed. After its 12 s pause the hottest shard needed 9 s for
+its backlog, while 11,000 new calls arrived each second.
+
+I first suspected stuck sessions, because seven references failed every call for the rest of their jobs. They had timed
+out once during the backlog, which got their jobs reissued and the references revoked. The driver now moves the work of a
+revoked reference to the reissued job, as it already did for the job's other references. Work on a reference that broke
+for any other reason still counts as failed.
+
+The shard's history showed the real cause: each reference ran one call in 40 to 50 ms, so every reply cost a packet and
+the wake-up of a worker (30% of the shard's CPU). My first change, a longer dispatch slice, did almost nothing. Reissues
+send revocations, and the host confirmed one only when it had no event queued. Until then the driver dispatched one call
+at a time. **A busy host postponed revocations indefinitely**, which no check had noticed, because `revoke` has no time bound.
+
+One 12 s pause of the two hottest shards, on a busy machine:
+
+| Version | Calls/s during the backlog | Time until the backlog is gone | `all_ready_p99` of the run |
+|---|---|---|---|
+| Before (two runs) | not measured | about 10 s, 8 s | 1,573 ms, 532 ms |
+| The slice grows by 25 us for each reply of a round (three runs) | 19,000 to 28,000 (one run) | over 10 s, 7 s, 9 s | 2,720 ms, 295 ms, 778 ms |
+| A revocation waits only for earlier events (one run) | 31,000 to 40,000 | 4.5 s | 10.6 ms |
+| Both (one run) | 46,000 to 58,000 | 3.5 s | 11.6 ms |
+
+## Paused workers and `reclaim_s`
+
+The first full `leak.toml` run with enough CPU had `reclaim_s` 133 (limit 95) for 15 objects. The six that I traced
+belonged to `pause` workers. Assignments queue during a pause, so the next pause began at once in 168 of 293 cases. Such
+a worker ran for a few milliseconds: long enough to renew its lease and record a release, but not to deliver the overdue
+calls that the release must follow. The host must keep the object for those calls, so I changed the behavior and not the library.
+
+| Behavior | Time stopped | `reclaim_s` |
+|---|---|---|
+| A pause can follow the last at once | 90% | 133 |
+| Assignments that queued during a pause do not count | Not run: a review rejected it as less strict, since it drops about half of the pauses | |
+| Every assignment counts, and the worker runs for 1 s between pauses | 94% (a small run with only this behavior) | 30 in that run; see below for the full one |
+
+The limit remains: a holder that renews its lease and does nothing else keeps its objects, like one that never releases them.
+
 ## Starved runs
 
 The first full runs shared the machine with a 6,430-process run (load average 400), and the driver was up to 55 s late.
