@@ -198,3 +198,42 @@ fn include_the_first_timeout_in_the_time_without_an_acknowledgement() {
     });
     assert_eq!(durations, [Duration::ZERO, context.now - Time::ZERO]);
 }
+
+/// Returns an initiator whose only call was sent in a datagram that is lost.
+fn create_session_with_lost_call() -> (Transport, SessionId) {
+    let [mut host, mut initiator] = [1, 2].map(create_transport);
+    let (id, _) = establish_session(&mut initiator, &mut host);
+    initiator.write_message(id, |output| output.extend(b"call"));
+    take_datagram(&mut initiator);
+    (initiator, id)
+}
+
+#[test]
+fn mark_datagrams_as_blocked_sooner_with_a_connection() {
+    for has_connection in [false, true] {
+        let (mut transport, id) = create_session_with_lost_call();
+        if has_connection {
+            let connection = transport.accept_connection(ADDRESS).unwrap();
+            transport.attach_connection(connection, id);
+        }
+        for elapsed_ms in 1..1200 {
+            transport.set_time(Time::ZERO + Duration::from_millis(elapsed_ms));
+            transport.handle_timeout();
+            while transport.poll_datagram(&mut Vec::new(), 1).is_some() {}
+        }
+        assert_eq!(transport.sessions[&id].datagram.is_blocked, has_connection);
+    }
+}
+
+#[test]
+fn unblock_datagrams_only_for_an_acknowledgement_in_a_datagram() {
+    for path in [PathKind::Connection, PathKind::Datagram] {
+        let (mut transport, id) = create_session_with_lost_call();
+        let mut plaintext = Timestamp { sent_at: Time::ZERO, echo: None }.encode_to_vec();
+        packet::Frame::Ack(packet::Ack { channel: ChannelId::MESSAGES, offset: 4, gap: 0 }).encode(&mut plaintext);
+        let session = transport.sessions.get_mut(&id).unwrap();
+        session.datagram.is_blocked = true;
+        session.handle_frames(&mut transport.context, path, true, &plaintext, None).unwrap();
+        assert_eq!(session.datagram.is_blocked, path == PathKind::Connection);
+    }
+}

@@ -33,6 +33,8 @@ const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long. With less,
 /// the peers of an overloaded host would all dial it.
 const BLOCKED_AFTER: Duration = Duration::from_millis(1500);
+/// Replaces `BLOCKED_AFTER` if the session has a connection, since it then need not dial.
+const BLOCKED_AFTER_IF_CONNECTED: Duration = Duration::from_millis(400);
 const BLOCKED_AFTER_PINGS: u32 = 3;
 
 pub(super) struct Session {
@@ -178,7 +180,8 @@ impl Session {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        let (now, blocked_after) = (context.now, BLOCKED_AFTER.min(self.lease.duration / 8));
+        let blocked_after = if self.connection.is_validated() { BLOCKED_AFTER_IF_CONNECTED } else { BLOCKED_AFTER };
+        let (now, blocked_after) = (context.now, blocked_after.min(self.lease.duration / 8));
         if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
             context.counters.retransmissions += 1;
             self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;

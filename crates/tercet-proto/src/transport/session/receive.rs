@@ -83,7 +83,7 @@ impl Session {
                     self.schedule_ack(now, path, length);
                     context.inputs.push_back(Input::Segment(self.id, Segment { channel, offset, bytes }));
                 }
-                Frame::Ack(ack) => self.handle_ack(context, &ack),
+                Frame::Ack(ack) => self.handle_ack(context, path, &ack),
                 Frame::Close(error) => return Ok(Some(error)),
                 _ if !is_fresh => {}
                 Frame::Ping(_) if path == PathKind::Connection => self.connection.is_packet_due = true,
@@ -113,13 +113,14 @@ impl Session {
         control.reply_at.get_or_insert(now + MAX_ACK_DELAY);
     }
 
-    fn handle_ack(&mut self, context: &mut Context, ack: &Ack) {
+    fn handle_ack(&mut self, context: &mut Context, path: PathKind, ack: &Ack) {
         let before = self.sender.backlog();
         let is_loss = self.sender.update(ack.channel, |channel| channel.acknowledge(ack.offset, ack.gap));
         let after = self.sender.backlog();
         if after.in_datagrams < before.in_datagrams {
             self.recovery.handle_ack(before.in_datagrams - after.in_datagrams);
-            self.datagram.is_blocked = false;
+            // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
+            self.datagram.is_blocked &= path == PathKind::Connection;
         }
         if is_loss == Some(true) {
             self.recovery.handle_loss(context.now);
