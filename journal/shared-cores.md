@@ -1,0 +1,20 @@
+# 6,430 processes on 32 cores
+
+At peak on one machine, a call cost a shard about 32 us of CPU, against 1 to 9 us in the benchmarks, and the hottest
+shard saturated its core in bursts. The profile was flat: context switches 16%, `malloc` and `free` 8%, and no function
+of the library above 1.3%. That pointed at cold caches, since almost every wake-up follows another process on that core.
+
+Method: `peak.toml` with `warmup_s=8`, `duration_s=12` and no probe; one run each, beside other builds.
+
+| Variant | `all_ready` p50, p99, ms | Call p99, ms | Cores of shards and workers |
+|---|---|---|---|
+| As built | 2.6, 16 | 3.9 | 19.3 |
+| No address randomization | 1.5, 7.0 | 1.8 | 16.0 |
+| The same, with fat LTO, one codegen unit and mimalloc without huge pages | 1.6, 7.9 | 2.2 | 16.4 |
+
+The guess behind the second row is that branch predictors are indexed by virtual address, so that processes with one
+layout share what they have learned. No counter was read to confirm that. The allocator looked like the obvious target
+and gained nothing.
+
+The launcher now turns randomization off for a run on one machine, and for its plain-socket baseline. This is a property
+of the test bed, not a gain of the library: a real node does not share its cores with thousands of others.
