@@ -46,7 +46,8 @@ findings are failures or stalls that should not have happened. Seeds are omitted
 | `453ae64` | 1,000,000 to 1,999,999 | 0 | 141,518,916 | 12 minutes on eight cores |
 
 The four seeds passed after their fixes. The second run had 93,865,542 confirmed references, 33,155,295 gifts made
-behind unanswered calls, and 8,843,662 revocations.
+behind unanswered calls, and 8,843,662 revocations. Later code does not pass that whole range; see the
+[second check](independent-check.md#second-check).
 
 ## Wrong expectations
 
