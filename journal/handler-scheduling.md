@@ -30,6 +30,7 @@ The first row reuses the offloading path for every request and was not tuned. Th
 1. The driver polls each handler once, and spawns a task only if it waits.
 2. After delivering references, the driver lets the run queue pass twice before it sends.
 3. On a multi-threaded runtime, an object whose last first poll took over 25 us runs its next call on another task.
+   (It now uses a moving average; see [multi-core-host.md](multi-core-host.md).)
 
 The cost is that a handler that blocks its thread before its first await also blocks the node's UDP socket.
 

@@ -1,0 +1,43 @@
+# The cost of a small call
+
+## Problem
+
+At the [baseline](baseline.md), a pipelined call cost the host 1.3 µs against a floor of 0.2 µs, and a fan-in call 11 µs
+against 6 µs. The pipelined profile was flat: no function had more than 5% of the time in user space, and the largest
+items were the allocator (7%) and `memmove` (7%). In fan-in, the kernel had half of the time, and the rest was spread over
+the first access to each structure of a session.
+
+## Changes
+
+Each row compares a change with its parent: median and range of 12 or 18 alternating runs. The machine alternates between
+a fast and a slow state, so ranges overlap and the minimum is the steadiest figure.
+
+| Change | Scenario | Before | After | Kept |
+|---|---|---|---|---|
+| Box a message's references and streams, and skip disabled spans (a6030bf) | pipelined, µs | 1.32 (1.18–1.88) | 1.07 (0.98–1.58) | Yes |
+| Reuse the deques of idle queues (66df1c0) | pipelined, µs | 1.07 (0.98–1.58) | 1.01 (0.95–1.57) | Yes |
+| `sendmmsg`, no unused control messages, padded receive slots (e9d751f) | fan-in, µs | 9.53 (8.38–11.1) | 8.26 (7.31–13.1) | Yes |
+| Register the UDP socket only for reading (9af35ef) | fan-in, µs | 8.26 (7.31–13.1) | 8.42 (7.16–13.0) | Yes |
+| The same | latency p50, µs | 127 (116–159) | 136 (118–153) | |
+| Session bookkeeping once a batch (9ce69a7) | pipelined, one peer, µs | 2.11 (1.89–2.77) | 1.93 (1.74–2.96) | Yes |
+| Prefetch the session, peer, keys and queue of a batch | fan-in, µs | 8.16 (6.91–11.2) | 7.79 (7.16–9.39) | No |
+| Fewer peer look-ups, more inlining | pipelined, µs | 0.97 (0.89–1.17) | 0.95 (0.87–1.42) | No |
+| Send only whole 256 KiB chunks, into smaller read buffers | upload, GB/s | 1.97 (1.76–2.18) | 1.92 (1.32–2.08) | No |
+
+## Wrong guesses
+
+- `strace` showed a useless `EPOLLOUT` after every datagram, one of the host's four system calls for a lone call. Removing
+  it changed nothing measurable on loopback, where the event is ready before the process sleeps. It stays because a
+  network card completes a send later, so the event should then wake a sleeping process; that was not measured. It
+  restricts the crate to Unix. The 1 ms retry of a full send buffer was exercised on a rate-limited link (1,466 refused
+  sends, no failed call).
+- Prefetching was expected to remove about 2 µs of cache misses. The gain was within the noise, and it needed `unsafe`.
+  The AES key schedules, a large part of a session's state, are behind a pointer that aws-lc-rs does not expose.
+- Instruction counts from callgrind were meant to replace noisy timings. The host runs so slowly under it that peers
+  retransmit, and totals moved by more than the changes did. The counts of single functions were still useful.
+
+## What remains
+
+A pipelined call has no hot spot left. Reaching 3x tarpc would take a second path that skips the queue, the event and the
+quota for a call that can run at once, which duplicates the ordering rules. That was not built, and neither was io_uring,
+which saved about 6%, within the noise, in a raw echo server.
