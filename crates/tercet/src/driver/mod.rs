@@ -227,6 +227,8 @@ impl Driver {
     /// makes the runtime poll the socket, so established sessions are served before further handshakes.
     async fn share_thread(&mut self) {
         let start = self.shared.now();
+        // Only an idle driver polls its timer.
+        self.expired_deadline = self.expired_deadline.or(self.timer_deadline.take_if(|deadline| *deadline <= start));
         if start >= self.slice_end {
             yield_now().await;
             let now = self.shared.now();
