@@ -209,9 +209,10 @@ fn create_session_with_lost_call() -> (Transport, SessionId) {
 }
 
 #[test]
-fn mark_datagrams_as_blocked_sooner_with_a_connection() {
-    for has_connection in [false, true] {
+fn mark_datagrams_as_blocked_later_only_if_many_sessions_would_dial() {
+    for (has_connection, other_session_count, expected) in [(false, 255, false), (true, 255, true), (false, 0, true)] {
         let (mut transport, id) = create_session_with_lost_call();
+        transport.sessions.get_mut(&id).unwrap().other_session_count = other_session_count;
         if has_connection {
             let connection = transport.accept_connection(ADDRESS).unwrap();
             transport.attach_connection(connection, id);
@@ -221,7 +222,7 @@ fn mark_datagrams_as_blocked_sooner_with_a_connection() {
             transport.handle_timeout();
             while transport.poll_datagram(&mut Vec::new(), 1).is_some() {}
         }
-        assert_eq!(transport.sessions[&id].datagram.is_blocked, has_connection);
+        assert_eq!(transport.sessions[&id].datagram.is_blocked, expected);
     }
 }
 

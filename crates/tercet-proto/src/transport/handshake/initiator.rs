@@ -24,6 +24,8 @@ const MAX_BLOCKED_ADDRESSES: usize = 4096;
 pub(in crate::transport) struct Initiator {
     host: NodeId,
     credential: Credential,
+    /// This node's other sessions.
+    session_count: usize,
     unresolved_name_count: usize,
     pub sender: Sender,
     pub connection: ConnectionPath,
@@ -53,6 +55,7 @@ impl Transport {
         let initiator = Initiator {
             host,
             credential,
+            session_count: self.sessions.len() + self.initiators.len(),
             unresolved_name_count: 1 + addresses.iter().filter(|address| !matches!(address, Address::Ip(_))).count(),
             sender: Sender::default(),
             connection: ConnectionPath::default(),
@@ -247,7 +250,7 @@ impl Initiator {
         /// The header, the node ID, two length prefixes, the Noise overhead and the tag.
         const OVERHEAD_BYTES: usize = 10 + 32 + 4 + noise::OVERHEAD_BYTES + TAG_BYTES;
         let (initiator, credential) = (context.key.id(), self.credential.identifier.as_slice());
-        let mut payload = Parameters::new(context, id).encode_to_vec();
+        let mut payload = Parameters::new(context, id, self.session_count).encode_to_vec();
         payload.extend(super::compute_credential_proof(&self.credential.key));
         let room = context.config.max_datagram_bytes.saturating_sub(OVERHEAD_BYTES + credential.len() + payload.len());
         let messages = &mut self.sender.messages;

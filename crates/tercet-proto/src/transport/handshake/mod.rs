@@ -64,16 +64,19 @@ pub(super) struct Parameters {
     pub clock: Time,
     pub lease_duration: Duration,
     pub limits: HostLimits,
+    /// The sender's other sessions, up to 255.
+    pub session_count: u8,
     pub addresses: Vec<Address>,
 }
 
 impl Parameters {
-    fn new(context: &Context, session: SessionId) -> Self {
+    fn new(context: &Context, session: SessionId, session_count: usize) -> Self {
         Self {
             session,
             incarnation: context.incarnation,
             reset_token: context.compute_reset_token(session),
             clock: context.now,
+            session_count: session_count.try_into().unwrap_or(u8::MAX),
             lease_duration: context.config.lease_duration,
             limits: HostLimits::new(&context.config),
             addresses: context.addresses.clone(),
@@ -81,7 +84,7 @@ impl Parameters {
     }
 }
 
-wire_struct!(Parameters { session, incarnation, reset_token, clock, lease_duration, limits, addresses });
+wire_struct!(Parameters { session, incarnation, reset_token, clock, lease_duration, limits, session_count, addresses });
 
 /// Follows `Header::Initiation`. The Noise payload holds `Parameters`, a credential proof and the first
 /// message bytes.

@@ -179,7 +179,7 @@ impl Transport {
             cached_pre_shared_key: context.pre_shared_keys.get(attempt.initiator),
             ephemeral_key: context.generate_secret(),
             verdict: match attempt.class {
-                Some(_) => Verdict::Accepted(Parameters::new(context, id)),
+                Some(_) => Verdict::Accepted(Parameters::new(context, id, self.sessions.len() + self.admission.len())),
                 None => Verdict::Refused(context.incarnation),
             },
             attempt,
@@ -195,7 +195,7 @@ impl Transport {
             attempt.source.connection.inspect(|&connection| self.abort_connection(connection));
             return;
         };
-        let Verdict::Accepted(Parameters { session: id, .. }) = verdict else {
+        let Verdict::Accepted(Parameters { session: id, session_count, .. }) = verdict else {
             return self.send_final_packet(attempt.source, response.into());
         };
         let (context, source, node_id) = (&mut self.context, attempt.source, attempt.initiator);
@@ -210,6 +210,7 @@ impl Transport {
         let connection = ConnectionPath { addresses, ..ConnectionPath::default() };
         let agreement = Agreement { id, is_initiator: false, node_id, remote, source, send_secret, receive_secret };
         let mut session = Session::new(context, &agreement, Sender::default(), connection);
+        session.other_session_count = session.other_session_count.max(session_count);
         (session.response, session.initiation_fingerprint) = (Some(response), Some(attempt.fingerprint));
         if source.connection.is_none() {
             session.datagram.record_arrival(context, source.address, attempt.packet_length);

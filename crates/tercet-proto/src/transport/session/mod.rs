@@ -30,11 +30,10 @@ pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// waiting for a turn causes no timeout.
 const STREAM_QUOTA_BYTES: usize = 8 * KIB;
 const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
-/// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long. With less,
-/// the peers of an overloaded host would all dial it.
-const BLOCKED_AFTER: Duration = Duration::from_millis(1500);
-/// Replaces `BLOCKED_AFTER` if the session has a connection, since it then need not dial.
-const BLOCKED_AFTER_IF_CONNECTED: Duration = Duration::from_millis(400);
+/// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
+const BLOCKED_AFTER: Duration = Duration::from_millis(400);
+/// Added for each other session if this one must dial, so that the peers of an overloaded host do not all dial it.
+const DIAL_DELAY_PER_SESSION: Duration = Duration::from_micros(4300);
 const BLOCKED_AFTER_PINGS: u32 = 3;
 
 pub(super) struct Session {
@@ -62,6 +61,8 @@ pub(super) struct Session {
     pub lease: Lease,
     pub datagram: DatagramPath,
     pub connection: ConnectionPath,
+    /// The other sessions that the busier of the two nodes had at the handshake, up to 255.
+    pub other_session_count: u8,
     control: PendingControl,
     /// A message backlog that moved to the connection stays there up to this offset.
     message_backlog_end: u64,
@@ -116,6 +117,7 @@ impl Session {
             lease: Lease::new(context, lease_duration, agreement.is_initiator),
             datagram: DatagramPath::new(context, None, agreement.source.connection.is_some()),
             connection,
+            other_session_count: remote.session_count,
             control: PendingControl::default(),
             message_backlog_end: 0,
             stream_quota: 0,
@@ -180,7 +182,8 @@ impl Session {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        let blocked_after = if self.connection.is_validated() { BLOCKED_AFTER_IF_CONNECTED } else { BLOCKED_AFTER };
+        let dialer_count = if self.connection.is_validated() { 0 } else { self.other_session_count };
+        let blocked_after = BLOCKED_AFTER + DIAL_DELAY_PER_SESSION * u32::from(dialer_count);
         let (now, blocked_after) = (context.now, blocked_after.min(self.lease.duration / 8));
         if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
             context.counters.retransmissions += 1;
