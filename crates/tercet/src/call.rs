@@ -55,7 +55,7 @@ impl<T> Call<T> {
     ///
     /// A call that times out ends as [`CallError::OutcomeUnknown`], and may still run.
     pub fn timeout(self, timeout: Duration) -> Self {
-        self.inner.update_if_pending(|endpoint, id| endpoint.set_call_timeout(id, timeout));
+        self.inner.update_call(|endpoint, id| endpoint.set_call_timeout(id, timeout));
         self
     }
 
@@ -73,7 +73,7 @@ impl<T> Call<T> {
     ///
     /// Unless it has already ended, the call ends as [`CallError::OutcomeUnknown`].
     pub fn cancel(&self) {
-        self.inner.update_if_pending(Endpoint::cancel_call);
+        self.inner.update_call(Endpoint::cancel_call);
     }
 
     pub(crate) fn pipelined_reference(&self) -> Reference {
@@ -122,6 +122,8 @@ impl<T> fmt::Debug for Call<T> {
 /// The part of a [`Call`] that is compiled once for all result types.
 struct UntypedCall {
     node: Node,
+    /// `None` for a refused call.
+    id: Option<CallId>,
     /// The index in the [`CallTable`], until the outcome is taken.
     slot_index: Option<usize>,
     refusal: Option<Box<RejectReason>>,
@@ -148,17 +150,18 @@ impl UntypedCall {
                 (message, attachments) = arguments.into_message(&mut state.endpoint);
                 let call = OutgoingCall { method, message, timeout: None, returns_reference, trace };
                 let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
-                Ok((state.calls.insert(id), pipelined))
+                Ok((id, state.calls.insert(id), pipelined))
             })
         });
         if let Some(attachments) = attachments {
             attachments.start_streams(node.shared());
         }
 
-        let mut call = Self { node: node.clone(), slot_index: None, refusal: None, pipelined: None, observation };
+        let mut call =
+            Self { node: node.clone(), id: None, slot_index: None, refusal: None, pipelined: None, observation };
         match started {
-            Ok((slot_index, pipelined)) => {
-                call.slot_index = Some(slot_index);
+            Ok((id, slot_index, pipelined)) => {
+                (call.id, call.slot_index) = (Some(id), Some(slot_index));
                 call.pipelined = pipelined.map(|id| Reference::new(node, id));
             }
             Err(reason) => call.refusal = Some(Box::new(reason)),
@@ -176,13 +179,10 @@ impl UntypedCall {
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
     }
 
-    fn update_if_pending(&self, change: impl FnOnce(&mut Endpoint, CallId)) {
-        let Some(slot_index) = self.slot_index else { return };
-        self.node.shared().update(|state| {
-            if let Slot::Pending { id, .. } = state.calls.slots[slot_index] {
-                change(&mut state.endpoint, id);
-            }
-        });
+    fn update_call(&self, change: impl FnOnce(&mut Endpoint, CallId)) {
+        if let Some(id) = self.id {
+            self.node.shared().update(|state| change(&mut state.endpoint, id));
+        }
     }
 }
 

@@ -98,6 +98,9 @@ impl Endpoint {
             Frame::StreamStop { channel, error } => {
                 self.handle_stream_failure(self.peers[session].streams.outgoing.get(&channel).copied(), error);
             }
+            Frame::StreamTimeout { channel, is_upload, timeout } => {
+                self.handle_stream_timeout_frame(session, channel, is_upload, timeout)
+            }
             Frame::StreamsRefused { first_channel, count, error } => {
                 self.handle_refused_streams(session, first_channel, count, &error);
             }

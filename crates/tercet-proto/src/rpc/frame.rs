@@ -104,6 +104,13 @@ pub(super) enum Frame<'a> {
         count: u64,
         error: StreamError,
     },
+
+    // From a caller to the host, for a stream whose call may have been answered before its `SetTimeout`.
+    StreamTimeout {
+        channel: ChannelId,
+        is_upload: bool,
+        timeout: Duration,
+    },
 }
 
 wire_enum!(Frame<'a> {
@@ -126,6 +133,7 @@ wire_enum!(Frame<'a> {
     17 => StreamStop { channel, error },
     18 => KeepOpen(is_kept_open),
     19 => StreamsRefused { first_channel, count, error },
+    20 => StreamTimeout { channel, is_upload, timeout },
 });
 
 impl<'a> Frame<'a> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::stream;
-use tercet::{ByteStream, Bytes, Node, StreamError};
+use tercet::{ByteStream, Bytes, Node, Remote, StreamError};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 
@@ -23,6 +23,7 @@ test_matrix!(
     writer_fails_after_receiver_drops_stream,
     timeout_does_not_limit_a_stream_that_progresses,
     stalled_stream_times_out,
+    timeout_that_is_set_after_the_reply_applies_to_streams,
     received_stream_is_not_relayed_implicitly,
 );
 
@@ -167,6 +168,18 @@ async fn stalled_stream_times_out() -> Result<()> {
     let (_writer, stream) = ByteStream::pipe();
     let timeout = Duration::from_millis(200);
     host.relay.deliver(stream).timeout(timeout).detach()?;
+    let error = read_to_end(host.delivered.recv().await.unwrap()).await.unwrap_err();
+    assert_eq!(extract_stream_error(error), StreamError::Timeout { timeout });
+    Ok(())
+}
+
+async fn timeout_that_is_set_after_the_reply_applies_to_streams() -> Result<()> {
+    let mut host = RelayHost::start().await;
+    let (_writer, stream) = ByteStream::pipe();
+    let timeout = Duration::from_millis(200);
+    let call = host.relay.deliver(stream);
+    host.relay.as_reference().describe().await?;
+    call.timeout(timeout).await?;
     let error = read_to_end(host.delivered.recv().await.unwrap()).await.unwrap_err();
     assert_eq!(extract_stream_error(error), StreamError::Timeout { timeout });
     Ok(())

@@ -30,6 +30,8 @@ pub(in crate::rpc) struct Call {
     pub is_replayable: bool,
     /// It has let the earlier calls on its gifts go first, so that the wormhole can carry them.
     has_yielded: bool,
+    /// Its timeout changed after it was sent, so the host may have answered with the earlier one.
+    pub has_late_timeout: bool,
     /// `CallEnded` was queued. After a timeout, the call still keeps its position and its credit.
     pub is_reported: bool,
     /// One for the unpolled `CallEnded` event, and one while a reference or a stream names the call.
@@ -79,6 +81,7 @@ impl Endpoint {
             timer: Timer::default(),
             is_replayable: false,
             has_yielded: false,
+            has_late_timeout: false,
             is_reported: false,
             handle_count: 2,
         });
@@ -103,11 +106,15 @@ impl Endpoint {
 
     /// Changes the time without progress after which the call and its streams fail.
     pub fn set_call_timeout(&mut self, id: CallId, timeout: Duration) {
-        let Some(call) = self.calls.get_mut(id).filter(|call| !call.is_reported) else { return };
+        let Some(call) = self.calls.get_mut(id).filter(|call| !call.is_reported) else {
+            // Another thread can complete a call before its caller has set the timeout.
+            return self.find_call_streams(id).into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
+        };
         call.timeout = timeout;
         call.streams.clone().into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
         self.arm_call_timer(id);
         if let Some((session, call)) = self.find_sent_call(id) {
+            self.calls[id].has_late_timeout = true;
             self.send_frame(session, &Frame::SetTimeout { call, timeout });
         }
     }

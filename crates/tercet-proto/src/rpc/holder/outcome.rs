@@ -76,7 +76,13 @@ impl Endpoint {
         }
         let (payload, timeout) = (message.payload, self.calls[id].timeout);
         let result =
-            self.receive_message(session, message, promise, |_| StreamTerms { timeout, ..StreamTerms::default() });
+            self.receive_message(session, message, promise, |_| StreamTerms { timeout, call: Some(id), rights: None });
+        for &stream in &result.streams {
+            self.calls[id].streams.push(stream);
+            if self.calls[id].has_late_timeout {
+                self.set_stream_timeout(stream, timeout);
+            }
+        }
         match payload {
             Payload::Inline(_) => self.end_call(id, Ok(result)),
             Payload::Channel { length } => {

@@ -134,11 +134,7 @@ impl Endpoint {
 
     pub(super) fn create_stream_terms(&self, id: QueueId, timeout: Duration) -> StreamTerms {
         let rights = Some(Box::new(self.queues[id].rights.clone()));
-        StreamTerms {
-            timeout: timeout.min(self.config.gift_lifetime.max(self.config.call_timeout)),
-            call: None,
-            rights,
-        }
+        StreamTerms { timeout: self.limit_stream_timeout(timeout), call: None, rights }
     }
 
     pub(in crate::rpc) fn complete_request_payload(&mut self, id: RequestId, payload: Vec<u8>) {
@@ -168,14 +164,12 @@ impl Endpoint {
 
     pub(in crate::rpc) fn handle_set_timeout(&mut self, session: SessionId, name: CallName, timeout: Duration) {
         let Some(id) = self.find_request(session, name) else { return };
-        let stream_timeout = self.create_stream_terms(id.queue, timeout).timeout;
         let call = match self.find_queued_call(id) {
             Some(call) => Some(&mut call.running),
             None => self.find_running_call(id),
         };
         if let Some(call) = call {
             call.timeout = timeout;
-            call.streams.clone().into_iter().for_each(|stream| self.set_stream_timeout(stream, stream_timeout));
         }
     }
 

@@ -133,11 +133,40 @@ impl Endpoint {
         self.streams.remove(id);
     }
 
+    /// Changes the timeout of an open stream. A caller also tells the host.
     pub(super) fn set_stream_timeout(&mut self, id: StreamId, timeout: Duration) {
-        if let Some(stream) = self.streams.get_mut(id).filter(|stream| matches!(stream.link, Link::Channel(..))) {
-            stream.terms.timeout = timeout;
-            self.update_stream_timer(id);
+        let Some(stream) = self.streams.get_mut(id) else { return };
+        let Link::Channel(session, channel) = stream.link else { return };
+        stream.terms.timeout = timeout;
+        if stream.terms.call.is_some() {
+            let is_upload = stream.buffer.is_none();
+            self.send_frame(session, &Frame::StreamTimeout { channel, is_upload, timeout });
         }
+        self.update_stream_timer(id);
+    }
+
+    pub(super) fn handle_stream_timeout_frame(
+        &mut self,
+        session: SessionId,
+        channel: ChannelId,
+        is_upload: bool,
+        timeout: Duration,
+    ) {
+        let table = &self.peers[session].streams;
+        let id = if is_upload { &table.incoming } else { &table.outgoing }.get(&channel);
+        if let Some(&id) = id.filter(|&&id| self.streams[id].terms.rights.is_some()) {
+            self.set_stream_timeout(id, self.limit_stream_timeout(timeout));
+        }
+    }
+
+    /// Bounds the time for which a caller can make this host keep a stalled stream.
+    pub(super) fn limit_stream_timeout(&self, timeout: Duration) -> Duration {
+        timeout.min(self.config.gift_lifetime.max(self.config.call_timeout))
+    }
+
+    pub(super) fn find_call_streams(&self, call: CallId) -> Vec<StreamId> {
+        let is_match = |stream: &Stream| stream.terms.call == Some(call) && matches!(stream.owner, Owner::Application);
+        self.streams.iter().filter(|(_, stream)| is_match(stream)).map(|(id, _)| id).collect()
     }
 
     /// Fails the stream if a deadline has passed, and otherwise arms its timer.
