@@ -2,8 +2,8 @@
 
 ## Problem
 
-At the [baseline](baseline.md), a pipelined call cost the host 1.3 µs against a floor of 0.2 µs, and a fan-in call 11 µs
-against 6 µs. The pipelined profile was flat: no function had more than 5% of the time in user space, and the largest
+At the [baseline](baseline.md), a pipelined call cost the host 1.2 to 1.9 µs against a floor of 0.2 µs, and a fan-in call 11 µs
+against 6 to 8 µs. The pipelined profile was flat: no function had more than 5% of the time in user space, and the largest
 items were the allocator (7%) and `memmove` (7%). In fan-in, the kernel had half of the time, and the rest was spread over
 the first access to each structure of a session.
 

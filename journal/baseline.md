@@ -1,0 +1,59 @@
+# The baseline
+
+The tag `baseline` (c20b736) is the first commit at which the library ran the benchmarks, before any profiling. All
+figures are from the machine of [performance.md](../docs/performance.md), with the host on one core unless stated.
+
+## First figures
+
+Medians of three interleaved runs:
+
+| Scenario | Tercet | Best peer | Floor |
+|---|---|---|---|
+| Stampede p99, ms | 2.81 | 427 | 2.47 |
+| Stampede, µs a peer | 172 | 248 | 129 |
+| Fan-in, µs a call | 11.4 | 17.1 | 7.5 |
+| Pipelined, µs a call | 1.86 | 1.52 | 0.21 |
+| Latency p50, µs | 130 | 124 | 93 |
+| Upload, GB/s | 1.63 | 1.36 | 2.25 |
+
+A handoff on a 20 ms path already took 1.5 round trips. Small calls were the worst gap, so they came first:
+[call-cost.md](call-cost.md), then [multi-core-host.md](multi-core-host.md).
+
+The targets were set from an earlier measurement, on another CPU, in which tarpc cost 38 µs in fan-in and 400 µs a new
+peer. Here, and without a task for each request, it costs so much less that the floor itself misses the stampede's CPU target.
+
+## Gain on the main job
+
+The same grid program was built against the baseline's library and the current one. It ran `peak.toml` at half scale
+(3,218 processes, 127,500 calls/s, 10 s of warm-up and 40 s scored), alternately. No operation failed in any run.
+
+| Series | Library | `all_ready` p99, ms | Call p99, ms | Cores of shards and workers |
+|---|---|---|---|---|
+| Quiet | Baseline | 6.40, 6.21, 6.21 | 2.03, 1.94, 1.92 | 10.6, 10.0, 10.2 |
+| Quiet | 2e19762 | 6.02, 5.70, 5.89 | 1.82, 1.73, 1.73 | 8.3, 7.9, 8.0 |
+| Contended | Baseline | 1,376, 23.6, 6.40 | 5,046, 11.8, 2.02 | 15.0, 12.2, 10.5 |
+| Contended | e67c72a | 15.2, 9.60, 6.08 | 7.55, 4.16, 1.82 | 11.5, 9.6, 8.6 |
+
+The gain is 5% in p99 and 22% in CPU time, and both versions miss the workload's limit of about 5.2 ms. In the contended
+series, the vCPUs waited for the hypervisor for 648, 386, 244, 91, 13 and 0.4 s in the order of the runs. The baseline
+always ran first, so the large differences there prove nothing.
+
+## Gain in the benchmarks
+
+Median and range of 6 or 12 alternating runs:
+
+| Scenario | Baseline | e6f0cd6 |
+|---|---|---|
+| Pipelined, µs a call | 1.26 (1.17–1.91) | 0.98 (0.89–1.42) |
+| Fan-in, µs a call | 10.4 (9.79–13.8) | 8.98 (7.69–12.4) |
+| Latency p50, µs | 143 (122–172) | 132 (121–150) |
+| Stampede p99, ms | 2.71 (2.61–7.34) | 2.64 (2.58–3.90) |
+| Upload, GB/s | 1.94 (1.70–2.03) | 1.87 (1.35–2.18) |
+| Instant stampede on 8 cores, p99, ms | 924 (845–1,000) | 340 (325–380) |
+| Residents during an instant stampede, p99, ms | 56 (25–79) | 2.48 (2.02–2.73) |
+
+## Measuring delay
+
+The kernel had no `netem`, and a TCP proxy would not delay TCP's handshake, which would hide one of gRPC's round trips.
+A TUN device that returns each packet with its addresses exchanged delays everything and needs no checksum update. Its
+queue cannot be lengthened inside a user namespace, so it may drop packets in bulk transfers.
