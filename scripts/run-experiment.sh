@@ -33,19 +33,18 @@ run_giver_fault() {
         jobs.fresh_object_share=0 duration_s=18 drain_s=20 'pass={}' "fault=[$1]"
 }
 
-short_peak=(peak warmup_s=10 duration_s=30 'probe=[]')
-short_wide=(wide warmup_s=10 duration_s=30 probe.0.at_s=1)
-loss='at_s=0, kind="lossy", loss=0.01'
 giver_link='at_s=1, target="schedulers", peer="shards"'
 five_gib=$((5 << 30))
 
 case $experiment in
     peak | stampede | wide) run_workload "$experiment" ;;
-    peak-short) run_workload "${short_peak[@]}" 'pass={}' ;;
-    wide-short) run_workload "${short_wide[@]}" 'pass={}' ;;
-    peak-loss) run_workload "${short_peak[@]}" 'pass={}' "fault=[{$loss, length_s=30}]" ;;
-    wide-loss) run_workload "${short_wide[@]}" 'probe=[]' 'pass={}' "fault=[{$loss, length_s=30}]" ;;
-    stampede-loss) run_workload stampede 'pass={}' "fault=[{$loss, length_s=14}]" ;;
+    peak-short | wide-short) run_workload "${experiment%-short}" warmup_s=10 duration_s=15 'probe=[]' 'pass={}' ;;
+    *-loss)
+        # The kernel drops the packets, because the forwarder of a `lossy` fault cannot carry this much traffic.
+        rule='table ip loss { chain input { type filter hook input priority 0; numgen random mod 100 0 drop; }; }'
+        exec unshare --net --map-root-user sh -c 'ip link set lo up && nft "$0" && exec "$@"' \
+            "$rule" "$0" "${experiment%-loss}" "${extra_arguments[@]}"
+        ;;
     stampede-instant) run_workload stampede stampede.0.window_ms=0 'pass={stampede_success=1}' ;;
     stampede-large)
         run_workload stampede $scale.workers=19850 stampede.0.recipients=19800 'pass={stampede_success=1}'
