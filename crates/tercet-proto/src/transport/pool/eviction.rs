@@ -39,8 +39,8 @@ impl Transport {
             .filter_map(|(&id, connection)| Some((self.rank_for_eviction(connection)?, connection.active_at, id)))
             .collect();
         candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
-        // A busy connection is interrupted only if there is no other candidate.
-        if candidates.first().is_some_and(|&(rank, ..)| rank != Rank::TurnEnded) {
+        // A busy connection is interrupted only if the other candidates are too few for the waiters.
+        if candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len() {
             candidates.retain(|&(rank, ..)| rank != Rank::TurnEnded);
         }
         candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
