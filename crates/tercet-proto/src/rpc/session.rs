@@ -175,7 +175,7 @@ impl Endpoint {
 
     /// Replies and control frames cannot be refused, so a session that accumulates them beyond the
     /// node-wide limit is closed.
-    fn update_charge(&mut self, session: SessionId) {
+    pub(super) fn update_charge(&mut self, session: SessionId) {
         let (usage, peer) = (self.transport.get_buffer_usage(session), &mut self.peers[session]);
         let unreserved = usage.message_bytes + peer.partial_frame.len() + peer.hosted.ledger.byte_count();
         let outgoing_bytes = usage.stream_bytes + peer.streams.outgoing.len() * STREAM_OVERHEAD_BYTES;

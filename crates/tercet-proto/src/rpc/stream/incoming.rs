@@ -156,6 +156,7 @@ impl Endpoint {
         if limit > stream.limit {
             (stream.limit, buffer.credit_sent_at) = (limit, now);
             self.send_frame(session, &Frame::StreamCredit { channel, limit });
+            self.update_charge(session);
             self.schedule_peer(session);
         }
     }

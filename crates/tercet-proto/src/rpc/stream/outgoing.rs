@@ -45,6 +45,8 @@ impl Endpoint {
             self.record_stream_progress(id);
             if let Link::Channel(session, channel) = self.streams[id].link {
                 self.transport.write_channel(session, channel, chunk.split_to(length));
+                // Thousands of other streams may check the node's free memory before the next poll.
+                self.update_charge(session);
                 self.schedule_peer(session);
             }
         }
