@@ -141,3 +141,14 @@ fallback to TCP by up to 4 s.
 | `04ff65b` | | Stricter in all three parts |
 
 No scoring rule in the report was loosened, and the six standard workloads are identical to their specification.
+
+## After the second check
+
+The two failing seeds were fixed in the library. The delay before a fallback dial now grows from 400 ms to 1.5 s with the
+number of sessions of the busier node, since only such a node needs the protection (`43dea3f`). Seeds 1,000,000 to
+1,999,999 then passed in every profile. The simulator has few nodes, so it no longer exercises the long delay, which
+remains a documented limit. The unit test of that delay keeps its two cases, now with 255 sessions, and gained a third.
+
+An API test then failed once: on a multi-threaded runtime, a call was answered before its caller had set the timeout, and
+its stream kept the default. The `StreamTimeout` frame fixes that, with a test that forces the order. A busy driver now
+also handles its timers.
