@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use rand::{SeedableRng, rngs::StdRng};
 use rustix::process::Signal;
-use tercet::Node;
+use tercet::{Config, Node};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -48,7 +48,8 @@ async fn run_grid(directory: &Path) -> Result<Progress> {
     let workers = spawner.spawn_processes(&Service::Worker, WORKER_COUNT).await?;
     let list_contacts = |processes: &[Process]| Vec::from_iter(processes.iter().map(|process| process.contact.clone()));
 
-    let node = Node::builder().start().await?;
+    // The only calls that remain at the end are those to the killed schedulers.
+    let node = Node::builder().config(Config { shutdown_timeout: Duration::ZERO, ..Config::default() }).start().await?;
     let history = History::create(&directory.join(HISTORY_DIRECTORY), Default::default(), &node)?;
     let mut client = Client::new(connect_shards(&history, &list_contacts(&shards)).await?);
     let mut rng = StdRng::seed_from_u64(1);
