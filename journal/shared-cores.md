@@ -1,7 +1,8 @@
 # 6,430 processes on 32 cores
 
-At peak on one machine, a call cost a shard about 32 us of CPU, against 1 to 9 us in the benchmarks, and the hottest
-shard saturated its core in bursts. The profile was flat: context switches 16%, `malloc` and `free` 8%, and no function
+At peak on one machine, a call cost a shard about 32 us of CPU, against 1 to 9 us in the benchmarks, and the p99 rose
+to 122 ms because of two bursts. The first guess was a saturated hot shard, but samples of a later run showed it at 0.62
+cores at most; compilers were also using a quarter of the machine. The profile was flat: context switches 16%, `malloc` and `free` 8%, and no function
 of the library above 1.3%. That pointed at cold caches, since almost every wake-up follows another process on that core.
 
 Method: `peak.toml` with `warmup_s=8`, `duration_s=12` and no probe; one run each, beside other builds.
