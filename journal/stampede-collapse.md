@@ -60,3 +60,7 @@ the shard pinned to one core of an eight-core machine:
 
 The launcher's sampler made the collapse worse: with 4,097 connections to attribute ten times a second, it took 8% of that
 machine. It now limits itself to 1%.
+
+Stolen time is not the whole explanation. The final runs on 100 machines (048e0dd) had only 1 to 3% stolen, and a p99 of
+639, 426 and 418 ms. That machine's processor may have been slower, or its tunnel dearer with 70 peers than with 10;
+neither was measured. No run after the fix collapsed or lost a handoff.
