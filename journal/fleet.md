@@ -51,3 +51,16 @@ time to the hypervisor during a 10 s sample. The two runs do not show whether th
 In the rehearsal, two machines lost power and rejoined, one of them with its histories on a disk that dropped unsynced
 writes. The report had no violation and was `void`, as it must be. The larger runs kept histories in memory that the
 simulated power loss spares, and sealed them, so that the lost machines' calls were checked too.
+
+## 1,000 machines
+
+One run (4c32092), with its limits fixed beforehand, passed; `docs/fleet.md` has the figures. The first merge lacked one
+machine's summary, whose copy had failed, and was `void`; with that summary copied again it passed. The 1,000 summaries,
+with short log excerpts, took 59 MiB for 193 million events.
+
+Calls had the same median as on 100 machines, 3.3 ms, while the median handoff rose from 5.1 to 25.3. That fits the
+network, which at this size delays the first packet between two machines; no plain-socket run confirmed it.
+
+With onward gifts and `[reissue]`, which makes every gift revocable, a handoff cost the schedulers 4,340 bytes and 3.2 ms of
+CPU, against 903 bytes and 0.78 ms at peak. In the same workload on 100 machines, the four scheduler machines were 93 to 100%
+busy. The cause was not investigated. It is the next bottleneck to follow.
