@@ -228,7 +228,8 @@ impl Driver {
     async fn share_thread(&mut self) {
         let start = self.shared.now();
         // Only an idle driver polls its timer.
-        self.expired_deadline = self.expired_deadline.or(self.timer_deadline.take_if(|deadline| *deadline <= start));
+        let overdue_deadline = self.timer_deadline.take_if(|deadline| *deadline <= start);
+        self.expired_deadline = overdue_deadline.into_iter().chain(self.expired_deadline).min();
         if start >= self.slice_end {
             yield_now().await;
             let now = self.shared.now();
