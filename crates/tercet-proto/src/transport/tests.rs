@@ -209,6 +209,19 @@ fn create_session_with_lost_call() -> (Transport, SessionId) {
 }
 
 #[test]
+fn learn_the_session_count_of_the_busier_node() {
+    let [mut busy_host, mut idle_host, mut initiator] = [1, 2, 3].map(create_transport);
+    for seed in 10..13 {
+        establish_session(&mut create_transport(seed), &mut busy_host);
+    }
+    for (host, expected) in [(&mut busy_host, 3), (&mut idle_host, 1)] {
+        let (initiator_session, host_session) = establish_session(&mut initiator, host);
+        assert_eq!(initiator.sessions[&initiator_session].other_session_count, expected);
+        assert_eq!(host.sessions[&host_session].other_session_count, expected);
+    }
+}
+
+#[test]
 fn mark_datagrams_as_blocked_later_only_if_many_sessions_would_dial() {
     for (has_connection, other_session_count, expected) in [(false, 255, false), (true, 255, true), (false, 0, true)] {
         let (mut transport, id) = create_session_with_lost_call();

@@ -190,7 +190,8 @@ impl Transport {
         let (send_secret, receive_secret) = first_message.noise.dangerously_get_raw_split();
         let early_byte_count = first_message.early_byte_count;
 
-        let Initiator { host, mut sender, connection, .. } = *self.remove_initiator(id).ok_or(Malformed)?;
+        let Initiator { host, session_count, mut sender, connection, .. } =
+            *self.remove_initiator(id).ok_or(Malformed)?;
         if let Some(unused) = connection.id().filter(|&dialed| Some(dialed) != source.connection) {
             self.abort_connection(unused);
         }
@@ -213,6 +214,7 @@ impl Transport {
             Agreement { id, is_initiator: true, node_id: host, remote, source, send_secret, receive_secret };
         let connection = ConnectionPath { addresses: address.into_iter().collect(), ..ConnectionPath::default() };
         let mut session = Session::new(&mut self.context, &agreement, sender, connection);
+        session.other_session_count = session.other_session_count.max(session_count.try_into().unwrap_or(u8::MAX));
         session.datagram.address = address.filter(|_| self.context.config.paths == Paths::Auto);
         self.add_session(agreement, session);
         Ok(())
