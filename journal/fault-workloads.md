@@ -84,3 +84,30 @@ because they never appeared in a run with enough CPU.
 
 These runs also show that `[reissue]` amplifies overload: 33,502 reissued jobs on top of 48,065 base jobs. The workload
 asks for a fixed backoff; a real scheduler needs a retry budget.
+
+## Full runs
+
+The seeds were chosen before any run. Each run had a raised scheduling weight (autogroup nice -15). None had a violation,
+and in each `handoff_success` and `call_success` were 1, as was `survivor_call_success` in `faults.toml`.
+
+| Workload and seed | Other load | Calls checked | `all_ready_p99` (limit), ms | Other limits | Verdict |
+|---|---|---|---|---|---|
+| `leak` 41 | Other grid runs, the simulator | 32.2 million | 9.09 (10.7) | `reclaim_s` 70, `memory_growth_ratio` 1.00 | pass |
+| `faults` 51 | `leak`, the simulator, benchmarks | 20.8 million | 11.3 (10.9) | `recovery_s` missed | **fail** |
+| `faults` 151 | `leak`; the simulator at first | 20.3 million | 60.9 (10.9) | `recovery_s` missed | **fail** |
+| `faults` 251 | None after the first minute | 20.5 million | 7.49 (11.7) | `recovery_s` 1.23 | pass |
+| `faults` 151, repeated | A CI run | 20.3 million | 17.7 (11.8) | `recovery_s` missed | **fail** |
+
+The first four ran at commit 2e19762, and the last at 1065618.
+
+Only one of the three seeds has passed. It was the only one with the machine to itself, so I suspect contention for the
+CPU, but have not shown it. `recovery_s` needs 10 s within the latency limit, so it fails whenever the background p99 is
+near that limit. Still unexplained:
+
+- The first run of seed 151 was slow from 214 s to 262 s, on many shards, and used up to 12 cores in place of 7. I know of no
+  other heavy load at that time.
+- During the `lossy` fault, the p99 of the affected jobs was either about 100 ms or 6 to 10 s, in different runs of the same
+  seed. Every slow case was on a loaded machine, so the user-space forwarder may fall behind.
+
+A shard's resident memory stays near its peak after the load moves away. The mean over the shards of `leak.toml` rose from
+22 MiB in the sixth minute to 30 MiB at the end, while the largest stayed near 55 MiB.
