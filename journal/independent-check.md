@@ -152,3 +152,28 @@ remains a documented limit. The unit test of that delay keeps its two cases, now
 An API test then failed once: on a multi-threaded runtime, a call was answered before its caller had set the timeout, and
 its stream kept the default. The `StreamTimeout` frame fixes that, with a test that forces the order. A busy driver now
 also handles its timers.
+
+## Third check
+
+A third model, which had written none of the code, read the library's changes from `1befcb1` to `ecb8089`.
+
+| Run at `ecb8089` | Size | Result |
+|---|---|---|
+| The outside check, seeds 911 and 912 | 498,401 calls, 43,193 gifts, 60 faults | No violation; all 20 rules detected their planted one |
+| Simulator seeds 9,750,000 to 9,789,999 | 5,645,860 successful calls | No failure |
+
+The same outside runs and 40,000 other seeds had passed before the two fixes below. Both defects came from reading, were
+not reproduced, and broke no guarantee.
+
+| Defect | Fix |
+|---|---|
+| A busy driver discarded an overdue timer if the endpoint also had work. After a pause it then did not read its socket first, so a call could time out although its reply had arrived. | The earlier deadline is kept (`55f5c7b`). It has no test. |
+| An initiator's own sessions did not lengthen its delay before a fallback dial, contrary to `docs/protocol.md`. | They count (`91a3b5b`). |
+
+| Changed test | Verdict |
+|---|---|
+| `mark_datagrams_as_blocked_*` | The same two assertions and a third, but it sets the session count directly, so a handshake that lost the count would have passed. A new test covers that. |
+| The second check's changes to the simulator, the grid's history and the unit tests | They only add assertions, narrow exemptions or shorten a timeout. |
+
+Not checked: neither run has enough sessions for the long delay, and the count is taken only at the handshake, so a
+session that precedes a stampede keeps the short one.
