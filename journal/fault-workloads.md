@@ -97,11 +97,13 @@ and in each `handoff_success` and `call_success` were 1, as was `survivor_call_s
 | `faults` 151 | `leak`; the simulator at first | 20.3 million | 60.9 (10.9) | `recovery_s` missed | **fail** |
 | `faults` 251 | None after the first minute | 20.5 million | 7.49 (11.7) | `recovery_s` 1.23 | pass |
 | `faults` 151, repeated | A CI run | 20.3 million | 17.7 (11.8) | `recovery_s` missed | **fail** |
+| `faults` 151, alone | The end of a small run | 20.3 million | 5.18 (10.6) | `recovery_s` 1.2 | pass |
+| `faults` 51, alone | None | 20.8 million | 5.44 (10.6) | `recovery_s` 1.35 | pass |
 
-The first four ran at commit 2e19762, and the last at 1065618.
+The first four ran at commit 2e19762, the fifth at 1065618, and the last two at ace6c57 with the default scheduling weight.
 
-Only one of the three seeds has passed. It was the only one with the machine to itself, so I suspect contention for the
-CPU, but have not shown it. `recovery_s` needs 10 s within the latency limit, so it fails whenever the background p99 is
+The last two runs tested whether contention for the CPU caused the misses. Every run with the machine to itself passed,
+and every `faults` run beside heavy load failed, although the commits differ too. `recovery_s` needs 10 s within the latency limit, so it fails whenever the background p99 is
 near that limit. Still unexplained:
 
 - The first run of seed 151 was slow from 214 s to 262 s, on many shards, and used up to 12 cores in place of 7. I know of no
