@@ -140,13 +140,12 @@ impl Node {
     /// Runs the endpoint at `now`, and returns its datagrams. Every dial and name resolution fails.
     fn poll_datagrams(&mut self, now: Time) -> Vec<Vec<u8>> {
         self.endpoint.set_time(now);
-        while let Some(job) = self.endpoint.poll_handshake() {
-            self.endpoint.finish_handshake(job.run());
-        }
+        self.endpoint.run_handshakes();
         let (mut datagrams, mut buffer) = (Vec::new(), Vec::new());
         loop {
             self.endpoint.handle_timeout();
             self.handle_events();
+            self.endpoint.run_handshakes();
             while self.endpoint.poll_datagram(&mut buffer, 1).is_some() {
                 datagrams.push(std::mem::take(&mut buffer));
             }

@@ -81,6 +81,9 @@ pub struct Config {
     pub max_datagram_bytes: usize,
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
     pub socket_buffer_bytes: usize,
+    /// Most threads of the runtime's blocking pool that share a burst of handshakes or datagrams. The node uses
+    /// fewer than the process has cores, and none for 0. Default: 7.
+    pub max_offload_threads: usize,
     /// Network paths that sessions use. Default: [`Paths::Auto`].
     pub paths: Paths,
     /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
@@ -151,6 +154,7 @@ impl Default for Config {
             max_wormhole_bytes: KIB,
             max_datagram_bytes: 1400,
             socket_buffer_bytes: 4 * MIB,
+            max_offload_threads: 7,
             paths: Paths::Auto,
             allowed_networks: Vec::new(),
         }
@@ -184,6 +188,7 @@ impl Config {
         check!(max_references, max_references_per_peer, max_concurrent_calls_per_peer in 1..=max_size);
         check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
         check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
+        check!(max_offload_threads in 0..=256);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())

@@ -10,6 +10,9 @@ use crate::network::tcp::{Segment, SocketId};
 use crate::simulation::{World, format_host_name};
 use crate::timeline::Event;
 
+/// Jobs run at once, as on a driver's threads, so they finish in any order.
+const MAX_RUNNING_HANDSHAKES: usize = 3;
+
 pub struct Process {
     pub application: Application,
     pub crashes_after_handshake: bool,
@@ -18,8 +21,8 @@ pub struct Process {
     clock: Clock,
     connections: BTreeMap<ConnectionId, Connection>,
     is_accepting: bool,
-    /// A handshake that is being computed, and the time at which it completes.
-    handshake: Option<(Duration, HandshakeOutput)>,
+    /// The handshake jobs that are running, each with the time at which it completes.
+    handshakes: Vec<(Duration, HandshakeOutput)>,
     /// The time of the earliest timer event in the queue.
     wake_time: Option<Duration>,
     /// The start and the end of the current pause.
@@ -46,7 +49,7 @@ impl Process {
             clock,
             connections: BTreeMap::new(),
             is_accepting: true,
-            handshake: None,
+            handshakes: Vec::new(),
             wake_time: None,
             pause: None,
             shutdown_deadline: None,
@@ -101,7 +104,7 @@ impl Process {
     pub fn is_empty(&self) -> bool {
         let mut statistics = self.application.endpoint.statistics();
         statistics.counters = Default::default();
-        statistics == Statistics::default() && self.handshake.is_none() && !self.application.has_objects()
+        statistics == Statistics::default() && self.handshakes.is_empty() && !self.application.has_objects()
     }
 
     pub fn has_exited(&self) -> bool {
@@ -171,15 +174,17 @@ impl Process {
 
     /// Returns whether a handshake completed.
     fn run_handshake(&mut self, world: &mut World) -> bool {
-        if self.handshake.is_none()
+        while self.handshakes.len() < MAX_RUNNING_HANDSHAKES
             && let Some(job) = self.endpoint().poll_handshake()
         {
             let end =
                 world.timeline.now + Duration::from_micros(world.random.choose_item([0, 150, 150, 2_000, 120_000]));
-            self.handshake = Some((end, job.run()));
+            self.handshakes.push((end, job.run()));
             world.timeline.schedule_event(end, Event::WakeNode(self.node));
         }
-        let Some((_, output)) = self.handshake.take_if(|(end, _)| *end <= world.timeline.now) else { return false };
+        let Some((_, output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
+            return false;
+        };
         let handled_count = self.endpoint().statistics().counters.calls_handled;
         self.endpoint().finish_handshake(output);
         if self.crashes_after_handshake {

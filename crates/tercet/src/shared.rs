@@ -63,7 +63,6 @@ pub(crate) struct State {
     pub cancellations: FxHashMap<RequestId, CancellationToken>,
     /// The requests that were moved to a task whose handler has not started.
     pub offloaded_request_count: usize,
-    pub handshake_task_count: usize,
     pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
     pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
@@ -96,7 +95,6 @@ impl Shared {
             objects: SecondaryMap::new(),
             cancellations: FxHashMap::default(),
             offloaded_request_count: 0,
-            handshake_task_count: 0,
             reference_waiters: FxHashMap::default(),
             stream_wakers: FxHashMap::default(),
             revocations: FxHashMap::default(),

@@ -17,15 +17,22 @@ impl Endpoint {
         self.transport.poll_datagram(buffer, max_segments)
     }
 
-    /// Returns the next incoming handshake. Serve established sessions between two jobs.
+    /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
         self.transport.poll_handshake()
     }
 
-    /// Creates the session of a handshake, or refuses it.
+    /// Continues the handshake of a job. Jobs may finish in any order.
     pub fn finish_handshake(&mut self, output: HandshakeOutput) {
         self.transport.finish_handshake(output);
         self.handle_transport_events();
+    }
+
+    /// Runs the waiting handshake jobs on this thread.
+    pub fn run_handshakes(&mut self) {
+        while let Some(job) = self.poll_handshake() {
+            self.finish_handshake(job.run());
+        }
     }
 
     /// Returns the next operation on connections or names.

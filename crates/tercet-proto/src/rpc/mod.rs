@@ -57,8 +57,9 @@ use crate::{
 /// The state of one node.
 ///
 /// The driver calls [`set_time`](Self::set_time) and then any other methods. Afterwards it drains, in
-/// this order, [`poll_event`](Self::poll_event), [`poll_datagram`](Self::poll_datagram) and
-/// [`poll_io_event`](Self::poll_io_event), and sleeps until [`poll_timeout`](Self::poll_timeout).
+/// this order, [`poll_event`](Self::poll_event), [`poll_datagram`](Self::poll_datagram),
+/// [`poll_io_event`](Self::poll_io_event) and [`poll_handshake`](Self::poll_handshake), and sleeps until
+/// [`poll_timeout`](Self::poll_timeout).
 /// Running handlers before `poll_datagram` lets replies carry the acknowledgements.
 ///
 /// Methods may panic on an ID that the driver has already released.

@@ -55,13 +55,12 @@ impl Network {
     fn poll_endpoint(&mut self, index: usize) {
         self.endpoints[index].handle_timeout();
         self.events[index].extend(std::iter::from_fn(|| self.endpoints[index].poll_event()));
+        self.endpoints[index].run_handshakes();
         let mut datagram = Vec::new();
         while let Some(transmit) = self.endpoints[index].poll_datagram(&mut datagram, 1) {
             if let Some(receiver) = self.endpoints.get_mut(usize::from(transmit.destination.port() - 1)) {
                 receiver.handle_datagram(get_address(index), &mut datagram);
-                if let Some(job) = receiver.poll_handshake() {
-                    receiver.finish_handshake(job.run());
-                }
+                receiver.run_handshakes();
             }
             datagram.clear();
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::handshake::initiator::Stage;
 use super::packet::ChannelId;
 use super::send_channel::Backlog;
 use super::sender::Sender;
@@ -89,7 +90,9 @@ impl Transport {
 
     /// Whether bytes written now may travel in the first handshake message, which can be replayed.
     pub fn is_before_first_message(&self, session: SessionId) -> bool {
-        self.initiators.get(&session).is_some_and(|initiator| initiator.first_message.is_none())
+        self.initiators
+            .get(&session)
+            .is_some_and(|initiator| matches!(initiator.stage, Stage::AwaitingAddress | Stage::Queued))
     }
 
     /// While set, the session probes a silent peer, so that a restart or a lost path shows quickly.

@@ -51,7 +51,7 @@ impl Transport {
         result.is_ok()
     }
 
-    fn handle_packet(&mut self, source: Source, packet: &mut [u8]) -> Result<(), Malformed> {
+    pub(super) fn handle_packet(&mut self, source: Source, packet: &mut [u8]) -> Result<(), Malformed> {
         let mut body = &*packet;
         let header = Header::decode(&mut body)?;
         let header_length = packet.len() - body.len();
@@ -65,9 +65,9 @@ impl Transport {
                 let mismatch = Header::VersionMismatch { version: PROTOCOL_VERSION, session };
                 self.send_final_packet(source, mismatch.encode_to_vec());
             }
-            Header::Response { session, noise_message } => {
-                self.handle_response(source, session, noise_message)?;
-                if let Ok(Header::Sealed(header)) = Header::decode(&mut body) {
+            Header::Response { session, .. } => {
+                let is_queued = self.handle_response(source, session, packet)?;
+                if !is_queued && let Ok(Header::Sealed(header)) = Header::decode(&mut body) {
                     let sealed_header_length = packet.len() - header_length - body.len();
                     return self.handle_sealed(source, header, &mut packet[header_length..], sealed_header_length);
                 }

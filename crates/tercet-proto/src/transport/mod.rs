@@ -37,7 +37,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::handshake::admission::Authorization;
-pub use self::handshake::responder::{HandshakeJob, HandshakeOutput};
+pub use self::handshake::job::{HandshakeJob, HandshakeOutput};
 pub(crate) use self::handshake::{Credential, SessionInfo};
 pub(crate) use self::lease::PROBE_INTERVAL;
 pub(crate) use self::packet::ChannelId;
@@ -86,6 +86,10 @@ pub(crate) struct Transport {
     pub context: Context,
     sessions: FxHashMap<SessionId, Box<Session>>,
     initiators: FxHashMap<SessionId, Box<Initiator>>,
+    /// Initiators that wait for a job to seal their first message.
+    due_initiations: VecDeque<SessionId>,
+    /// Initiators that wait for a job to open a response.
+    due_completions: VecDeque<SessionId>,
     admission: Admission,
     pool: Pool,
     timers: TimerSet<TimerKey>,
@@ -120,6 +124,8 @@ impl Transport {
             context: Context::new(key, addresses, config, seed, now),
             sessions: FxHashMap::default(),
             initiators: FxHashMap::default(),
+            due_initiations: VecDeque::new(),
+            due_completions: VecDeque::new(),
             admission: Admission::default(),
             pool: Pool::default(),
             timers: TimerSet::new(),

@@ -19,7 +19,14 @@ fn start_handshake(initiator: &mut Transport, host: &Transport) -> SessionId {
     initiator.connect(host.context.key.id(), &[ADDRESS.into()], credential)
 }
 
+fn run_handshakes(transport: &mut Transport) {
+    while let Some(job) = transport.poll_handshake() {
+        transport.finish_handshake(job.run());
+    }
+}
+
 fn take_datagram(transport: &mut Transport) -> Vec<u8> {
+    run_handshakes(transport);
     let mut datagram = Vec::new();
     transport.poll_datagram(&mut datagram, 1).unwrap();
     datagram
@@ -31,8 +38,7 @@ fn accept_session(host: &mut Transport) -> Option<SessionId> {
         match host.poll_event()? {
             TransportEvent::Initiation(initiation) => {
                 host.admit_initiation(*initiation, Some(Authorization { key: CREDENTIAL_KEY, class: 0 }));
-                let output = host.poll_handshake()?.run();
-                host.finish_handshake(output);
+                run_handshakes(host);
             }
             TransportEvent::Established(session, ..) => return Some(session),
             _ => {}
@@ -46,6 +52,7 @@ fn establish_session(initiator: &mut Transport, host: &mut Transport) -> (Sessio
     host.handle_datagram(ADDRESS, &mut take_datagram(initiator));
     let host_id = accept_session(host).unwrap();
     initiator.handle_datagram(ADDRESS, &mut take_datagram(host));
+    run_handshakes(initiator);
     (id, host_id)
 }
 

@@ -2,13 +2,17 @@
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
+use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta};
 use socket2::Socket;
-use tercet_proto::Transmit;
+
 use tokio::io::Interest;
 
+use super::offload::{Job, Offload};
+use super::send_queue::SendQueue;
 use super::udp::BatchSocket;
 use crate::Config;
 use crate::shared::Shared;
@@ -19,6 +23,10 @@ const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
 const MAX_SEND_BYTES: usize = 65_000;
 /// The most sends between two reads of the socket.
 const MAX_SENDS_PER_BATCH: usize = 64;
+/// Sends that take less time in total are not offloaded.
+const MIN_OFFLOADED_SEND_TIME: Duration = Duration::from_micros(200);
+/// The sends of one offloaded job take about this long.
+const SEND_JOB_TIME: Duration = Duration::from_micros(40);
 
 thread_local! {
     /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
@@ -26,7 +34,10 @@ thread_local! {
 }
 
 pub(super) struct DatagramSocket {
-    udp: BatchSocket,
+    udp: Arc<BatchSocket>,
+    pub offload: Offload,
+    /// The moving average of the time that one send takes. It varies tenfold between machines.
+    mean_send_time: Duration,
     max_segments: usize,
     /// Datagrams remain here after a batch only if the socket was full.
     unsent: SendQueue,
@@ -34,8 +45,11 @@ pub(super) struct DatagramSocket {
 
 impl DatagramSocket {
     pub(super) fn new(socket: Socket, config: &Config) -> io::Result<Self> {
+        let udp = Arc::new(BatchSocket::new(socket, config.socket_buffer_bytes)?);
         Ok(Self {
-            udp: BatchSocket::new(socket, config.socket_buffer_bytes)?,
+            offload: Offload::new(&udp, config.max_offload_threads),
+            udp,
+            mean_send_time: Duration::ZERO,
             max_segments: (MAX_SEND_BYTES / config.max_datagram_bytes).max(1),
             unsent: SendQueue::default(),
         })
@@ -48,38 +62,38 @@ impl DatagramSocket {
 
     /// Whether datagrams wait for room in the socket's send buffer.
     pub(super) fn is_send_blocked(&self) -> bool {
-        !self.unsent.transmits.is_empty()
+        !self.unsent.is_empty()
     }
 
     /// Passes one batch of datagrams to the endpoint, and returns whether the socket may have more.
-    pub(super) fn receive_batch(&self, shared: &Shared) -> bool {
-        let result = self.udp.socket.try_io(Interest::READABLE, |_| {
-            let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_into(buffer, shared))?;
+    pub(super) fn receive_batch(&mut self, shared: &Shared) -> bool {
+        let Self { udp, offload, unsent, .. } = self;
+        let result = udp.socket.try_io(Interest::READABLE, |_| {
+            let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| {
+                let mut chunks = buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES);
+                let mut slots: [_; BATCH_SIZE] =
+                    std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+                let mut metadata = [RecvMeta::default(); BATCH_SIZE];
+                let slot_count = udp.receive(&mut slots, &mut metadata)?;
+                // The batch can hold the answer to a first message that another thread has sent.
+                finish_jobs(offload, unsent, shared);
+                deliver_datagrams(&mut slots[..slot_count], &metadata, shared);
+                io::Result::Ok(slot_count)
+            })?;
             // A partial batch shows that the socket is empty, without another system call.
             if slot_count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
+        finish_jobs(offload, unsent, shared);
         result.is_ok()
-    }
-
-    fn receive_into(&self, buffer: &mut [u8], shared: &Shared) -> io::Result<usize> {
-        let mut chunks = buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES);
-        let mut slots: [_; BATCH_SIZE] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let mut metadata = [RecvMeta::default(); BATCH_SIZE];
-        let slot_count = self.udp.receive(&mut slots, &mut metadata)?;
-
-        let (mut state, _) = shared.lock_and_set_time();
-        for (slot, metadata) in slots.iter_mut().zip(&metadata).take(slot_count) {
-            for datagram in slot[..metadata.len].chunks_mut(metadata.stride.max(1)) {
-                state.endpoint.handle_datagram(metadata.addr, datagram);
-            }
-        }
-        Ok(slot_count)
     }
 
     /// Sends the endpoint's datagrams, and marks the state as dirty if it may have more.
     pub(super) fn send_batch(&mut self, shared: &Shared) {
-        if !self.unsent.flush(&self.udp) {
-            return;
+        if self.is_send_blocked() {
+            self.unsent.flush(&self.udp);
+            if self.is_send_blocked() {
+                return;
+            }
         }
         let max_segments = self.udp.max_segments().min(self.max_segments);
         let SendQueue { transmits, contents } = &mut self.unsent;
@@ -88,33 +102,41 @@ impl DatagramSocket {
         transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_SENDS_PER_BATCH));
         state.is_dirty |= transmits.len() == MAX_SENDS_PER_BATCH;
         drop(state);
-        self.unsent.flush(&self.udp);
-    }
-}
 
-#[derive(Default)]
-struct SendQueue {
-    transmits: Vec<Transmit>,
-    /// The bytes of `transmits`, in order.
-    contents: Vec<u8>,
-}
-
-impl SendQueue {
-    /// Returns false if datagrams remain because the socket's send buffer is full.
-    fn flush(&mut self, udp: &BatchSocket) -> bool {
-        let (mut index, mut offset) = (0, 0);
-        while index < self.transmits.len()
-            && let count @ 1.. = udp.send_prefix(&self.transmits[index..], &self.contents[offset..])
-        {
-            offset += count_bytes(&self.transmits[index..][..count]);
-            index += count;
+        if self.unsent.transmits.len() < 2 || !self.offload.has_threads() {
+            return self.unsent.flush(&self.udp);
         }
-        self.transmits.drain(..index);
-        self.contents.drain(..offset);
-        self.transmits.is_empty()
+        let jobs = self.split_off_jobs();
+        let (start, send_count) = (Instant::now(), self.unsent.transmits.len() as u32);
+        self.unsent.flush(&self.udp);
+        self.mean_send_time = (self.mean_send_time + start.elapsed() / send_count) / 2;
+        if !jobs.is_empty() {
+            self.offload.submit(jobs.into_iter().map(Job::Send));
+        }
+    }
+
+    /// Takes the sends that are worth offloading. The first one, which can be urgent, does not wait for a thread.
+    fn split_off_jobs(&mut self) -> Vec<SendQueue> {
+        let min_time = if self.offload.is_active() { SEND_JOB_TIME } else { MIN_OFFLOADED_SEND_TIME };
+        if self.mean_send_time * (self.unsent.transmits.len() as u32) < min_time || self.offload.get_capacity().0 == 0 {
+            return Vec::new();
+        }
+        self.unsent.split_off_chunks(1, (SEND_JOB_TIME.div_duration_f32(self.mean_send_time) as usize).max(1))
     }
 }
 
-fn count_bytes(transmits: &[Transmit]) -> usize {
-    transmits.iter().map(|transmit| transmit.length).sum()
+fn finish_jobs(offload: &mut Offload, unsent: &mut SendQueue, shared: &Shared) {
+    let Some(outputs) = offload.take_outputs() else { return };
+    unsent.append(outputs.unsent);
+    let (mut state, _) = shared.lock_and_set_time();
+    outputs.handshakes.into_iter().for_each(|output| state.endpoint.finish_handshake(output));
+}
+
+fn deliver_datagrams(slots: &mut [IoSliceMut<'_>], metadata: &[RecvMeta], shared: &Shared) {
+    let (mut state, _) = shared.lock_and_set_time();
+    for (slot, metadata) in slots.iter_mut().zip(metadata) {
+        for datagram in slot[..metadata.len].chunks_mut(metadata.stride.max(1)) {
+            state.endpoint.handle_datagram(metadata.addr, datagram);
+        }
+    }
 }

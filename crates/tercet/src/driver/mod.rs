@@ -1,17 +1,17 @@
 //! The task that connects a node's endpoint to sockets, timers and handlers.
 //!
-//! Each iteration receives datagrams, runs handlers, sends datagrams and performs at most one handshake. An idle driver
-//! waits without periodic wake-ups. TCP connections have tasks of their own, and so do handshakes on a runtime with
-//! several threads.
+//! Each iteration receives datagrams, runs handlers, sends datagrams and performs a few handshakes. An idle driver waits
+//! without periodic wake-ups. TCP connections have tasks of their own.
 
 mod action;
 mod connection;
 mod datagram;
 mod dispatch;
-mod handshake;
 mod listener;
+mod offload;
 mod request;
 mod resolver;
+mod send_queue;
 mod udp;
 
 use std::future::poll_fn;
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tercet_proto::{HandshakeJob, IoEvent, Time};
+use tercet_proto::{IoEvent, Time};
 use tokio::task::yield_now;
 use tokio::time::Sleep;
 use tokio_util::sync::DropGuard;
@@ -32,6 +32,7 @@ pub(crate) use self::connection::ConnectionState;
 use self::datagram::DatagramSocket;
 use self::dispatch::Dispatcher;
 pub(crate) use self::listener::Sockets;
+use self::offload::Job;
 use crate::Node;
 use crate::shared::{Phase, Shared, State};
 
@@ -115,15 +116,12 @@ impl Driver {
             }
             self.dispatcher.dispatch_events().await;
             self.socket.send_batch(&self.shared);
-            let (phase, handshake) = self.finish_iteration();
+            let (phase, is_dirty) = self.finish_iteration();
             if phase == Phase::Stopped {
                 return;
             }
-            match handshake {
-                Some(job) => self.run_handshake(job).await,
-                None if has_datagrams => self.share_thread().await,
-                None => self.wait_for_work().await,
-            }
+            let has_run_jobs = self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
+            if has_datagrams || has_run_jobs { self.share_thread().await } else { self.wait_for_work().await }
         }
     }
 
@@ -140,22 +138,17 @@ impl Driver {
         self.shared.lock_and_set_time().0.endpoint.handle_timeout();
     }
 
-    /// Performs the endpoint's I/O requests, advances a shutdown, arms the timer and takes the next handshake.
-    fn finish_iteration(&mut self) -> (Phase, Option<HandshakeJob>) {
+    /// Performs the endpoint's I/O requests, advances a shutdown, queues handshakes and arms the timer. Also returns
+    /// whether the endpoint has work left.
+    fn finish_iteration(&mut self) -> (Phase, bool) {
         let mut tasks = Vec::new();
         let mut state = self.shared.lock();
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(self.handle_io_event(&mut state, event));
         }
         let drain_deadline = self.advance_shutdown(&mut state);
-        let spare_thread_count = self.shared.thread_count - 1;
-        while state.handshake_task_count < spare_thread_count
-            && let Some(job) = state.endpoint.poll_handshake()
-        {
-            state.handshake_task_count += 1;
-            tasks.push(Box::pin(handshake::run_handshakes(self.shared.clone(), job)));
-        }
-        let handshake = if spare_thread_count == 0 { state.endpoint.poll_handshake() } else { None };
+        let handshakes = std::iter::from_fn(|| state.endpoint.poll_handshake().map(Job::Handshake));
+        let handshakes: Vec<_> = handshakes.take(self.socket.offload.get_capacity().1).collect();
         let deadline = if self.socket.is_send_blocked() {
             Some(state.time + SEND_RETRY_DELAY)
         } else {
@@ -164,8 +157,11 @@ impl Driver {
         // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
         self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
         state.is_dirty |= self.expired_deadline.is_some();
-        let phase = state.phase;
+        let result = (state.phase, state.is_dirty);
         drop(state);
+        if !handshakes.is_empty() {
+            self.socket.offload.submit(handshakes);
+        }
 
         for task in tasks {
             tokio::spawn(task);
@@ -179,7 +175,7 @@ impl Driver {
             self.timer.set(tokio::time::sleep_until(self.shared.to_instant(deadline)));
             self.timer_deadline = Some(deadline);
         }
-        (phase, handshake)
+        result
     }
 
     /// Returns the task that `event` requires, if any.
@@ -211,16 +207,12 @@ impl Driver {
                 state.phase = Phase::Closing;
                 state.is_dirty = true;
             }
+            // Another thread may still be sending the last packets.
+            Phase::Closing if self.socket.offload.is_active() => return Some(state.time + SEND_RETRY_DELAY),
             Phase::Closing if !state.is_dirty && state.endpoint.is_closed() => state.phase = Phase::Stopped,
             _ => {}
         }
         None
-    }
-
-    async fn run_handshake(&mut self, job: HandshakeJob) {
-        let output = job.run();
-        self.shared.lock_and_set_time().0.endpoint.finish_handshake(output);
-        self.share_thread().await;
     }
 
     /// Gives a driver with a backlog as much time as all other tasks together, however many they are. Yielding also
@@ -252,6 +244,7 @@ impl Driver {
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if (self.timer_deadline.is_some() && self.timer.as_mut().poll(context).is_ready())
             || self.socket.poll_ready(context).is_ready()
+            || self.socket.offload.poll_outputs(context.waker()).is_ready()
         {
             return Poll::Ready(());
         }

@@ -68,6 +68,7 @@ impl FirstMessage {
             (Endpoint::new(key, Vec::new(), config, rand::random(), Time::ZERO)?, Vec::new());
         start_handshake(&mut endpoint);
         while endpoint.poll_event().is_some() {}
+        endpoint.run_handshakes();
         let transmit = endpoint.poll_datagram(&mut datagram, 1).context("the endpoint sends no datagram")?;
         Ok(Self { datagram, destination: transmit.destination })
     }

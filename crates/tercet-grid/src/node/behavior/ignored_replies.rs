@@ -119,6 +119,7 @@ impl WriteOnlyPeer {
     /// Sends everything that the endpoint has to send.
     async fn transmit(&mut self) {
         while self.endpoint.poll_event().is_some() {}
+        self.endpoint.run_handshakes();
         // This yields no datagram, but it advances the sessions.
         self.endpoint.poll_datagram(&mut Vec::new(), 1);
         while let Some(event) = self.endpoint.poll_io_event() {

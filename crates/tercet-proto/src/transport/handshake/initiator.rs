@@ -1,20 +1,21 @@
 //! The initiator's side of the handshake: datagrams first, then also a connection.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Agreement, Credential, InitiationBody, Parameters, Verdict};
+use super::Credential;
 use crate::address::{self, MAX_ADDRESSES};
-use crate::crypto::{self, TAG_BYTES, Tag, noise};
+use crate::crypto::{self, Tag};
 use crate::time::Timer;
-use crate::transport::packet::{Header, PROTOCOL_VERSION, Source};
+use crate::transport::packet::Source;
 use crate::transport::path::{ConnectionPath, ConnectionState};
 use crate::transport::sender::Sender;
-use crate::transport::session::Session;
-use crate::transport::{Context, TimerKey, Transport, TransportEvent};
-use crate::wire::{Malformed, Wire};
+
+use crate::transport::{Context, TimerKey, Transport};
+use crate::wire::Malformed;
 use crate::{Address, NodeId, Paths, SessionError, SessionId, Time};
 
 /// The silence after which the handshake is also tried on a connection.
@@ -22,15 +23,14 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(250);
 const MAX_BLOCKED_ADDRESSES: usize = 4096;
 
 pub(in crate::transport) struct Initiator {
-    host: NodeId,
-    credential: Credential,
-    /// This node's other sessions.
-    session_count: usize,
+    pub(super) host: NodeId,
+    pub(super) credential: Credential,
+    /// This node's other sessions, up to 255.
+    pub(super) session_count: u8,
     unresolved_name_count: usize,
     pub sender: Sender,
     pub connection: ConnectionPath,
-    /// Created at the first transmission, so that it carries the calls made until then.
-    pub first_message: Option<FirstMessage>,
+    pub stage: Stage,
     transmission_count: u32,
     transmit_at: Time,
     dial_at: Time,
@@ -40,12 +40,36 @@ pub(in crate::transport) struct Initiator {
     pub is_scheduled: bool,
 }
 
+/// The progress of the first message. It is sealed as late as possible, so that it carries the calls made until then.
+pub(in crate::transport) enum Stage {
+    AwaitingAddress,
+    Queued,
+    Sealing,
+    Sealed(FirstMessage),
+}
+
 pub(in crate::transport) struct FirstMessage {
-    noise: snow::HandshakeState,
+    /// Absent while a job opens a response.
+    pub(super) noise: Option<Box<snow::HandshakeState>>,
     /// Retransmitted byte for byte.
     pub packet: Bytes,
     /// The number of message channel bytes in `packet`.
-    early_byte_count: usize,
+    pub(super) early_byte_count: usize,
+    /// Unauthenticated datagrams that wait for a job.
+    pub(super) responses: VecDeque<(Source, Vec<u8>)>,
+}
+
+impl Stage {
+    pub fn get_message(&mut self) -> Option<&mut FirstMessage> {
+        if let Self::Sealed(message) = self { Some(message) } else { None }
+    }
+}
+
+impl FirstMessage {
+    /// Whether a response is queued or being opened.
+    pub(super) fn is_answered(&self) -> bool {
+        self.noise.is_none() || !self.responses.is_empty()
+    }
 }
 
 impl Transport {
@@ -55,11 +79,11 @@ impl Transport {
         let initiator = Initiator {
             host,
             credential,
-            session_count: self.sessions.len() + self.initiators.len(),
+            session_count: (self.sessions.len() + self.initiators.len()).try_into().unwrap_or(u8::MAX),
             unresolved_name_count: 1 + addresses.iter().filter(|address| !matches!(address, Address::Ip(_))).count(),
             sender: Sender::default(),
             connection: ConnectionPath::default(),
-            first_message: None,
+            stage: Stage::AwaitingAddress,
             transmission_count: 0,
             transmit_at: Time::MAX,
             dial_at: Time::MAX,
@@ -115,6 +139,10 @@ impl Transport {
             let delay = if is_blocked { Duration::ZERO } else { FALLBACK_DELAY.min(timeout / 4) + backlog };
             initiator.dial_at = initiator.dial_at.min(*now + delay);
             initiator.transmit_at = *now;
+            if matches!(initiator.stage, Stage::AwaitingAddress) {
+                initiator.stage = Stage::Queued;
+                self.due_initiations.push_back(id);
+            }
         }
         self.schedule(id);
     }
@@ -132,9 +160,13 @@ impl Transport {
             let timeout = context.config.handoff_timeout;
             return self.end_session(id, SessionError::HandshakeTimeout { timeout });
         }
-        if initiator.transmit_at <= now && initiator.transmit(context, id).is_none() {
-            return self
-                .end_session(id, SessionError::ProtocolViolation("the host's node ID is not a valid key".into()));
+        let Some(message) = initiator.stage.get_message() else {
+            return self.timers.arm(&mut initiator.timer, TimerKey::Session(id), initiator.deadline);
+        };
+        if initiator.transmit_at <= now {
+            let (packet, is_answered) = (message.packet.clone(), message.is_answered());
+            let destinations = initiator.start_transmission(context).iter().filter(|_| !is_answered);
+            context.datagrams.extend(destinations.map(|&address| (address, packet.clone())));
         }
         let needs_connection = initiator.connection.state == ConnectionState::Absent;
         let dial_at =
@@ -174,53 +206,7 @@ impl Transport {
         Ok(())
     }
 
-    pub(in crate::transport) fn handle_response(
-        &mut self,
-        source: Source,
-        id: SessionId,
-        noise_message: &[u8],
-    ) -> Result<(), Malformed> {
-        let Some(first_message) = self.initiators.get_mut(&id).and_then(|initiator| initiator.first_message.as_mut())
-        else {
-            return Ok(());
-        };
-        let mut payload = vec![0; noise_message.len()];
-        let length = first_message.noise.read_message(noise_message, &mut payload).map_err(|_| Malformed)?;
-        let verdict = Verdict::decode(&mut &payload[..length])?;
-        let (send_secret, receive_secret) = first_message.noise.dangerously_get_raw_split();
-        let early_byte_count = first_message.early_byte_count;
-
-        let Initiator { host, session_count, mut sender, connection, .. } =
-            *self.remove_initiator(id).ok_or(Malformed)?;
-        if let Some(unused) = connection.id().filter(|&dialed| Some(dialed) != source.connection) {
-            self.abort_connection(unused);
-        }
-        let remote = match verdict {
-            Verdict::Accepted(remote) => remote,
-            Verdict::Refused(incarnation) => {
-                source.connection.inspect(|&connection| self.abort_connection(connection));
-                self.context.emit(TransportEvent::Refused(id, incarnation));
-                return Ok(());
-            }
-        };
-        // A host with several interfaces may answer from an address that was not dialled.
-        let candidates = connection.addresses.into_iter();
-        let address = candidates
-            .min_by_key(|candidate| (*candidate != source.address, candidate.is_ipv4() != source.address.is_ipv4()));
-        self.record_handshake_path(source);
-        sender.messages.acknowledge(early_byte_count as u64, 0);
-
-        let agreement =
-            Agreement { id, is_initiator: true, node_id: host, remote, source, send_secret, receive_secret };
-        let connection = ConnectionPath { addresses: address.into_iter().collect(), ..ConnectionPath::default() };
-        let mut session = Session::new(&mut self.context, &agreement, sender, connection);
-        session.other_session_count = session.other_session_count.max(session_count.try_into().unwrap_or(u8::MAX));
-        session.datagram.address = address.filter(|_| self.context.config.paths == Paths::Auto);
-        self.add_session(agreement, session);
-        Ok(())
-    }
-
-    fn record_handshake_path(&mut self, source: Source) {
+    pub(super) fn record_handshake_path(&mut self, source: Source) {
         if source.connection.is_none() {
             self.blocked_addresses.remove(&source.address);
         } else if self.blocked_addresses.insert(source.address) && self.blocked_addresses.len() > MAX_BLOCKED_ADDRESSES
@@ -231,46 +217,16 @@ impl Transport {
 }
 
 impl Initiator {
-    /// Sends the first message to every address. Fails if the host's key is invalid.
-    fn transmit(&mut self, context: &mut Context, id: SessionId) -> Option<()> {
-        if self.first_message.is_none() {
-            self.first_message = self.create_first_message(context, id);
+    /// Schedules the next transmission of the first message, and returns the datagram destinations of this one.
+    pub(super) fn start_transmission(&mut self, context: &mut Context) -> &[SocketAddr] {
+        if context.config.paths == Paths::TcpOnly {
+            self.transmit_at = Time::MAX;
+            return &[];
         }
-        let packet = &self.first_message.as_ref()?.packet;
-        self.transmit_at = Time::MAX;
-        if context.config.paths == Paths::Auto {
-            context.datagrams.extend(self.connection.addresses.iter().map(|&address| (address, packet.clone())));
-            let timeout =
-                context.compute_initial_timeout() + self.credential.backlog.min(context.config.handoff_timeout) / 32;
-            self.transmit_at = context.compute_backoff(timeout, self.transmission_count);
-            self.transmission_count += 1;
-        }
-        Some(())
-    }
-
-    fn create_first_message(&mut self, context: &mut Context, id: SessionId) -> Option<FirstMessage> {
-        /// The header, the node ID, two length prefixes, the Noise overhead and the tag.
-        const OVERHEAD_BYTES: usize = 10 + 32 + 4 + noise::OVERHEAD_BYTES + TAG_BYTES;
-        let (initiator, credential) = (context.key.id(), self.credential.identifier.as_slice());
-        let mut payload = Parameters::new(context, id, self.session_count).encode_to_vec();
-        payload.extend(super::compute_credential_proof(&self.credential.key));
-        let room = context.config.max_datagram_bytes.saturating_sub(OVERHEAD_BYTES + credential.len() + payload.len());
-        let messages = &mut self.sender.messages;
-        let early_bytes = if messages.end > 0 { messages.read(0, room) } else { Bytes::new() };
-        payload.extend_from_slice(&early_bytes);
-
-        let cache = &mut context.pre_shared_keys;
-        let pre_shared_key = cache.get(self.host).or_else(|| context.key.derive_pre_shared_key(self.host))?;
-        cache.insert(self.host, pre_shared_key);
-        let prologue = super::create_prologue(initiator, self.host, credential);
-        let builder = noise::create_builder(&prologue, &pre_shared_key, context.generate_secret());
-        let mut noise = builder.and_then(snow::Builder::build_initiator).ok()?;
-        let mut noise_message = vec![0; payload.len() + noise::OVERHEAD_BYTES];
-        noise.write_message(&payload, &mut noise_message).ok()?;
-
-        let mut packet = Header::Initiation { version: PROTOCOL_VERSION, session: id }.encode_to_vec();
-        InitiationBody { initiator, credential, noise_message: &noise_message }.encode(&mut packet);
-        packet.extend(super::compute_initiation_tag(&self.credential.key, &packet));
-        Some(FirstMessage { noise, packet: packet.into(), early_byte_count: early_bytes.len() })
+        let timeout =
+            context.compute_initial_timeout() + self.credential.backlog.min(context.config.handoff_timeout) / 32;
+        self.transmit_at = context.compute_backoff(timeout, self.transmission_count);
+        self.transmission_count += 1;
+        &self.connection.addresses
     }
 }

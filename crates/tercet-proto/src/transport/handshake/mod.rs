@@ -1,7 +1,10 @@
 //! The Noise `NNpsk0` handshake, whose first message carries a credential and the first calls.
 
 pub(super) mod admission;
+mod completion;
+mod initiation;
 pub(super) mod initiator;
+pub(super) mod job;
 pub(super) mod responder;
 
 use std::collections::HashMap;
@@ -10,10 +13,10 @@ use std::time::Duration;
 use super::packet::{PROTOCOL_VERSION, Source};
 use super::session::Session;
 use super::{Context, Transport, TransportEvent};
-use crate::crypto::{self, Secret, Tag};
+use crate::crypto::{self, Secret, Tag, noise};
 use crate::identity::Incarnation;
 use crate::wire::{Wire, wire_enum, wire_struct};
-use crate::{Address, NodeId, SessionId, Time};
+use crate::{Address, NodeId, NodeKey, SessionId, Time};
 
 /// Proof, cheap to check, that the host invited the initiator.
 #[derive(Clone)]
@@ -70,13 +73,13 @@ pub(super) struct Parameters {
 }
 
 impl Parameters {
-    fn new(context: &Context, session: SessionId, session_count: usize) -> Self {
+    fn new(context: &Context, session: SessionId, session_count: u8) -> Self {
         Self {
             session,
             incarnation: context.incarnation,
             reset_token: context.compute_reset_token(session),
             clock: context.now,
-            session_count: session_count.try_into().unwrap_or(u8::MAX),
+            session_count,
             lease_duration: context.config.lease_duration,
             limits: HostLimits::new(&context.config),
             addresses: context.addresses.clone(),
@@ -110,10 +113,38 @@ pub(super) struct Agreement {
     pub id: SessionId,
     pub is_initiator: bool,
     pub node_id: NodeId,
+    /// This node's other sessions, up to 255.
+    pub session_count: u8,
     pub remote: Parameters,
     pub source: Source,
     pub send_secret: Secret,
     pub receive_secret: Secret,
+}
+
+/// The keys with which a job starts its side of a handshake.
+struct KeyMaterial {
+    key: NodeKey,
+    peer: NodeId,
+    cached_pre_shared_key: Option<Secret>,
+    ephemeral_key: Secret,
+}
+
+impl KeyMaterial {
+    fn new(context: &mut Context, peer: NodeId) -> Self {
+        let cached_pre_shared_key = context.pre_shared_keys.get(peer);
+        Self { key: context.key.clone(), peer, cached_pre_shared_key, ephemeral_key: context.generate_secret() }
+    }
+
+    /// Also returns the pre-shared key. Fails if `peer` is not a valid key.
+    fn start_noise(&self, is_initiator: bool, credential: &[u8]) -> Option<(snow::HandshakeState, Secret)> {
+        let pre_shared_key = self.cached_pre_shared_key.or_else(|| self.key.derive_pre_shared_key(self.peer))?;
+        let (initiator, responder) = if is_initiator { (self.key.id(), self.peer) } else { (self.peer, self.key.id()) };
+        let prologue =
+            [b"tercet", &[PROTOCOL_VERSION][..], initiator.as_bytes(), responder.as_bytes(), credential].concat();
+        let builder = noise::create_builder(&prologue, &pre_shared_key, self.ephemeral_key).ok()?;
+        let noise = if is_initiator { builder.build_initiator() } else { builder.build_responder() };
+        Some((noise.ok()?, pre_shared_key))
+    }
 }
 
 /// Saves one of the two X25519 agreements for a peer that was seen before.
@@ -182,10 +213,6 @@ impl Transport {
         }
         self.schedule(id);
     }
-}
-
-fn create_prologue(initiator: NodeId, responder: NodeId, credential: &[u8]) -> Vec<u8> {
-    [b"tercet", &[PROTOCOL_VERSION][..], initiator.as_bytes(), responder.as_bytes(), credential].concat()
 }
 
 fn compute_initiation_tag(credential_key: &Secret, packet: &[u8]) -> Tag {

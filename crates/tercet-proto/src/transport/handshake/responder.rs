@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::admission::{Attempt, Authorization};
-use super::{Agreement, InitiationBody, Parameters, Verdict};
+use super::{Agreement, InitiationBody, KeyMaterial, Parameters, Verdict};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::crypto::{self, Secret, TAG_BYTES, Tag, noise};
 use crate::transport::packet::{ChannelId, Header, Segment, Source};
@@ -16,7 +16,7 @@ use crate::transport::sender::Sender;
 use crate::transport::session::Session;
 use crate::transport::{Input, Transport, TransportEvent};
 use crate::wire::{Malformed, Wire};
-use crate::{Address, ConnectionId, NodeId, NodeKey, SessionId};
+use crate::{Address, ConnectionId, NodeId, SessionId};
 
 /// A first message that is not authenticated yet.
 pub(crate) struct Initiation {
@@ -35,17 +35,13 @@ impl Initiation {
     }
 }
 
-/// The public-key work of one incoming handshake. It needs no access to the endpoint.
-pub struct HandshakeJob {
+pub(super) struct ResponseJob {
     attempt: Attempt,
-    key: NodeKey,
-    cached_pre_shared_key: Option<Secret>,
-    ephemeral_key: Secret,
+    keys: KeyMaterial,
     verdict: Verdict,
 }
 
-/// The result of a [`HandshakeJob`].
-pub struct HandshakeOutput {
+pub(super) struct ResponseOutput {
     attempt: Attempt,
     verdict: Verdict,
     /// `None` if the message was not authentic.
@@ -61,18 +57,15 @@ struct Exchange {
     receive_secret: Secret,
 }
 
-impl HandshakeJob {
+impl ResponseJob {
     /// Authenticates the first message and computes the response.
-    pub fn run(self) -> HandshakeOutput {
-        HandshakeOutput { exchange: self.exchange_keys(), attempt: self.attempt, verdict: self.verdict }
+    pub fn run(self) -> ResponseOutput {
+        ResponseOutput { exchange: self.exchange_keys(), attempt: self.attempt, verdict: self.verdict }
     }
 
     fn exchange_keys(&self) -> Option<Exchange> {
-        let Attempt { initiator, credential, noise_message, .. } = &self.attempt;
-        let pre_shared_key = self.cached_pre_shared_key.or_else(|| self.key.derive_pre_shared_key(*initiator))?;
-        let prologue = super::create_prologue(*initiator, self.key.id(), credential);
-        let builder = noise::create_builder(&prologue, &pre_shared_key, self.ephemeral_key);
-        let mut noise = builder.and_then(snow::Builder::build_responder).ok()?;
+        let Attempt { credential, noise_message, .. } = &self.attempt;
+        let (mut noise, pre_shared_key) = self.keys.start_noise(false, credential)?;
         let mut payload = vec![0; noise_message.len()];
         let length = noise.read_message(noise_message, &mut payload).ok()?;
         let mut early_bytes = &payload[..length];
@@ -166,7 +159,7 @@ impl Transport {
         }
     }
 
-    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+    pub(super) fn poll_response(&mut self) -> Option<ResponseJob> {
         if self.admission.yield_to_socket() {
             return None;
         }
@@ -174,20 +167,19 @@ impl Transport {
         context.datagrams.extend(self.admission.take_retries());
         let attempt = attempt?;
         let id = context.generate_session_id();
-        Some(HandshakeJob {
-            key: context.key.clone(),
-            cached_pre_shared_key: context.pre_shared_keys.get(attempt.initiator),
-            ephemeral_key: context.generate_secret(),
+        let session_count = (self.sessions.len() + self.admission.len()).try_into().unwrap_or(u8::MAX);
+        Some(ResponseJob {
+            keys: KeyMaterial::new(context, attempt.initiator),
             verdict: match attempt.class {
-                Some(_) => Verdict::Accepted(Parameters::new(context, id, self.sessions.len() + self.admission.len())),
+                Some(_) => Verdict::Accepted(Parameters::new(context, id, session_count)),
                 None => Verdict::Refused(context.incarnation),
             },
             attempt,
         })
     }
 
-    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
-        let HandshakeOutput { attempt, verdict, exchange } = output;
+    pub(super) fn finish_response(&mut self, output: ResponseOutput) {
+        let ResponseOutput { attempt, verdict, exchange } = output;
         let latest_connection = self.admission.in_progress.remove(&attempt.fingerprint).flatten();
         let Some(Exchange { pre_shared_key, remote, early_bytes, response, send_secret, receive_secret }) = exchange
         else {
@@ -208,9 +200,9 @@ impl Transport {
         });
         let addresses = dial_address.filter(|&address| context.config.allows_dialing(address)).into_iter().collect();
         let connection = ConnectionPath { addresses, ..ConnectionPath::default() };
-        let agreement = Agreement { id, is_initiator: false, node_id, remote, source, send_secret, receive_secret };
+        let agreement =
+            Agreement { id, is_initiator: false, node_id, session_count, remote, source, send_secret, receive_secret };
         let mut session = Session::new(context, &agreement, Sender::default(), connection);
-        session.other_session_count = session.other_session_count.max(session_count);
         (session.response, session.initiation_fingerprint) = (Some(response), Some(attempt.fingerprint));
         if source.connection.is_none() {
             session.datagram.record_arrival(context, source.address, attempt.packet_length);

@@ -36,7 +36,7 @@ impl Transport {
             && initiator.connection.id() == Some(id)
             && std::mem::take(&mut initiator.connection.is_packet_due)
         {
-            connection.pending_packet = initiator.first_message.as_ref().map(|message| message.packet.clone());
+            connection.pending_packet = initiator.stage.get_message().map(|message| message.packet.clone());
         }
         let session = self.sessions.get_mut(&session_id).filter(|session| session.connection.id() == Some(id));
         let has_streams = session.as_ref().is_some_and(|session| session.sender.has_streams());

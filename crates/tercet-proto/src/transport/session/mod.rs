@@ -117,7 +117,7 @@ impl Session {
             lease: Lease::new(context, lease_duration, agreement.is_initiator),
             datagram: DatagramPath::new(context, None, agreement.source.connection.is_some()),
             connection,
-            other_session_count: remote.session_count,
+            other_session_count: remote.session_count.max(agreement.session_count),
             control: PendingControl::default(),
             message_backlog_end: 0,
             stream_quota: 0,

@@ -1,0 +1,196 @@
+//! Shares bursts of handshakes and sends with threads of the blocking pool (`journal/offload.md`).
+//!
+//! Jobs never take the node's lock. The driver takes jobs from the same queue, so none depends on another thread.
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Weak};
+use std::task::{Poll, Waker};
+
+use parking_lot::{Mutex, MutexGuard};
+use tercet_proto::{HandshakeJob, HandshakeOutput};
+
+use super::send_queue::SendQueue;
+use super::udp::BatchSocket;
+
+/// Starting a thread costs about as much as two jobs.
+const JOBS_PER_THREAD: usize = 4;
+/// The backlog beyond this stays in the endpoint, which orders it fairly.
+const MAX_JOBS_PER_THREAD: usize = 12;
+
+pub(super) enum Job {
+    Send(SendQueue),
+    Handshake(HandshakeJob),
+}
+
+/// The driver's side of the queue.
+pub(super) struct Offload {
+    pool: Arc<Pool>,
+    /// False only if there is no job and no output. Small calls then skip the queue's lock.
+    is_active: bool,
+}
+
+struct Pool {
+    state: Mutex<PoolState>,
+    /// Weak, so that a thread which starts late does not keep the port of a stopped node.
+    udp: Weak<BatchSocket>,
+    max_thread_count: usize,
+}
+
+#[derive(Default)]
+struct PoolState {
+    sends: VecDeque<SendQueue>,
+    handshakes: VecDeque<HandshakeJob>,
+    outputs: Outputs,
+    /// Includes threads that have not started.
+    thread_count: usize,
+    running_job_count: usize,
+    /// Present while the driver is idle.
+    driver_waker: Option<Waker>,
+}
+
+#[derive(Default)]
+pub(super) struct Outputs {
+    pub handshakes: Vec<HandshakeOutput>,
+    /// Datagrams for which the socket had no room.
+    pub unsent: SendQueue,
+}
+
+impl Offload {
+    pub fn new(udp: &Arc<BatchSocket>, max_thread_count: usize) -> Self {
+        let spare_core_count = std::thread::available_parallelism().map_or(0, |count| count.get() - 1);
+        let max_thread_count = max_thread_count.min(spare_core_count);
+        Self {
+            pool: Arc::new(Pool { state: Mutex::default(), udp: Arc::downgrade(udp), max_thread_count }),
+            is_active: false,
+        }
+    }
+
+    pub fn has_threads(&self) -> bool {
+        self.pool.max_thread_count > 0
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// Returns how many more sends and handshakes the queue takes.
+    pub fn get_capacity(&self) -> (usize, usize) {
+        let capacity = MAX_JOBS_PER_THREAD * (self.pool.max_thread_count + 1);
+        let (send_count, handshake_count) =
+            self.lock().map_or((0, 0), |state| (state.sends.len(), state.handshakes.len()));
+        (capacity.saturating_sub(send_count), capacity.saturating_sub(handshake_count))
+    }
+
+    pub fn submit(&mut self, jobs: impl IntoIterator<Item = Job>) {
+        let mut state = self.pool.state.lock();
+        for job in jobs {
+            match job {
+                Job::Send(datagrams) => state.sends.push_back(datagrams),
+                Job::Handshake(job) => state.handshakes.push_back(job),
+            }
+        }
+        self.is_active = true;
+        // The first thread starts the others.
+        if state.thread_count == 0 {
+            self.pool.add_thread(&mut state);
+        }
+    }
+
+    /// Runs jobs on this thread while no other thread does. With `is_idle`, runs one in any case.
+    /// Returns whether a job ran.
+    pub fn run_jobs(&self, mut is_idle: bool) -> bool {
+        let Some(mut state) = self.lock() else { return false };
+        let mut has_run = false;
+        while (std::mem::take(&mut is_idle) || state.running_job_count == 0)
+            && self.pool.run_next_job(&mut state, false)
+        {
+            has_run = true;
+        }
+        has_run
+    }
+
+    pub fn take_outputs(&mut self) -> Option<Outputs> {
+        let mut state = self.is_active.then(|| self.pool.state.lock())?;
+        state.driver_waker = None;
+        self.is_active = state.count_queued_jobs() + state.running_job_count > 0;
+        Some(std::mem::take(&mut state.outputs))
+    }
+
+    /// Ready when there are outputs.
+    pub fn poll_outputs(&self, waker: &Waker) -> Poll<()> {
+        let Some(mut state) = self.lock() else { return Poll::Pending };
+        if !state.outputs.is_empty() {
+            return Poll::Ready(());
+        }
+        state.driver_waker = Some(waker.clone());
+        Poll::Pending
+    }
+
+    fn lock(&self) -> Option<MutexGuard<'_, PoolState>> {
+        self.is_active.then(|| self.pool.state.lock())
+    }
+}
+
+impl Pool {
+    /// Starts a thread if the queue is long enough for it.
+    fn add_thread(self: &Arc<Self>, state: &mut MutexGuard<'_, PoolState>) {
+        if state.thread_count >= self.max_thread_count.min(state.count_queued_jobs() / JOBS_PER_THREAD) {
+            return;
+        }
+        state.thread_count += 1;
+        let pool = self.clone();
+        let run_thread = move || {
+            let mut state = pool.state.lock();
+            while pool.run_next_job(&mut state, true) {}
+            state.thread_count -= 1;
+        };
+        // Tokio panics if the system refuses its first blocking thread. The driver then runs every job.
+        MutexGuard::unlocked(state, || _ = catch_unwind(AssertUnwindSafe(|| tokio::task::spawn_blocking(run_thread))));
+    }
+
+    /// Returns false if the queue is empty.
+    fn run_next_job(self: &Arc<Self>, state: &mut MutexGuard<'_, PoolState>, may_add_thread: bool) -> bool {
+        let job = state.sends.pop_front().map(Job::Send).or_else(|| state.handshakes.pop_front().map(Job::Handshake));
+        let Some(job) = job else { return false };
+        state.running_job_count += 1;
+        if may_add_thread {
+            self.add_thread(state);
+        }
+        let mut datagrams = match job {
+            Job::Send(datagrams) => datagrams,
+            Job::Handshake(job) => {
+                let (datagram, output) = MutexGuard::unlocked(state, || {
+                    let mut output = job.run();
+                    (output.take_datagram().map(|(packet, addresses)| SendQueue::repeat(&packet, &addresses)), output)
+                });
+                // The output must be available before the answer to its datagram can arrive.
+                state.outputs.handshakes.push(output);
+                datagram.unwrap_or_default()
+            }
+        };
+        if !datagrams.is_empty() {
+            MutexGuard::unlocked(state, || self.udp.upgrade().map(|udp| datagrams.flush(&udp)));
+            state.outputs.unsent.append(datagrams);
+        }
+        state.running_job_count -= 1;
+        if !state.outputs.is_empty()
+            && let Some(waker) = state.driver_waker.take()
+        {
+            MutexGuard::unlocked(state, || waker.wake());
+        }
+        true
+    }
+}
+
+impl PoolState {
+    fn count_queued_jobs(&self) -> usize {
+        self.sends.len() + self.handshakes.len()
+    }
+}
+
+impl Outputs {
+    fn is_empty(&self) -> bool {
+        self.handshakes.is_empty() && self.unsent.is_empty()
+    }
+}
