@@ -34,6 +34,11 @@ impl Transport {
         })
     }
 
+    /// Sends the session's next datagrams before those of all other sessions.
+    pub fn prioritize_session(&mut self, session: SessionId) {
+        self.urgent_session = Some(session);
+    }
+
     /// Opens a channel whose announcement was just written to the message channel.
     pub fn open_send_channel(&mut self, session: SessionId, channel: ChannelId) {
         if let Some(sender) = self.update_sender(session) {

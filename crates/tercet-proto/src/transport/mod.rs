@@ -95,6 +95,8 @@ pub(crate) struct Transport {
     timers: TimerSet<TimerKey>,
     /// Sessions and initiators that have changed since they were last polled.
     scheduled: VecDeque<SessionId>,
+    /// Polled before `scheduled`.
+    urgent_session: Option<SessionId>,
     reset_tokens: HashMap<Tag, SessionId>,
     initiation_fingerprints: HashMap<Tag, SessionId>,
     /// Hosts whose latest handshake needed a connection.
@@ -130,6 +132,7 @@ impl Transport {
             pool: Pool::default(),
             timers: TimerSet::new(),
             scheduled: VecDeque::new(),
+            urgent_session: None,
             reset_tokens: HashMap::new(),
             initiation_fingerprints: HashMap::new(),
             blocked_addresses: BTreeSet::new(),
@@ -184,6 +187,11 @@ impl Transport {
             if let Some((destination, packet)) = self.context.datagrams.pop_front() {
                 buffer.extend_from_slice(&packet);
                 break Transmit { destination, length: packet.len(), segment_size: packet.len() };
+            }
+            if let Some(id) = self.urgent_session.take()
+                && let Some(transmit) = self.poll_session(id, buffer, max_segments.max(1))
+            {
+                break transmit;
             }
             let id = self.scheduled.pop_front()?;
             if let Some(transmit) = self.poll_session(id, buffer, max_segments.max(1)) {

@@ -62,6 +62,8 @@ impl Endpoint {
 
     /// Turns a gift into the descriptor at `index` of a message to `session`.
     pub(in crate::rpc) fn describe_gift(&mut self, session: SessionId, gift: FencedGift, index: usize) -> Descriptor {
+        // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
+        self.transport.prioritize_session(session);
         let Poll::Ready(route) = self.poll_gift(&gift.gift) else {
             let table = &mut self.peers[session].held;
             let placeholder = table.allocate_number().0;
