@@ -44,6 +44,12 @@ impl Sub for Time {
 #[derive(Debug, Default)]
 pub(crate) struct Timer(Option<Time>);
 
+impl Timer {
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.0
+    }
+}
+
 /// Deadlines in order, at most one for each key.
 ///
 /// A timer only moves earlier. Its owner recomputes the real deadline when it fires, so the common

@@ -16,7 +16,7 @@ use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
 use crate::{Address, Config, Counters, IoEvent, NodeKey, SessionId, Time};
 
-pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     pub now: Time,

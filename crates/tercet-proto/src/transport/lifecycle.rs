@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::context::MAX_BACKOFF;
 use super::packet::Source;
 use super::{TimerKey, Transport, TransportEvent};
 use crate::{SessionError, SessionId, Transmit};
@@ -10,11 +9,14 @@ use crate::{SessionError, SessionId, Transmit};
 /// The time for which a closing session waits for its last messages to be acknowledged.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A timer that is earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
+const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
+
 impl Transport {
     /// Ends a session once its messages are acknowledged, and tells the peer why.
     pub fn close_session(&mut self, id: SessionId, reason: SessionError) {
         let Some(session) = self.sessions.get_mut(&id) else { return self.end_session(id, reason) };
-        session.closing.get_or_insert(Box::new((reason, self.context.now + CLOSE_TIMEOUT)));
+        session.start_closing(reason, self.context.now + CLOSE_TIMEOUT);
         self.schedule(id);
     }
 
@@ -63,8 +65,7 @@ impl Transport {
         }
         session.compact();
         let deadline = session.update_timers(context);
-        if deadline - context.now > MAX_BACKOFF {
-            // Nothing is in flight. Leaving a retransmission deadline armed would wake an idle process.
+        if session.timer.get_deadline().is_some_and(|armed| deadline - armed > MAX_TIMER_LEAD) {
             self.timers.disarm(&mut session.timer, TimerKey::Session(id));
         }
         self.timers.arm(&mut session.timer, TimerKey::Session(id), deadline);

@@ -9,7 +9,7 @@ use crate::crypto::Tag;
 use crate::wire::{wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
-pub(crate) const PROTOCOL_VERSION: u8 = 1;
+pub(crate) const PROTOCOL_VERSION: u8 = 2;
 
 /// The cleartext start of a packet. `Initiation` and `VersionMismatch` keep their layout in every version.
 pub(super) enum Header<'a> {
@@ -105,6 +105,8 @@ pub(super) enum Frame {
     /// The initiator cannot dial either.
     DialFailed,
     Close(SessionError),
+    /// The pending acknowledgements may wait for the deferral period.
+    DeferAck,
 }
 
 /// An upper bound of an encoded `Data` or `Ack` frame, without the data.
@@ -119,6 +121,7 @@ wire_enum!(Frame {
     5 => DialRequest,
     6 => DialFailed,
     7 => Close(error),
+    8 => DeferAck,
 });
 
 pub(super) struct Ack {

@@ -89,6 +89,10 @@ impl Receiver {
         }
     }
 
+    pub fn has_pending_acks(&self) -> bool {
+        !self.pending_acks.is_empty()
+    }
+
     pub fn pop_ack(&mut self) -> Option<Ack> {
         loop {
             let id = self.pending_acks.pop()?;

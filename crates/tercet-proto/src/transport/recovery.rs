@@ -12,7 +12,7 @@ pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
 pub(super) const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
 
-const INITIAL_WINDOW_BYTES: usize = 14_000;
+pub(super) const INITIAL_WINDOW_BYTES: usize = 14_000;
 const MIN_WINDOW_BYTES: usize = 2_400;
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// A longer sample measures a pause of the peer, not the path.
@@ -60,6 +60,8 @@ pub(super) struct Recovery {
     /// Losses until this time belong to the congestion event that was already handled.
     recovery_end: Time,
     pub retransmit_at: Option<Time>,
+    /// The latest packet allowed the peer to defer its acknowledgement.
+    is_ack_deferred: bool,
     /// Consecutive timeouts.
     timeout_count: u32,
     unacknowledged_since: Time,
@@ -73,18 +75,43 @@ impl Recovery {
             slow_start_threshold: MAX_WINDOW_BYTES,
             recovery_end: Time::ZERO,
             retransmit_at: None,
+            is_ack_deferred: false,
             timeout_count: 0,
             unacknowledged_since: Time::ZERO,
         }
     }
 
-    pub fn start_timer(&mut self, context: &mut Context) {
+    pub fn start_timer(&mut self, context: &mut Context, deferral: Duration) {
         if self.retransmit_at.is_none() {
             let timeout = self.round_trip.compute_timeout().unwrap_or_else(|| context.compute_initial_timeout());
+            let deferral = if self.is_ack_deferred { deferral } else { Duration::ZERO };
             if self.timeout_count == 0 {
-                self.unacknowledged_since = context.now;
+                self.unacknowledged_since = context.now + deferral;
             }
-            self.retransmit_at = Some(context.compute_backoff(timeout, self.timeout_count));
+            self.retransmit_at = Some(context.compute_backoff(timeout, self.timeout_count) + deferral);
+        }
+    }
+
+    pub fn is_ack_deferred(&self) -> bool {
+        self.is_ack_deferred
+    }
+
+    /// Whether no data in flight depends on a short timer.
+    pub fn allows_deferral(&self) -> bool {
+        self.timeout_count == 0 && (self.is_ack_deferred || self.retransmit_at.is_none())
+    }
+
+    /// Records whether a new packet defers its acknowledgement. The timer restarts unless it stays short.
+    pub fn set_ack_deferred(&mut self, is_deferred: bool) {
+        if std::mem::replace(&mut self.is_ack_deferred, is_deferred) || is_deferred {
+            self.retransmit_at = None;
+        }
+    }
+
+    /// Treats the data whose acknowledgement is deferred as lost.
+    pub fn expire_deferral(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_ack_deferred) && self.retransmit_at.is_some() {
+            (self.retransmit_at, self.unacknowledged_since) = (Some(now), now);
         }
     }
 

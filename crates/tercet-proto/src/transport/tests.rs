@@ -199,7 +199,7 @@ fn include_the_first_timeout_in_the_time_without_an_acknowledgement() {
     let (mut context, mut recovery) = (create_transport(1).context, recovery::Recovery::new());
     recovery.round_trip.add_sample(Duration::from_millis(300));
     let durations = [(); 2].map(|()| {
-        recovery.start_timer(&mut context);
+        recovery.start_timer(&mut context, Duration::ZERO);
         context.now = recovery.retransmit_at.unwrap();
         recovery.handle_timeout(context.now)
     });

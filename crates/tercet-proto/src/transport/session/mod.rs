@@ -1,5 +1,6 @@
 //! An established session: its state and its timers.
 
+mod deferral;
 mod receive;
 mod transmit;
 
@@ -80,11 +81,13 @@ pub(super) struct Session {
 /// Frames other than data that the next packet carries.
 #[derive(Default)]
 struct PendingControl {
-    /// When acknowledgements and the pong need a packet of their own.
-    reply_at: Option<Time>,
+    /// When acknowledgements need a packet of their own.
+    ack_at: Option<Time>,
+    /// A ping, a gap or a duplicate needs an answer at once.
+    is_reply_requested: bool,
     replies_on_connection: bool,
-    /// Until this time, acknowledgements are not delayed.
-    quick_ack_end: Time,
+    /// The peer will soon retransmit message bytes unless the pending acknowledgement arrives.
+    is_peer_timer_running: bool,
     unacknowledged_bytes: usize,
     pong: Option<u64>,
     is_ping_due: bool,
@@ -118,7 +121,8 @@ impl Session {
             datagram: DatagramPath::new(context, None, agreement.source.connection.is_some()),
             connection,
             other_session_count: remote.session_count.max(agreement.session_count),
-            control: PendingControl::default(),
+            // An initiator retransmits its first message until the response arrives.
+            control: PendingControl { is_peer_timer_running: !agreement.is_initiator, ..PendingControl::default() },
             message_backlog_end: 0,
             stream_quota: 0,
             stream_quota_refill_at: Time::MAX,
@@ -178,7 +182,14 @@ impl Session {
 
     /// Makes the next poll send a packet, which repeats the response of an unconfirmed session.
     pub fn request_packet(&mut self, now: Time) {
-        self.control.reply_at = Some(now);
+        self.control.is_reply_requested = true;
+        self.recovery.expire_deferral(now);
+    }
+
+    /// Starts to wait for the last acknowledgement.
+    pub fn start_closing(&mut self, reason: SessionError, deadline: Time) {
+        self.closing.get_or_insert(Box::new((reason, deadline)));
+        self.control.is_ping_due |= self.recovery.is_ack_deferred() && self.sender.messages.backlog().in_datagrams > 0;
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
@@ -208,7 +219,7 @@ impl Session {
     /// Frees what an idle session can recreate.
     pub fn compact(&mut self) {
         if self.sender.backlog().unacknowledged == 0
-            && self.control.reply_at.is_none()
+            && self.control.ack_at.is_none()
             && self.connection.id().is_none()
             && self.is_idle()
         {
@@ -222,7 +233,7 @@ impl Session {
     pub fn update_timers(&mut self, context: &mut Context) -> Time {
         let (now, backlog) = (context.now, self.sender.backlog());
         if backlog.in_datagrams > 0 {
-            self.recovery.start_timer(context);
+            self.recovery.start_timer(context, self.compute_ack_deferral());
         } else {
             self.recovery.retransmit_at = None;
         }
@@ -243,7 +254,7 @@ impl Session {
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
         let is_dial_pending = self.connection.state == ConnectionState::Absent && self.needs_connection();
         let poll_deadlines = [
-            self.control.reply_at,
+            self.control.ack_at,
             is_dial_pending.then_some(self.connection.next_dial_at),
             self.needs_challenge().then_some(self.datagram.next_challenge_at),
         ];

@@ -1,7 +1,5 @@
 //! Handles the frames of an authenticated packet.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
 use super::Session;
@@ -17,8 +15,6 @@ const MIN_SHARED_BYTES: usize = 16 * KIB;
 /// Unacknowledged bytes that end the acknowledgement delay.
 const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
 const CONNECTION_ACK_BYTES: usize = MIB;
-/// After a silence, data that could carry an acknowledgement is unlikely to follow, so a delay would only add a wake-up.
-const QUICK_ACK_PERIOD: Duration = Duration::from_millis(10);
 
 impl Session {
     /// Returns whether the packet is newer than all earlier ones on its kind of path. Frames are
@@ -36,9 +32,6 @@ impl Session {
             return false;
         }
         *fresh_number = header.number + 1;
-        if context.now - self.lease.renewed_at > MAX_ACK_DELAY + self.recovery.round_trip.smoothed {
-            self.control.quick_ack_end = context.now + QUICK_ACK_PERIOD;
-        }
         self.lease.renew(context.now);
         self.remote_address = source.address;
         let is_first = self.response.take().is_some();
@@ -65,6 +58,8 @@ impl Session {
     ) -> Result<Option<SessionError>, Malformed> {
         let (now, timestamp) = (context.now, Timestamp::decode(&mut plaintext)?);
         if is_fresh {
+            // Only the latest packet can defer acknowledgements.
+            self.control.ack_at = self.control.ack_at.map(|deadline| deadline.min(now + MAX_ACK_DELAY));
             self.clock.add_sample(now, timestamp.sent_at);
             if let Some(echo) = timestamp.echo {
                 self.recovery.round_trip.add_sample(now - echo);
@@ -81,6 +76,8 @@ impl Session {
                         _ => Bytes::copy_from_slice(data),
                     };
                     self.schedule_ack(now, path, length);
+                    self.control.is_peer_timer_running =
+                        is_fresh && path == PathKind::Datagram && channel == ChannelId::MESSAGES;
                     context.inputs.push_back(Input::Segment(self.id, Segment { channel, offset, bytes }));
                 }
                 Frame::Ack(ack) => self.handle_ack(context, path, &ack),
@@ -89,12 +86,13 @@ impl Session {
                 Frame::Ping(_) if path == PathKind::Connection => self.connection.is_packet_due = true,
                 Frame::Ping(token) => {
                     self.control.pong = Some(token);
-                    (self.control.reply_at, self.control.replies_on_connection) = (Some(now), false);
+                    (self.control.is_reply_requested, self.control.replies_on_connection) = (true, false);
                 }
                 Frame::Pong(token) => {
                     self.datagram.handle_pong(token);
                     self.lease.record_pong();
                 }
+                Frame::DeferAck => self.handle_defer_ack(context),
                 Frame::DialRequest => self.handle_dial_request(),
                 Frame::DialFailed => self.connection.is_unavailable = !self.connection.is_validated(),
             }
@@ -107,10 +105,8 @@ impl Session {
         control.replies_on_connection = path == PathKind::Connection;
         control.unacknowledged_bytes += length;
         let threshold = if control.replies_on_connection { CONNECTION_ACK_BYTES } else { DATAGRAM_ACK_BYTES };
-        if control.unacknowledged_bytes >= threshold || now < control.quick_ack_end {
-            control.reply_at = Some(now);
-        }
-        control.reply_at.get_or_insert(now + MAX_ACK_DELAY);
+        let deadline = if control.unacknowledged_bytes >= threshold { now } else { now + MAX_ACK_DELAY };
+        control.ack_at = Some(control.ack_at.map_or(deadline, |earlier| earlier.min(deadline)));
     }
 
     fn handle_ack(&mut self, context: &mut Context, path: PathKind, ack: &Ack) {

@@ -14,7 +14,9 @@ use crate::wire::Wire;
 use crate::{SessionError, Time, Transmit};
 
 /// Room for the header, the timestamp, the control frames, one more frame and the tag.
-const MIN_PACKET_BYTES: usize = 160;
+pub(super) const MIN_PACKET_BYTES: usize = 160;
+/// Room for an `Ack` and a `DeferAck` frame.
+const DEFERRAL_BYTES: usize = MAX_FRAME_BYTES + 1;
 /// The kernel's limit for one batch of datagrams.
 const MAX_BATCH_BYTES: usize = 65_000;
 /// A message backlog of this size uses a connection that is already open.
@@ -113,7 +115,7 @@ impl Session {
     fn is_reply_due(&self, now: Time, path: PathKind) -> bool {
         let uses_connection =
             !self.uses_datagrams() || (self.control.replies_on_connection && self.connection.is_validated());
-        self.control.reply_at.is_some_and(|deadline| deadline <= now)
+        (self.control.is_reply_requested || self.control.ack_at.is_some_and(|deadline| deadline <= now))
             && uses_connection == (path == PathKind::Connection)
     }
 
@@ -152,6 +154,7 @@ impl Session {
 
     fn write_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>, end: usize) {
         let (now, frames_end) = (context.now, end - TAG_BYTES);
+        let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
         buffer.extend_from_slice(self.response.as_deref().unwrap_or_default());
         let packet = self.begin_packet(now, PathKind::Datagram, buffer);
 
@@ -168,14 +171,22 @@ impl Session {
         if std::mem::take(&mut self.control.is_dial_frame_due) {
             (if self.is_initiator { Frame::DialFailed } else { Frame::DialRequest }).encode(buffer);
         }
-        if self.uses_datagrams() {
+        if self.uses_datagrams() && !defers_ack {
             self.write_replies(buffer, frames_end);
         }
-        while buffer.len() + MAX_FRAME_BYTES < frames_end
-            && let Some(segment) = self.take_datagram_segment(frames_end - buffer.len() - MAX_FRAME_BYTES)
+        let data_end = if defers_ack { frames_end - DEFERRAL_BYTES } else { frames_end };
+        while buffer.len() + MAX_FRAME_BYTES < data_end
+            && let Some(segment) = self.take_datagram_segment(data_end - buffer.len() - MAX_FRAME_BYTES)
         {
             segment.to_frame().encode(buffer);
             buffer.extend_from_slice(&segment.bytes);
+        }
+        if defers_ack && !self.sender.messages.has_data() {
+            self.write_replies(buffer, frames_end - 1);
+            if self.control.ack_at.is_none() {
+                Frame::DeferAck.encode(buffer);
+                self.recovery.set_ack_deferred(true);
+            }
         }
         self.control.is_repair_due = false;
         // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
@@ -201,7 +212,7 @@ impl Session {
         let OpenPacket { number, header_length, .. } = self.begin_packet(now, PathKind::Connection, &mut head);
         if std::mem::take(&mut self.connection.is_packet_due) {
             self.receiver.repeat_acks();
-            self.control.reply_at = Some(now);
+            self.control.is_reply_requested = true;
         }
         if std::mem::take(&mut self.connection.is_ping_due) {
             self.connection.is_ping_unanswered = true;
@@ -237,18 +248,22 @@ impl Session {
         if let Some(token) = self.control.pong.take() {
             Frame::Pong(token).encode(buffer);
         }
-        while buffer.len() + MAX_FRAME_BYTES <= end {
-            let Some(ack) = self.receiver.pop_ack() else {
-                (self.control.reply_at, self.control.unacknowledged_bytes) = (None, 0);
-                return;
-            };
+        while buffer.len() + MAX_FRAME_BYTES <= end
+            && let Some(ack) = self.receiver.pop_ack()
+        {
             Frame::Ack(ack).encode(buffer);
+        }
+        let control = &mut self.control;
+        control.is_peer_timer_running = false;
+        if !self.receiver.has_pending_acks() {
+            (control.ack_at, control.is_reply_requested, control.unacknowledged_bytes) = (None, false, 0);
         }
     }
 
     fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> OpenPacket {
         let (number, start) = (self.next_packet_number, buffer.len());
         self.next_packet_number += 1;
+        self.recovery.set_ack_deferred(false);
         Header::Sealed(SealedHeader { session: self.remote_id, path, number }).encode(buffer);
         let header_length = buffer.len() - start;
         self.clock.create_timestamp(now).encode(buffer);
