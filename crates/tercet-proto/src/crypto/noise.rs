@@ -1,5 +1,7 @@
 //! Runs `snow` on the aws-lc-rs primitives, whose X25519 takes half the time of its default.
 
+use std::sync::Arc;
+
 use aws_lc_rs::aead::{Aad, LessSafeKey};
 use aws_lc_rs::digest;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -17,23 +19,23 @@ pub(crate) const OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
 pub(crate) fn create_builder<'a>(
     prologue: &'a [u8],
     pre_shared_key: &'a Secret,
-    ephemeral_key: Secret,
+    ephemeral_key: Arc<KeyPair>,
 ) -> Result<Builder<'a>, Error> {
     let resolver = Box::new(Resolver { ephemeral_key });
     Builder::with_resolver(PATTERN.parse()?, resolver).prologue(prologue)?.psk(0, pre_shared_key)
 }
 
 struct Resolver {
-    ephemeral_key: Secret,
+    ephemeral_key: Arc<KeyPair>,
 }
 
 impl CryptoResolver for Resolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(SingleKeySource(Some(self.ephemeral_key))))
+        Some(Box::new(NoRandomness))
     }
 
     fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
-        Some(Box::new(X25519 { secret: Secret::default(), key_pair: None }))
+        Some(Box::new(X25519(self.ephemeral_key.clone())))
     }
 
     fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -45,21 +47,17 @@ impl CryptoResolver for Resolver {
     }
 }
 
-/// Yields the one ephemeral key that the pattern needs, so that the endpoint owns all randomness.
-struct SingleKeySource(Option<Secret>);
+/// The endpoint owns all randomness.
+struct NoRandomness;
 
-impl Random for SingleKeySource {
-    fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), Error> {
-        let destination: &mut Secret = destination.try_into().map_err(|_| Error::Rng)?;
-        *destination = self.0.take().ok_or(Error::Rng)?;
-        Ok(())
+impl Random for NoRandomness {
+    fn try_fill_bytes(&mut self, _: &mut [u8]) -> Result<(), Error> {
+        Err(Error::Rng)
     }
 }
 
-struct X25519 {
-    secret: Secret,
-    key_pair: Option<KeyPair>,
-}
+/// The ephemeral key, which is the pattern's only key.
+struct X25519(Arc<KeyPair>);
 
 impl Dh for X25519 {
     fn name(&self) -> &'static str {
@@ -74,28 +72,25 @@ impl Dh for X25519 {
         32
     }
 
-    fn set(&mut self, private_key: &[u8]) {
-        self.secret.copy_from_slice(private_key);
-        self.key_pair = Some(KeyPair::new(&self.secret));
+    fn set(&mut self, _: &[u8]) {
+        unreachable!("the pattern has no static key");
     }
 
-    fn generate(&mut self, random: &mut dyn Random) -> Result<(), Error> {
-        let mut secret = Secret::default();
-        random.try_fill_bytes(&mut secret).map(|()| self.set(&secret))
+    fn generate(&mut self, _: &mut dyn Random) -> Result<(), Error> {
+        Ok(())
     }
 
     fn pubkey(&self) -> &[u8] {
-        self.key_pair.as_ref().map_or(&[], |key_pair| &key_pair.public_key)
+        &self.0.public_key
     }
 
     fn privkey(&self) -> &[u8] {
-        &self.secret
+        unreachable!("no key pair is exported")
     }
 
     /// `snow` passes buffers that are longer than a key.
     fn dh(&self, public_key: &[u8], output: &mut [u8]) -> Result<(), Error> {
-        let secret = self.key_pair.as_ref().and_then(|key_pair| key_pair.agree(&public_key[..32]));
-        output[..32].copy_from_slice(&secret.ok_or(Error::Dh)?);
+        output[..32].copy_from_slice(&self.0.agree(&public_key[..32]).ok_or(Error::Dh)?);
         Ok(())
     }
 }

@@ -28,6 +28,16 @@ impl Endpoint {
         self.handle_transport_events();
     }
 
+    /// Whether [`Endpoint::compute_spare_key`] would speed up a later handshake.
+    pub fn needs_spare_keys(&self) -> bool {
+        self.transport.needs_spare_keys()
+    }
+
+    /// Computes one ephemeral key ahead of its use. Optional; call it only when there is nothing else to do.
+    pub fn compute_spare_key(&mut self) {
+        self.transport.compute_spare_key();
+    }
+
     /// Runs the waiting handshake jobs on this thread.
     pub fn run_handshakes(&mut self) {
         while let Some(job) = self.poll_handshake() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::handshake::PreSharedKeyCache;
+use super::handshake::key_store::KeyStore;
 use super::recovery::RoundTripEstimator;
 use super::{Input, TransportEvent};
 use crate::crypto::{self, Secret, Tag};
@@ -29,7 +29,7 @@ pub(crate) struct Context {
     /// Combines the samples of all sessions.
     pub(super) round_trip: RoundTripEstimator,
     pub(super) reset_key: Secret,
-    pub(super) pre_shared_keys: PreSharedKeyCache,
+    pub(super) key_store: KeyStore,
     pub(super) inputs: VecDeque<Input>,
     pub(super) io_events: VecDeque<IoEvent>,
     /// Datagrams that do not come from a session's channels.
@@ -49,7 +49,7 @@ impl Context {
             round_trip: RoundTripEstimator::default(),
             reset_key: key.derive_secret("reset", &[]),
             key,
-            pre_shared_keys: PreSharedKeyCache::default(),
+            key_store: KeyStore::default(),
             inputs: VecDeque::new(),
             io_events: VecDeque::new(),
             datagrams: VecDeque::new(),

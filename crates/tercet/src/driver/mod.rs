@@ -45,6 +45,11 @@ const MAX_TIME_SLICE: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Spare keys are computed only this long after the last handshake, so that they never compete with a burst.
+const SPARE_KEY_DELAY: Duration = Duration::from_millis(50);
+/// A batch takes about 0.1 ms, so a refill uses a twentieth of a core.
+const SPARE_KEY_BATCH_SIZE: usize = 12;
+const SPARE_KEY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Starts the tasks of `node`.
 pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
@@ -60,6 +65,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         timer_deadline: None,
         expired_deadline: None,
         slice_end: Time::ZERO,
+        spare_keys_at: Time::ZERO,
         shared,
     };
     let driver = tokio::spawn(driver.run());
@@ -104,6 +110,8 @@ struct Driver {
     expired_deadline: Option<Time>,
     /// Until when the driver works off a backlog without yielding.
     slice_end: Time,
+    /// The earliest time for the next batch of spare keys.
+    spare_keys_at: Time,
 }
 
 impl Driver {
@@ -149,10 +157,14 @@ impl Driver {
         let drain_deadline = self.advance_shutdown(&mut state);
         let handshakes = std::iter::from_fn(|| state.endpoint.poll_handshake().map(Job::Handshake));
         let handshakes: Vec<_> = handshakes.take(self.socket.offload.get_capacity().1).collect();
+        if !handshakes.is_empty() {
+            self.spare_keys_at = state.time + SPARE_KEY_DELAY;
+        }
+        let spare_key_deadline = compute_spare_keys(&mut state, &mut self.spare_keys_at);
         let deadline = if self.socket.is_send_blocked() {
             Some(state.time + SEND_RETRY_DELAY)
         } else {
-            state.endpoint.poll_timeout().into_iter().chain(drain_deadline).min()
+            state.endpoint.poll_timeout().into_iter().chain(drain_deadline).chain(spare_key_deadline).min()
         };
         // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
         self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
@@ -255,6 +267,15 @@ impl Driver {
         state.driver_waker = Some(context.waker().clone());
         Poll::Pending
     }
+}
+
+/// Computes a batch of spare keys if `due_at` has passed, and returns when the next one is due.
+fn compute_spare_keys(state: &mut State, due_at: &mut Time) -> Option<Time> {
+    if *due_at <= state.time && state.endpoint.needs_spare_keys() {
+        (0..SPARE_KEY_BATCH_SIZE).for_each(|_| state.endpoint.compute_spare_key());
+        *due_at = state.time + SPARE_KEY_INTERVAL;
+    }
+    state.endpoint.needs_spare_keys().then_some(*due_at)
 }
 
 /// Moves the task to the end of its thread's run queue.

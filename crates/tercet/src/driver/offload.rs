@@ -14,7 +14,7 @@ use super::send_queue::SendQueue;
 use super::udp::BatchSocket;
 
 /// Starting a thread costs about as much as two jobs.
-const JOBS_PER_THREAD: usize = 4;
+const JOBS_PER_THREAD: usize = 7;
 /// The backlog beyond this stays in the endpoint, which orders it fairly.
 const MAX_JOBS_PER_THREAD: usize = 12;
 

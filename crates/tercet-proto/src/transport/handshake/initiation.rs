@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use super::initiator::{FirstMessage, Stage};
-use super::{Credential, InitiationBody, KeyMaterial, Parameters};
+use super::key_store::KeyMaterial;
+use super::{Credential, InitiationBody, Parameters};
 use crate::crypto::{Secret, TAG_BYTES, noise};
 use crate::transport::Transport;
 use crate::transport::packet::{Header, PROTOCOL_VERSION};
@@ -104,7 +105,7 @@ impl Transport {
             return self
                 .end_session(id, SessionError::ProtocolViolation("the host's node ID is not a valid key".into()));
         };
-        self.context.pre_shared_keys.insert(initiator.host, pre_shared_key);
+        self.context.key_store.insert_pre_shared_key(initiator.host, pre_shared_key);
         self.context.datagrams.extend(destinations.into_iter().map(|address| (address, message.packet.clone())));
         initiator.stage = Stage::Sealed(message);
         self.schedule(id);

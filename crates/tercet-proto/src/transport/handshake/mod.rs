@@ -5,18 +5,18 @@ mod completion;
 mod initiation;
 pub(super) mod initiator;
 pub(super) mod job;
+pub(super) mod key_store;
 pub(super) mod responder;
 
-use std::collections::HashMap;
 use std::time::Duration;
 
-use super::packet::{PROTOCOL_VERSION, Source};
+use super::packet::Source;
 use super::session::Session;
 use super::{Context, Transport, TransportEvent};
-use crate::crypto::{self, Secret, Tag, noise};
+use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
 use crate::wire::{Wire, wire_enum, wire_struct};
-use crate::{Address, NodeId, NodeKey, SessionId, Time};
+use crate::{Address, NodeId, SessionId, Time};
 
 /// Proof, cheap to check, that the host invited the initiator.
 #[derive(Clone)]
@@ -119,51 +119,6 @@ pub(super) struct Agreement {
     pub source: Source,
     pub send_secret: Secret,
     pub receive_secret: Secret,
-}
-
-/// The keys with which a job starts its side of a handshake.
-struct KeyMaterial {
-    key: NodeKey,
-    peer: NodeId,
-    cached_pre_shared_key: Option<Secret>,
-    ephemeral_key: Secret,
-}
-
-impl KeyMaterial {
-    fn new(context: &mut Context, peer: NodeId) -> Self {
-        let cached_pre_shared_key = context.pre_shared_keys.get(peer);
-        Self { key: context.key.clone(), peer, cached_pre_shared_key, ephemeral_key: context.generate_secret() }
-    }
-
-    /// Also returns the pre-shared key. Fails if `peer` is not a valid key.
-    fn start_noise(&self, is_initiator: bool, credential: &[u8]) -> Option<(snow::HandshakeState, Secret)> {
-        let pre_shared_key = self.cached_pre_shared_key.or_else(|| self.key.derive_pre_shared_key(self.peer))?;
-        let (initiator, responder) = if is_initiator { (self.key.id(), self.peer) } else { (self.peer, self.key.id()) };
-        let prologue =
-            [b"tercet", &[PROTOCOL_VERSION][..], initiator.as_bytes(), responder.as_bytes(), credential].concat();
-        let builder = noise::create_builder(&prologue, &pre_shared_key, self.ephemeral_key).ok()?;
-        let noise = if is_initiator { builder.build_initiator() } else { builder.build_responder() };
-        Some((noise.ok()?, pre_shared_key))
-    }
-}
-
-/// Saves one of the two X25519 agreements for a peer that was seen before.
-#[derive(Default)]
-pub(super) struct PreSharedKeyCache(HashMap<NodeId, Secret>);
-
-impl PreSharedKeyCache {
-    const CAPACITY: usize = 14_000;
-
-    fn get(&self, peer: NodeId) -> Option<Secret> {
-        self.0.get(&peer).copied()
-    }
-
-    fn insert(&mut self, peer: NodeId, key: Secret) {
-        if self.0.len() == Self::CAPACITY {
-            self.0.clear();
-        }
-        self.0.insert(peer, key);
-    }
 }
 
 impl Transport {

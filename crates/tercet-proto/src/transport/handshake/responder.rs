@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::admission::{Attempt, Authorization};
-use super::{Agreement, InitiationBody, KeyMaterial, Parameters, Verdict};
+use super::key_store::KeyMaterial;
+use super::{Agreement, InitiationBody, Parameters, Verdict};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::crypto::{self, Secret, TAG_BYTES, Tag, noise};
 use crate::transport::packet::{ChannelId, Header, Segment, Source};
@@ -191,7 +192,8 @@ impl Transport {
             return self.send_final_packet(attempt.source, response.into());
         };
         let (context, source, node_id) = (&mut self.context, attempt.source, attempt.initiator);
-        context.pre_shared_keys.insert(node_id, pre_shared_key);
+        context.key_store.insert_pre_shared_key(node_id, pre_shared_key);
+        context.key_store.record_accepted_session();
 
         // The responder dials only the IP address from which the session came.
         let dial_address = remote.addresses.first().map(|address| match address {
