@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use aws_lc_rs::aead::{Aad, LessSafeKey};
-use aws_lc_rs::digest;
+use sha2::Digest;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
@@ -39,7 +39,7 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
-        Some(Box::new(Sha256(Vec::new())))
+        Some(Box::new(Sha256(sha2::Sha256::new())))
     }
 
     fn resolve_cipher(&self, _: &CipherChoice) -> Option<Box<dyn Cipher>> {
@@ -95,8 +95,8 @@ impl Dh for X25519 {
     }
 }
 
-/// Buffers its input, which is at most a datagram, for the one-shot digest function.
-struct Sha256(Vec<u8>);
+/// Unlike the incremental digest of aws-lc-rs, this one does not allocate.
+struct Sha256(sha2::Sha256);
 
 impl Hash for Sha256 {
     fn name(&self) -> &'static str {
@@ -112,15 +112,15 @@ impl Hash for Sha256 {
     }
 
     fn reset(&mut self) {
-        self.0.clear();
+        self.0.reset();
     }
 
     fn input(&mut self, data: &[u8]) {
-        self.0.extend_from_slice(data);
+        self.0.update(data);
     }
 
     fn result(&mut self, output: &mut [u8]) {
-        output[..32].copy_from_slice(digest::digest(&digest::SHA256, &self.0).as_ref());
+        output[..32].copy_from_slice(&self.0.finalize_reset());
     }
 }
 

@@ -44,6 +44,8 @@ const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
 const MAX_TIME_SLICE: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
+/// Established sessions are served before handshakes, but a flood of datagrams must not starve those.
+const MAX_BATCHES_BETWEEN_JOBS: usize = 8;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// Spare keys are computed only this long after the last handshake, so that they never compete with a burst.
 const SPARE_KEY_DELAY: Duration = Duration::from_millis(50);
@@ -116,6 +118,7 @@ struct Driver {
 
 impl Driver {
     async fn run(mut self) {
+        let mut full_batch_count = 0;
         loop {
             let has_datagrams = self.socket.receive_batch(&self.shared);
             let fired_deadline = self.timer_deadline.take_if(|_| self.timer.is_elapsed());
@@ -128,7 +131,8 @@ impl Driver {
             if phase == Phase::Stopped {
                 return;
             }
-            let has_run_jobs = self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
+            full_batch_count = if has_datagrams { (full_batch_count + 1) % MAX_BATCHES_BETWEEN_JOBS } else { 0 };
+            let has_run_jobs = full_batch_count == 0 && self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
             if has_datagrams || has_run_jobs { self.share_thread().await } else { self.wait_for_work().await }
         }
     }

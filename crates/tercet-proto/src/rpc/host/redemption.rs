@@ -38,10 +38,11 @@ impl Endpoint {
             self.counters().certificates_refused += 1;
             return Ok(());
         }
-        if !wormhole.is_empty() {
+        let fork = self.create_certified_fork(claims);
+        let has_fence_arrived = fork.as_ref().is_ok_and(|fork| self.queues[fork.parent].received_count >= fork.fence);
+        if !wormhole.is_empty() && !has_fence_arrived {
             self.transport.receive_wormhole(claims.issuer, claims.serial, wormhole.to_vec());
         }
-        let fork = self.create_certified_fork(claims);
         if self.answer_request_for_reference(session, number, fork) {
             self.counters().certificates_accepted += 1;
         } else {

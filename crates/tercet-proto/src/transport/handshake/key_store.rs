@@ -10,8 +10,8 @@ use crate::{NodeId, NodeKey};
 
 const MAX_PRE_SHARED_KEYS: usize = 14_000;
 /// A node with more peers can expect larger bursts of handshakes. A key takes about 250 bytes.
-const SPARE_KEYS_PER_ACCEPTED_SESSION: usize = 32;
-const MAX_SPARE_KEYS: usize = 2048;
+const SPARE_KEYS_PER_ACCEPTED_SESSION: usize = 64;
+const MAX_SPARE_KEYS: usize = 4096;
 
 #[derive(Default)]
 pub(in crate::transport) struct KeyStore {
