@@ -3,11 +3,17 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures_util::{FutureExt, future::join_all};
+use futures_util::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use tercet::{ReferenceError, Remote};
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
 use super::{
     behavior::Misbehavior,
@@ -25,37 +31,86 @@ pub struct Worker {
     rates: WorkRates,
     misbehavior: Option<&'static Misbehavior>,
     jobs: Mutex<HashMap<u64, Arc<OperationGroup>>>,
+    /// The jobs whose assignments have further parts.
+    incomplete_jobs: Mutex<HashMap<u64, mpsc::UnboundedSender<Vec<Gift>>>>,
 }
 
 impl Worker {
     pub fn start(driver: &'static Driver) -> Result<&'static Self> {
         let (rates, misbehavior) = (WorkRates::load(&driver.process.directory)?, Misbehavior::start(driver));
-        Ok(Box::leak(Box::new(Self { driver, rates, misbehavior, jobs: Mutex::default() })))
+        Ok(Box::leak(Box::new(Self {
+            driver,
+            rates,
+            misbehavior,
+            jobs: Mutex::default(),
+            incomplete_jobs: Mutex::default(),
+        })))
     }
 
-    /// Starts `job`, and waits for its first calls. Returns `None` if one failed.
+    /// Starts `job`, whose other gifts follow in `part_count` calls, and waits for its first calls. Returns `None` if
+    /// one failed.
     ///
-    /// A well-behaved worker makes these calls before it yields, so they travel with the redemptions.
-    pub async fn accept_job(&'static self, job: Job, mut gifts: Vec<Gift>) -> Option<JobTiming> {
+    /// A well-behaved worker makes these calls as soon as it has a gift, so they travel with the redemptions.
+    pub async fn accept_job(&'static self, job: Job, mut gifts: Vec<Gift>, part_count: usize) -> Option<JobTiming> {
+        let mut parts = (part_count > 0).then(|| Parts::register(self, job.id));
+        let mut remaining_parts = 0..part_count;
+        self.driver.wait_for_start().await;
         if let Some(misbehavior) = &self.misbehavior {
+            for _ in remaining_parts.by_ref() {
+                gifts.extend(parts.as_mut()?.receive_gifts().await?);
+            }
             gifts = Box::pin(misbehavior.intercept_job(job, gifts)).await?;
         }
-        let (sender, timing) = oneshot::channel();
         let mut running_job = RunningJob::new(self, job);
-        let first_calls: Vec<_> = gifts.into_iter().filter_map(|gift| running_job.receive_gift(gift)).collect();
         self.jobs.lock().insert(job.id, running_job.group.clone());
-        let group = running_job.group.clone();
-        self.driver.spawn(running_job.run());
-        group.spawn(join_all(first_calls).map(|result_times| {
-            let timing = summarize_first_calls(result_times, self.driver.now());
-            timing.is_some_and(|timing| sender.send(timing).is_ok())
-        }));
-        timing.await.ok()
+        let mut first_calls = vec![running_job.receive_gifts(gifts)];
+        for _ in remaining_parts {
+            let Some(gifts) = parts.as_mut()?.receive_gifts().await else {
+                self.driver.spawn(running_job.finish());
+                return None;
+            };
+            first_calls.push(running_job.receive_gifts(gifts));
+        }
+        self.driver.spawn(running_job.run(self.driver.now()));
+        summarize_first_calls(try_join_all(first_calls).await.ok()?.concat(), self.driver.now())
+    }
+
+    /// Passes `gifts` to job `id`, or releases them if it has stopped waiting.
+    pub fn add_gifts(&self, id: u64, gifts: Vec<Gift>) {
+        if let Some(sender) = self.incomplete_jobs.lock().get(&id) {
+            _ = sender.send(gifts);
+        }
     }
 
     /// Returns the operations of a job that is running or has recently ended.
     pub fn find_job(&self, id: u64) -> Option<Arc<OperationGroup>> {
         self.jobs.lock().get(&id).cloned()
+    }
+}
+
+/// The further parts of an assignment.
+struct Parts {
+    worker: &'static Worker,
+    job_id: u64,
+    receiver: mpsc::UnboundedReceiver<Vec<Gift>>,
+}
+
+impl Parts {
+    fn register(worker: &'static Worker, job_id: u64) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        worker.incomplete_jobs.lock().insert(job_id, sender);
+        Self { worker, job_id, receiver }
+    }
+
+    /// Returns `None` if the scheduler has stopped in the middle of the assignment.
+    async fn receive_gifts(&mut self) -> Option<Vec<Gift>> {
+        timeout(self.worker.driver.config.handoff_timeout, self.receiver.recv()).await.ok()?
+    }
+}
+
+impl Drop for Parts {
+    fn drop(&mut self) {
+        self.worker.incomplete_jobs.lock().remove(&self.job_id);
     }
 }
 
@@ -69,8 +124,6 @@ fn summarize_first_calls(result_times: Vec<Option<Duration>>, replied: Duration)
 struct RunningJob {
     worker: &'static Worker,
     job: Job,
-    /// The job's schedule counts from here, because the scheduler's clock can be another machine's.
-    arrival_time: Duration,
     group: Arc<OperationGroup>,
     used_references: Vec<Arc<ScoredReference>>,
     unused_references: Vec<Arc<ScoredReference>>,
@@ -82,12 +135,22 @@ impl RunningJob {
         Self {
             worker,
             job,
-            arrival_time: worker.driver.now(),
             group: OperationGroup::new(worker.driver, job.class),
             used_references: Vec::new(),
             unused_references: Vec::new(),
             rng: job.create_rng("worker"),
         }
+    }
+
+    /// Takes `gifts`, and returns a future of the times of their first results.
+    fn receive_gifts(&mut self, gifts: Vec<Gift>) -> oneshot::Receiver<Vec<Option<Duration>>> {
+        let first_calls = join_all(gifts.into_iter().filter_map(|gift| self.receive_gift(gift)));
+        let (sender, receiver) = oneshot::channel();
+        self.group.spawn(first_calls.map(|times| {
+            let is_success = !times.contains(&None);
+            sender.send(times).is_ok() && is_success
+        }));
+        receiver
     }
 
     /// Takes `gift`. If the job uses it, makes the first call, and returns a future of the time of its result.
@@ -115,13 +178,14 @@ impl RunningJob {
         })
     }
 
-    async fn run(mut self) {
-        let Worker { driver, misbehavior, jobs, .. } = self.worker;
+    /// The job's schedule counts from `arrival_time`, because the scheduler's clock can be another machine's.
+    async fn run(mut self, arrival_time: Duration) {
+        let Worker { driver, misbehavior, .. } = self.worker;
         if let Some(misbehavior) = misbehavior {
             misbehavior.retain_references(self.used_references.iter().chain(&self.unused_references));
         }
-        let end = (self.arrival_time + self.job.duration()).min(driver.load_end());
-        self.send_scheduled_work(end).await;
+        let end = (arrival_time + self.job.duration()).min(driver.load_end());
+        self.send_scheduled_work(arrival_time, end).await;
         driver.sleep_until(end).await;
         for reference in &self.used_references {
             if self.is_superseded(reference) {
@@ -131,6 +195,12 @@ impl RunningJob {
                 reference.start_burst(end, 1, &mut self.rng);
             }
         }
+        self.finish().await;
+    }
+
+    /// Releases the references, and waits for the operations in progress.
+    async fn finish(self) {
+        let Worker { driver, jobs, .. } = self.worker;
         drop((self.used_references, self.unused_references));
         self.group.close();
         self.group.wait().await;
@@ -138,10 +208,10 @@ impl RunningJob {
         tokio::spawn(tokio::time::sleep(driver.call_timeout()).map(move |()| drop(jobs.lock().remove(&self.job.id))));
     }
 
-    async fn send_scheduled_work(&mut self, end: Duration) {
+    async fn send_scheduled_work(&mut self, arrival_time: Duration, end: Duration) {
         let (Worker { driver, rates, .. }, job) = (self.worker, self.job);
         for work in rates.draw_work(driver.workload(), job, self.used_references.len()) {
-            let scheduled = self.arrival_time + work.offset;
+            let scheduled = arrival_time + work.offset;
             if scheduled >= end {
                 break;
             }

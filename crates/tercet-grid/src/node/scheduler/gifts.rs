@@ -2,12 +2,15 @@
 
 use std::sync::{Arc, Weak};
 
-use tercet::{Grant, NodeId, Remote, Revoker};
+use itertools::Itertools;
+use rand::rngs::SmallRng;
+use tercet::{Grant, Remote, Revoker};
 use tercet_check::{Event, GiftId, ObjectId};
 
 use super::Scheduler;
 use crate::{
     node::{
+        behavior,
         driver::Driver,
         interface::{Capability, Gift, Method, ObjectDescriptor, ObjectRef, Peer},
         link::Connection,
@@ -17,40 +20,54 @@ use crate::{
     plan::NodeIndex,
 };
 
+/// A handoff whose shard is reachable.
+pub(super) struct PlannedGift<'a> {
+    handoff: &'a Handoff,
+    connection: Arc<Connection>,
+    is_output: bool,
+}
+
 impl Scheduler {
-    /// Makes the giver's calls and the gifts of `assignment`. Fails with the index of an unreachable shard.
+    /// Lists the gifts of `assignment`, grouped by shard. Fails with the index of an unreachable shard.
+    pub(super) fn plan_gifts<'a>(&self, assignment: &'a Assignment) -> Result<Vec<PlannedGift<'a>>, NodeIndex> {
+        let used_count = assignment.count_used_references();
+        let mut outputs = self.rates.find_outputs(self.driver.workload(), assignment.job, used_count).into_iter();
+        let plan_gift = |handoff: &'a Handoff| {
+            let connection = self.links[&handoff.shard].get_connection().ok_or(handoff.shard)?;
+            Ok(PlannedGift { handoff, connection, is_output: handoff.is_used && outputs.next() == Some(true) })
+        };
+        assignment.handoffs.iter().sorted_by_key(|handoff| handoff.shard).map(plan_gift).collect()
+    }
+
+    /// Makes the giver's calls and the gifts of `part`. With `revocations`, the gifts are revocable.
     pub(super) fn prepare_gifts(
         &self,
         assignment: &Assignment,
+        part: &[PlannedGift],
         worker: &Peer,
-        is_revocable: bool,
-    ) -> Result<(Vec<Gift>, Vec<Revocation>), NodeIndex> {
-        let (driver, rng) = (self.driver, &mut assignment.job.create_rng("scheduler"));
-        let find_connection = |handoff: &Handoff| self.links[&handoff.shard].get_connection().ok_or(handoff.shard);
-        let connections = assignment.handoffs.iter().map(find_connection).collect::<Result<Vec<_>, _>>()?;
-        let outputs = self.rates.find_outputs(driver.workload(), assignment.job, assignment.count_used_references());
-        let (mut outputs, mut gifts, mut revocations) = (outputs.into_iter(), Vec::new(), Vec::new());
-
-        for (handoff, connection) in assignment.handoffs.iter().zip(connections) {
+        rng: &mut SmallRng,
+        mut revocations: Option<&mut Vec<Revocation>>,
+    ) -> Vec<Gift> {
+        let (driver, mut gifts) = (self.driver, Vec::with_capacity(part.len()));
+        for &PlannedGift { handoff, ref connection, is_output } in part {
             let reference = match handoff.object_index {
                 Some(index) => connection.objects[&index].clone(),
-                None => create_fresh_object(driver, &connection),
+                None => create_fresh_object(driver, connection),
             };
             for _ in 0..handoff.giver_call_count {
                 driver.spawn(reference.query_unscored(CallShape::draw(&driver.workload().calls, rng)));
             }
             let hops = self.draw_chain(assignment, &reference, rng);
             let gift = reference.give(worker.name);
-            let is_output = handoff.is_used && outputs.next() == Some(true);
             let mut remote = if is_output { reference.remote.clone() } else { make_read_only(&reference, gift.id) };
-            if is_revocable {
+            if let Some(revocations) = &mut revocations {
                 let revoker;
                 (remote, revoker) = remote.revocable();
                 revocations.push(Revocation { gift: gift.id, revoker, reference: Arc::downgrade(&reference) });
             }
             gifts.push(Gift { capability: Capability::Reference(remote), is_used: handoff.is_used, hops, ..gift });
         }
-        Ok((gifts, revocations))
+        gifts
     }
 }
 
@@ -67,15 +84,23 @@ fn make_read_only(reference: &RecordedReference, gift: GiftId) -> ObjectRef {
     reference.remote.restrict(Grant::new().methods(Method::READ_ONLY.map(Method::name)))
 }
 
-/// Replaces the references in `gifts` by certificates. Fails with the index of the host of a broken reference.
-pub(super) async fn convert_to_certificates(gifts: &mut [Gift], recipient: NodeId) -> Result<(), NodeIndex> {
-    for gift in gifts {
+/// Replaces the references in `gifts` by certificates if `worker` needs that. Fails with the host of a broken reference.
+pub(super) async fn adapt_to_recipient(
+    driver: &Driver,
+    mut gifts: Vec<Gift>,
+    worker: NodeIndex,
+) -> Result<Vec<Gift>, NodeIndex> {
+    if !behavior::needs_certificates(driver.plan(), worker) {
+        return Ok(gifts);
+    }
+    let recipient = driver.plan().get_key(worker).id();
+    for gift in &mut gifts {
         if let Capability::Reference(remote) = &gift.capability {
             let certificate = remote.issue_certificate(recipient).await.or(Err(gift.object.host))?;
             gift.capability = Capability::Certificate(Box::new(certificate));
         }
     }
-    Ok(())
+    Ok(gifts)
 }
 
 /// The means to revoke one gift.

@@ -15,7 +15,6 @@ use tercet::Call;
 
 use self::gifts::Revocation;
 use super::{
-    behavior,
     driver::Driver,
     interface::{Peer, ServiceRef},
     link::Link,
@@ -34,6 +33,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(20);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of `wait_for_job`. A transfer can take any time, and the session's lease detects a dead worker.
 const JOB_TIMEOUT: Duration = Duration::from_hours(24);
+
+/// A wider job is assigned in parts (`journal/wide-jobs.md`).
+const MAX_GIFTS_PER_CALL: usize = 32;
 
 /// The links and the schedule of a scheduler process.
 pub struct Scheduler {
@@ -134,11 +136,21 @@ impl Scheduler {
         let (driver, job) = (self.driver, assignment.job);
         let worker = self.find_peer(assignment.worker).ok_or(assignment.worker)?;
         let is_revocable = awaits_completion && driver.workload().reissue.is_some();
-        let (mut gifts, revocations) = self.prepare_gifts(assignment, &worker, is_revocable)?;
-        if behavior::needs_certificates(driver.plan(), assignment.worker) {
-            gifts::convert_to_certificates(&mut gifts, driver.plan().get_key(assignment.worker).id()).await?;
+        let planned_gifts = self.plan_gifts(assignment)?;
+        let mut parts = planned_gifts.chunks(MAX_GIFTS_PER_CALL);
+        let (mut rng, mut revocations) = (job.create_rng("scheduler"), Vec::new());
+        let mut prepare_part = |part| {
+            let gifts =
+                self.prepare_gifts(assignment, part, &worker, &mut rng, is_revocable.then_some(&mut revocations));
+            gifts::adapt_to_recipient(driver, gifts, assignment.worker)
+        };
+        let gifts = prepare_part(parts.next().unwrap_or_default()).await?;
+        let call = worker.service.assign(job, gifts, parts.len()).timeout(driver.call_timeout());
+        for part in parts {
+            // The node sends each part now, so the worker redeems it while the next one is prepared.
+            tokio::task::yield_now().await;
+            worker.service.add_gifts(job.id, prepare_part(part).await?).detach().or(Err(assignment.worker))?;
         }
-        let call = worker.service.assign(job, gifts).timeout(driver.call_timeout());
         let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
         driver.trigger_kill_after_send().await;
         let outcome = match call.await {
