@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use super::timer::Timer;
+use super::{runtime::count_offload_threads, timer::Timer};
 use crate::{
     launch::{NodeProcess, RunClock},
     layout::HISTORY_DIRECTORY,
@@ -54,9 +54,10 @@ impl Driver {
     /// Starts the history and the node.
     pub async fn start(process: NodeProcess) -> Result<&'static Self> {
         let (plan, address) = (&process.plan, process.address);
+        let defaults = Config { max_offload_threads: count_offload_threads(plan), ..Config::default() };
         let config = plan.workload.override_config(match plan.get_role(process.index) {
-            Role::Worker => Config::default(),
-            Role::Shard | Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..Config::default() },
+            Role::Worker => defaults,
+            Role::Shard | Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..defaults },
         })?;
         let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
         let name = NodeName { identity: process.index, incarnation: process.generation };

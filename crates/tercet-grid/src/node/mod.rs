@@ -15,6 +15,7 @@ mod link;
 mod probe;
 mod reference;
 mod regift;
+mod runtime;
 pub mod schedule;
 mod scheduler;
 mod service;
@@ -39,8 +40,11 @@ pub fn save_work_rates(plan: &Plan, directory: &Path) -> Result<()> {
 }
 
 /// Runs the node of `process` until the run ends.
-#[tokio::main(flavor = "current_thread")]
-pub async fn run_node(process: NodeProcess) -> Result<()> {
+pub fn run_node(process: NodeProcess) -> Result<()> {
+    runtime::start_runtime(&process.plan)?.block_on(serve_role(process))
+}
+
+async fn serve_role(process: NodeProcess) -> Result<()> {
     let driver = Driver::start(process).await?;
     let service = service::publish_service(driver)?;
     probe::serve_plain_tcp(driver).await?;

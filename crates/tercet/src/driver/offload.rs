@@ -13,8 +13,8 @@ use tercet_proto::{HandshakeJob, HandshakeOutput};
 use super::send_queue::SendQueue;
 use super::udp::BatchSocket;
 
-/// Starting a thread costs about as much as two jobs.
-const JOBS_PER_THREAD: usize = 7;
+/// Waking a thread costs about as much as one job, and starting one as much as four.
+const JOBS_PER_THREAD: usize = 4;
 /// The backlog beyond this stays in the endpoint, which orders it fairly.
 const MAX_JOBS_PER_THREAD: usize = 12;
 

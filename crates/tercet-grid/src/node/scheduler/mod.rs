@@ -35,7 +35,7 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 const JOB_TIMEOUT: Duration = Duration::from_hours(24);
 
 /// A wider job is assigned in parts (`journal/wide-jobs.md`).
-const MAX_GIFTS_PER_CALL: usize = 32;
+const MAX_GIFTS_PER_CALL: usize = 16;
 
 /// The links and the schedule of a scheduler process.
 pub struct Scheduler {
