@@ -93,7 +93,8 @@ impl Transport {
         let Some(response) = response else {
             self.context.counters.packets_dropped += 1;
             message.noise = Some(noise);
-            return self.due_completions.extend(message.is_answered().then_some(id));
+            self.due_completions.extend(message.is_answered().then_some(id));
+            return self.schedule(id);
         };
         let later_datagrams = std::mem::take(&mut message.responses);
         self.complete_handshake(source, id, response);

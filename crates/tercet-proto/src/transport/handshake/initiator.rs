@@ -163,12 +163,13 @@ impl Transport {
         let Some(message) = initiator.stage.get_message() else {
             return self.timers.arm(&mut initiator.timer, TimerKey::Session(id), initiator.deadline);
         };
+        let is_answered = message.is_answered();
         if initiator.transmit_at <= now {
-            let (packet, is_answered) = (message.packet.clone(), message.is_answered());
+            let packet = message.packet.clone();
             let destinations = initiator.start_transmission(context).iter().filter(|_| !is_answered);
             context.datagrams.extend(destinations.map(|&address| (address, packet.clone())));
         }
-        let needs_connection = initiator.connection.state == ConnectionState::Absent;
+        let needs_connection = initiator.connection.state == ConnectionState::Absent && !is_answered;
         let dial_at =
             if needs_connection { initiator.dial_at.max(initiator.connection.next_dial_at) } else { Time::MAX };
         let deadline =

@@ -39,8 +39,11 @@ impl Transport {
             .filter_map(|(&id, connection)| Some((self.rank_for_eviction(connection)?, connection.active_at, id)))
             .collect();
         candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
-        // A busy connection is interrupted only if the other candidates are too few for the waiters.
-        if candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len() {
+        // A busy connection is interrupted only if the other candidates are too few for the waiters. The accept queue
+        // can hold any number of those.
+        if self.pool.accept_state != AcceptState::Waiting
+            && candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len()
+        {
             candidates.retain(|&(rank, ..)| rank != Rank::TurnEnded);
         }
         candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
