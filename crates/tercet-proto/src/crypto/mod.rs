@@ -1,8 +1,8 @@
-//! Thin wrappers of the primitives: X25519 and AES-256-GCM from aws-lc-rs, and keyed BLAKE3.
+//! Thin wrappers of the primitives: X25519 and AES-GCM from aws-lc-rs, and keyed BLAKE3.
 
 pub(crate) mod noise;
 
-use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{Algorithm, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use subtle::ConstantTimeEq;
 
@@ -26,15 +26,14 @@ pub(crate) fn is_equal(left: &[u8], right: &[u8]) -> bool {
     left.ct_eq(right).into()
 }
 
-pub(crate) fn create_aead_key(secret: &Secret) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, secret).expect("an AES-256 key has 32 bytes"))
+pub(crate) fn create_aead_key(algorithm: &'static Algorithm, key: &[u8]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the key has the algorithm's length"))
 }
 
-/// Builds the nonce as Noise does: four zero bytes and the big-endian `counter`.
-pub(crate) fn create_nonce(counter: u64) -> Nonce {
-    let mut nonce = [0; 12];
-    nonce[4..].copy_from_slice(&counter.to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
+/// XORs the big-endian `counter` into the end of `iv`.
+pub(crate) fn create_nonce(mut iv: [u8; NONCE_LEN], counter: u64) -> Nonce {
+    iv[4..].iter_mut().zip(counter.to_be_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+    Nonce::assume_unique_for_key(iv)
 }
 
 /// An X25519 key pair.

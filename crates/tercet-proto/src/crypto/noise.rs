@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{Aad, LessSafeKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey};
 use sha2::Digest;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::CryptoResolver;
@@ -129,7 +129,7 @@ struct AesGcm(Secret);
 
 impl AesGcm {
     fn expand_key(&self) -> LessSafeKey {
-        create_aead_key(&self.0)
+        create_aead_key(&AES_256_GCM, &self.0)
     }
 }
 
@@ -145,7 +145,14 @@ impl Cipher for AesGcm {
     fn encrypt(&self, nonce: u64, associated_data: &[u8], plaintext: &[u8], output: &mut [u8]) -> usize {
         let (body, tag) = output[..plaintext.len() + TAG_BYTES].split_at_mut(plaintext.len());
         self.expand_key()
-            .seal_out_of_place_scatter(create_nonce(nonce), Aad::from(associated_data), plaintext, body, &[], tag)
+            .seal_out_of_place_scatter(
+                create_nonce([0; _], nonce),
+                Aad::from(associated_data),
+                plaintext,
+                body,
+                &[],
+                tag,
+            )
             .expect("the output has the length of the plaintext and the tag");
         plaintext.len() + TAG_BYTES
     }
@@ -154,7 +161,7 @@ impl Cipher for AesGcm {
         let (body, tag) = input.split_last_chunk::<TAG_BYTES>().ok_or(Error::Decrypt)?;
         let output = output.get_mut(..body.len()).ok_or(Error::Decrypt)?;
         self.expand_key()
-            .open_separate_gather(create_nonce(nonce), Aad::from(associated_data), body, tag, output)
+            .open_separate_gather(create_nonce([0; _], nonce), Aad::from(associated_data), body, tag, output)
             .map_err(|_| Error::Decrypt)?;
         Ok(body.len())
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{Aad, LessSafeKey};
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN};
 
 use crate::crypto::{self, Secret, create_nonce};
 
@@ -13,12 +13,16 @@ const EPOCH_BITS: u32 = 20;
 pub(super) struct PacketKey {
     epoch: u64,
     key: LessSafeKey,
+    /// Masks the nonce, as in TLS 1.3, so that one search cannot attack many keys.
+    iv: [u8; NONCE_LEN],
 }
 
 impl PacketKey {
     fn new(secret: &Secret, label: &str, number: u64) -> Self {
         let epoch = number >> EPOCH_BITS;
-        Self { epoch, key: crypto::create_aead_key(&crypto::derive_secret(secret, label, &epoch.to_be_bytes())) }
+        let secret = crypto::derive_secret(secret, label, &epoch.to_be_bytes());
+        let (key, iv) = secret.split_at(AES_128_GCM.key_len());
+        Self { epoch, key: crypto::create_aead_key(&AES_128_GCM, key), iv: std::array::from_fn(|index| iv[index]) }
     }
 
     pub fn covers(&self, number: u64) -> bool {
@@ -29,14 +33,14 @@ impl PacketKey {
     pub fn seal(&self, number: u64, packet: &mut [u8], header_length: usize, body: &[u8], output: &mut [u8]) {
         let (header, plaintext) = packet.split_at_mut(header_length);
         self.key
-            .seal_in_place_scatter(create_nonce(number), Aad::from(header), plaintext, body, output)
+            .seal_in_place_scatter(create_nonce(self.iv, number), Aad::from(header), plaintext, body, output)
             .expect("the output has the length of the body and the tag");
     }
 
     /// Decrypts `packet[header_length..]` in place and returns the plaintext.
     pub fn open<'a>(&self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
         let (header, ciphertext) = packet.split_at_mut(header_length);
-        Some(self.key.open_in_place(create_nonce(number), Aad::from(header), ciphertext).ok()?)
+        Some(self.key.open_in_place(create_nonce(self.iv, number), Aad::from(header), ciphertext).ok()?)
     }
 }
 
