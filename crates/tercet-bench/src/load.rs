@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use procfs::process::{FDTarget, Process};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    task::{JoinSet, spawn_local, yield_now},
+    task::{JoinHandle, JoinSet, spawn_local, yield_now},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -113,7 +113,7 @@ impl Generator {
         barrier.wait().await?;
         match self.load.schedule {
             Schedule::ClosedLoop { concurrency, duration, busy_poll } => {
-                let poller = busy_poll.then(|| spawn_local(stream::repeat(()).for_each(|()| yield_now())));
+                let poller = busy_poll.then(spawn_busy_poller);
                 run_closed_loop(&clients, concurrency, duration, &recorder).await?;
                 poller.inspect(|poller| poller.abort());
             }
@@ -202,6 +202,11 @@ impl Recorder {
         report.latencies.record(end_time - start_time);
         Ok(end_time)
     }
+}
+
+/// Keeps the runtime from sleeping.
+pub fn spawn_busy_poller() -> JoinHandle<()> {
+    spawn_local(stream::repeat(()).for_each(|()| yield_now()))
 }
 
 /// Connects and makes one call, since some systems connect lazily.

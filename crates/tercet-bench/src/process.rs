@@ -18,7 +18,7 @@ use tokio::{runtime, sync::oneshot, task::LocalSet};
 
 use crate::{
     delay,
-    load::Generator,
+    load::{self, Generator},
     systems::{self, Host, Network},
     trial::Task,
 };
@@ -119,6 +119,7 @@ pub fn run_child() -> Result<ExitCode> {
             watch_parent();
             set_descriptor_limit(host.descriptor_limit)?;
             send_to_parent(&systems::start_host(&host).await?)?;
+            host.busy_poll.then(load::spawn_busy_poller);
             std::future::pending().await
         }),
         Role::Generator(generator) => block_on(1, async {

@@ -86,10 +86,7 @@ impl Scenario {
                 let load = plan.create_saturating_load(1000, 1, Operation::SMALL_CALL);
                 plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, THROUGHPUT_METRICS);
             }
-            Self::Latency => {
-                let load = plan.create_sequential_load(Operation::SMALL_CALL);
-                plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
-            }
+            Self::Latency => plan.add_latency(),
             Self::Pipelined => plan.add_pipelined(),
             Self::Bulk => plan.add_bulk(),
             Self::Handoff => plan.add_handoffs(),
@@ -119,6 +116,17 @@ struct Plan {
 }
 
 impl Plan {
+    fn add_latency(&mut self) {
+        let load = self.create_sequential_load(Operation::SMALL_CALL);
+        self.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
+        // Tercet polls between close packets by itself. This variant gives every system the same advantage.
+        for system in [System::Tercet, System::Tonic, System::Tarpc, System::Capnp, System::UdpFloor] {
+            let mut trial = Trial::new(system, self.create_saturating_load(1, 1, Operation::SMALL_CALL));
+            trial.host.busy_poll = true;
+            self.add_trial("polling", trial, LATENCY_METRICS);
+        }
+    }
+
     fn add_pipelined(&mut self) {
         // One peer cannot saturate the host, because each side waits while the other processes a batch.
         for (variant, peer_count) in [(MAIN_VARIANT, 8), ("one_peer", 1)] {

@@ -51,6 +51,10 @@ pub struct Config {
     /// Time for which a graceful shutdown waits for calls and streams. Default: 10 s.
     #[serde(with = "humantime_serde")]
     pub shutdown_timeout: Duration,
+    /// Longest time for which an idle node polls before it sleeps; 0 disables polling. The node polls only while
+    /// packets follow each other so closely that this takes less CPU time than sleeping. Default: 100 µs.
+    #[serde(with = "humantime_serde")]
+    pub max_spin_duration: Duration,
     /// Most TCP connections, dialled and accepted. Sessions take turns beyond it. Default: 64.
     pub max_connections: usize,
     /// Largest encoded argument list or result. Default: 16 MiB.
@@ -140,6 +144,7 @@ impl Default for Config {
             gift_lifetime: Duration::from_hours(24),
             session_linger: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(10),
+            max_spin_duration: Duration::from_micros(100),
             max_connections: 64,
             max_message_bytes: 16 * MIB,
             max_references_per_peer: 65_536,
@@ -188,6 +193,7 @@ impl Config {
         check!(max_references, max_references_per_peer, max_concurrent_calls_per_peer in 1..=max_size);
         check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
         check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
+        check!(max_spin_duration in Duration::ZERO..=Duration::from_millis(10));
         check!(max_offload_threads in 0..=256);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);

@@ -104,6 +104,8 @@ pub struct Host {
     pub system: System,
     pub network: Network,
     pub descriptor_limit: Option<u64>,
+    /// Whether the host never sleeps.
+    pub busy_poll: bool,
     /// Tercet only: the configuration of each node.
     pub config: ::tercet::Config,
     /// Tercet only.
@@ -135,6 +137,7 @@ impl Host {
             system,
             network: Network::LOOPBACK,
             descriptor_limit: None,
+            busy_poll: false,
             config,
             layout: Layout::OneNode,
             relay_target: None,

@@ -12,13 +12,14 @@ mod offload;
 mod request;
 mod resolver;
 mod send_queue;
+mod spin;
 mod udp;
 
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tercet_proto::{IoEvent, Time};
@@ -33,6 +34,7 @@ use self::datagram::DatagramSocket;
 use self::dispatch::Dispatcher;
 pub(crate) use self::listener::Sockets;
 use self::offload::Job;
+use self::spin::SpinBudget;
 use crate::Node;
 use crate::shared::{Phase, Shared, State};
 
@@ -68,6 +70,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         expired_deadline: None,
         slice_end: Time::ZERO,
         spare_keys_at: Time::ZERO,
+        spin_budget: SpinBudget::new(shared.settings.config.max_spin_duration),
         shared,
     };
     let driver = tokio::spawn(driver.run());
@@ -114,6 +117,7 @@ struct Driver {
     slice_end: Time,
     /// The earliest time for the next batch of spare keys.
     spare_keys_at: Time,
+    spin_budget: SpinBudget,
 }
 
 impl Driver {
@@ -247,14 +251,29 @@ impl Driver {
 
     /// Suspends at least once, so that a busy driver does not starve other tasks.
     async fn wait_for_work(&mut self) {
-        let mut has_suspended = false;
-        let has_work = poll_fn(|context| match std::mem::replace(&mut has_suspended, true) {
-            true => Poll::Ready(false),
-            false => self.poll_work(context).map(|()| true),
-        });
-        if has_work.await {
-            reschedule_task(&self.shared).await;
+        if self.has_work().await {
+            return reschedule_task(&self.shared).await;
         }
+        let start = self.shared.now();
+        let (mut now, spin_end) = (start, start + self.spin_budget.get_limit());
+        loop {
+            // A yield polls the runtime's sockets and timers without sleeping.
+            if now < spin_end {
+                yield_now().await
+            } else {
+                suspend_task(|_| {}).await
+            }
+            let has_slept = now >= spin_end;
+            now = self.shared.now();
+            if has_slept || self.has_work().await {
+                return self.spin_budget.record_idle_period(now - start);
+            }
+        }
+    }
+
+    /// Registers the task for a wake-up if it returns false.
+    async fn has_work(&mut self) -> bool {
+        poll_fn(|context| Poll::Ready(self.poll_work(context).is_ready())).await
     }
 
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -288,12 +307,17 @@ async fn reschedule_task(shared: &Shared) {
     if shared.thread_count > 1 {
         return yield_now().await;
     }
+    suspend_task(Waker::wake_by_ref).await;
+}
+
+/// Passes the task's waker to `prepare`, and suspends the task until its next wake-up.
+async fn suspend_task(prepare: impl Fn(&Waker)) {
     let mut has_suspended = false;
     poll_fn(|context| {
         if std::mem::replace(&mut has_suspended, true) {
             return Poll::Ready(());
         }
-        context.waker().wake_by_ref();
+        prepare(context.waker());
         Poll::Pending
     })
     .await;
