@@ -79,7 +79,7 @@ impl Connection {
         stream.set_nodelay(true)?;
         // Bytes that wait in the endpoint, unlike those in the kernel, can be overtaken by small calls.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(128 * 1024)?;
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(64 * 1024)?;
         self.shared.update(|state| state.endpoint.handle_connected(self.id));
         let (reader, writer) = stream.split();
         tokio::try_join!(self.read_records(reader), self.write_records(writer)).map(drop)
