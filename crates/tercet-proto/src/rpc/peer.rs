@@ -99,6 +99,8 @@ pub(super) struct StreamTable {
     pub blocked: WaitQueue<StreamId>,
     /// The sum of the receive windows.
     pub window_bytes: usize,
+    /// The largest receive window since memory was last short.
+    pub largest_window: usize,
 }
 
 impl Peer {

@@ -143,14 +143,20 @@ impl Endpoint {
         let is_window_limited =
             std::mem::take(&mut buffer.was_empty) && elapsed < 2 * self.transport.get_round_trip(session);
         let target = if is_window_limited { 2 * buffer.window } else { buffer.window };
-        let growth = target.max(READING_WINDOW_BYTES).min(self.config.max_stream_window_bytes) - buffer.window;
         let peer = &mut self.peers[session];
+        // A lone stream starts with the window that an earlier one needed on this path.
+        let learned = if is_first && peer.streams.incoming.len() == 1 { peer.streams.largest_window } else { 0 };
+        let growth =
+            target.max(learned).max(READING_WINDOW_BYTES).min(self.config.max_stream_window_bytes) - buffer.window;
         if !is_finished
             && peer.streams.window_bytes + growth <= self.config.max_buffered_bytes_per_peer
             && self.quotas.check(peer.account, Resource::Bytes, growth + self.config.max_buffered_bytes / 2).is_ok()
         {
             buffer.window += growth;
             peer.streams.window_bytes += growth;
+            peer.streams.largest_window = peer.streams.largest_window.max(buffer.window);
+        } else if !is_finished {
+            peer.streams.largest_window = 0;
         }
         let limit = buffer.consumed + buffer.window as u64;
         if limit > stream.limit {
