@@ -116,7 +116,7 @@ impl Transport {
     }
 
     pub fn get_round_trip(&self, session: SessionId) -> Duration {
-        self.sessions.get(&session).map_or(Duration::ZERO, |session| session.recovery.round_trip.smoothed)
+        self.sessions.get(&session).map_or(Duration::ZERO, |session| session.recovery.round_trip.get_smoothed())
     }
 
     pub fn estimate_peer_time(&self, session: SessionId) -> Time {

@@ -18,13 +18,13 @@ const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// A longer sample measures a pause of the peer, not the path.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
+/// All values are in microseconds.
 #[derive(Default)]
 pub(super) struct RoundTripEstimator {
     /// Zero before the first sample.
-    pub smoothed: Duration,
-    /// The lowest sample, which excludes delayed datagrams and time in accept queues.
-    pub minimum: Duration,
-    variation: Duration,
+    smoothed: u32,
+    minimum: u32,
+    variation: u32,
 }
 
 impl RoundTripEstimator {
@@ -32,17 +32,29 @@ impl RoundTripEstimator {
         if sample > MAX_ROUND_TRIP {
             return;
         }
-        self.minimum = if self.smoothed.is_zero() { sample } else { self.minimum.min(sample) };
-        if self.smoothed.is_zero() {
-            (self.smoothed, self.variation) = (sample.max(Duration::from_micros(1)), sample / 2);
-        } else {
-            self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
-            self.smoothed = (self.smoothed * 7 + sample) / 8;
-        }
+        let sample = (sample.as_micros() as u32).max(1);
+        *self = match self.smoothed {
+            0 => Self { smoothed: sample, minimum: sample, variation: sample / 2 },
+            smoothed => Self {
+                smoothed: (smoothed * 7 + sample) / 8,
+                minimum: self.minimum.min(sample),
+                variation: (self.variation * 3 + smoothed.abs_diff(sample)) / 4,
+            },
+        };
+    }
+
+    pub fn get_smoothed(&self) -> Duration {
+        Duration::from_micros(self.smoothed.into())
+    }
+
+    /// Returns the lowest sample, which excludes delayed datagrams and time in accept queues.
+    pub fn get_minimum(&self) -> Duration {
+        Duration::from_micros(self.minimum.into())
     }
 
     fn compute_timeout(&self) -> Option<Duration> {
-        (!self.smoothed.is_zero()).then(|| self.smoothed + 4 * self.variation + MAX_ACK_DELAY + TIMER_SLACK)
+        let round_trip = Duration::from_micros((self.smoothed + 4 * self.variation).into());
+        (self.smoothed > 0).then(|| round_trip + MAX_ACK_DELAY + TIMER_SLACK)
     }
 }
 
@@ -56,7 +68,7 @@ impl Context {
 pub(super) struct Recovery {
     pub round_trip: RoundTripEstimator,
     pub window: usize,
-    slow_start_threshold: usize,
+    slow_start_threshold: u32,
     /// Losses until this time belong to the congestion event that was already handled.
     recovery_end: Time,
     pub retransmit_at: Option<Time>,
@@ -72,7 +84,7 @@ impl Recovery {
         Self {
             round_trip: RoundTripEstimator::default(),
             window: INITIAL_WINDOW_BYTES,
-            slow_start_threshold: MAX_WINDOW_BYTES,
+            slow_start_threshold: MAX_WINDOW_BYTES as u32,
             recovery_end: Time::ZERO,
             retransmit_at: None,
             is_ack_deferred: false,
@@ -116,7 +128,7 @@ impl Recovery {
     }
 
     pub fn handle_ack(&mut self, byte_count: usize) {
-        let is_slow_start = self.window < self.slow_start_threshold;
+        let is_slow_start = self.window < self.slow_start_threshold as usize;
         let increase =
             if is_slow_start { byte_count } else { (byte_count * MIN_WINDOW_BYTES / 2).div_ceil(self.window) };
         self.window = (self.window + increase).min(MAX_WINDOW_BYTES);
@@ -126,9 +138,9 @@ impl Recovery {
 
     pub fn handle_loss(&mut self, now: Time) {
         if now >= self.recovery_end {
-            self.recovery_end = now + self.round_trip.smoothed;
+            self.recovery_end = now + self.round_trip.get_smoothed();
             self.window = (self.window / 2).max(MIN_WINDOW_BYTES);
-            self.slow_start_threshold = self.window.max(INITIAL_WINDOW_BYTES);
+            self.slow_start_threshold = self.window.max(INITIAL_WINDOW_BYTES) as u32;
         }
     }
 

@@ -22,7 +22,7 @@ impl Transport {
             address: session.remote_address.into(),
             uses_datagrams: session.uses_datagrams(),
             has_connection: session.connection.is_connected(),
-            round_trip_us: session.recovery.round_trip.smoothed.as_micros() as u64,
+            round_trip_us: session.recovery.round_trip.get_smoothed().as_micros() as u64,
             held_reference_count: 0,
             hosted_reference_count: 0,
             incoming_call_count: 0,

@@ -205,7 +205,7 @@ impl Transport {
         let agreement =
             Agreement { id, is_initiator: false, node_id, session_count, remote, source, send_secret, receive_secret };
         let mut session = Session::new(context, &agreement, Sender::default(), connection);
-        (session.response, session.initiation_fingerprint) = (Some(response), Some(attempt.fingerprint));
+        (session.response, session.initiation_fingerprint) = (Some(Box::new(response)), Some(attempt.fingerprint));
         if source.connection.is_none() {
             session.datagram.record_arrival(context, source.address, attempt.packet_length);
             session.request_packet(context.now);
@@ -236,7 +236,7 @@ impl Transport {
 
     fn repeat_response_on_connection(&mut self, id: SessionId, connection: ConnectionId) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let Some(response) = session.response.clone() else { return self.abort_connection(connection) };
+        let Some(response) = session.response.as_deref().cloned() else { return self.abort_connection(connection) };
         // Having the response no longer proves that the initiator receives at the datagram address.
         session.datagram.address = None;
         self.pool.mark_invited(connection);

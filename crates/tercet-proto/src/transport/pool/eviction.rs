@@ -90,7 +90,7 @@ impl Transport {
         let Some(session) = session.filter(|session| session.connection.is_validated()) else {
             return (age >= DIAL_TIMEOUT).then_some(Rank::TurnEnded);
         };
-        let round_trip = session.recovery.round_trip.minimum;
+        let round_trip = session.recovery.round_trip.get_minimum();
         if session.is_idle() && session.response.is_none() && silence >= round_trip + EVICTION_INTERVAL {
             return Some(Rank::Idle);
         }

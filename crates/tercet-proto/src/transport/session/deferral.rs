@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::Session;
 use super::transmit::MIN_PACKET_BYTES;
 use crate::transport::Context;
@@ -27,8 +25,8 @@ impl Session {
         let fits_path = match (&self.response, self.datagram.allowance) {
             (None, None) => !control.is_reply_requested,
             // Any copy of the response stops the initiator's timer, so the reply must be in the only datagram.
-            (response, allowance) => {
-                let overhead = MIN_PACKET_BYTES + response.as_ref().map_or(0, Bytes::len);
+            (_, allowance) => {
+                let overhead = MIN_PACKET_BYTES + self.get_response().len();
                 self.next_packet_number == 0
                     && backlog.unsent + overhead <= datagram_bytes
                     && allowance >= Some(backlog.unsent + 2 * overhead)

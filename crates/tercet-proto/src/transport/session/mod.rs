@@ -29,7 +29,7 @@ use crate::{SessionError, SessionId, Time};
 pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// Streams that wait for a connection send this much in datagrams in each interval, so that
 /// waiting for a turn causes no timeout.
-const STREAM_QUOTA_BYTES: usize = 8 * KIB;
+const STREAM_QUOTA_BYTES: u16 = 8192;
 const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
 const BLOCKED_AFTER: Duration = Duration::from_millis(400);
@@ -45,7 +45,7 @@ pub(super) struct Session {
     pub remote_address: SocketAddr,
     pub remote_reset_token: Tag,
     /// A responder's second handshake message, which precedes its packets until one is answered.
-    pub response: Option<Bytes>,
+    pub response: Option<Box<Bytes>>,
     /// Identifies copies of the first handshake message at a responder.
     pub initiation_fingerprint: Option<Tag>,
 
@@ -67,7 +67,7 @@ pub(super) struct Session {
     control: PendingControl,
     /// A message backlog that moved to the connection stays there up to this offset.
     message_backlog_end: u64,
-    stream_quota: usize,
+    stream_quota: u16,
     stream_quota_refill_at: Time,
 
     /// Why the session is closing, and when it stops waiting for acknowledgements.
@@ -88,7 +88,7 @@ struct PendingControl {
     replies_on_connection: bool,
     /// The peer will soon retransmit message bytes unless the pending acknowledgement arrives.
     is_peer_timer_running: bool,
-    unacknowledged_bytes: usize,
+    unacknowledged_bytes: u32,
     pong: Option<u64>,
     is_ping_due: bool,
     /// `DialRequest` at a responder, `DialFailed` at an initiator.
@@ -173,7 +173,7 @@ impl Session {
         if self.connection.is_validated() && !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
             self.connection.next_dial_at =
-                context.now + 3 * self.recovery.round_trip.smoothed + Duration::from_millis(2);
+                context.now + 3 * self.recovery.round_trip.get_smoothed() + Duration::from_millis(2);
         }
         self.connection.detach(context);
         self.connection.is_unavailable |= self.is_initiator && self.connection.has_failed_repeatedly();
@@ -218,7 +218,8 @@ impl Session {
 
     /// Frees what an idle session can recreate.
     pub fn compact(&mut self) {
-        if self.sender.backlog().unacknowledged == 0
+        // In a stampede, thousands of new sessions wait for a deferred acknowledgement.
+        if (self.sender.backlog().unacknowledged == 0 || self.response.is_some())
             && self.control.ack_at.is_none()
             && self.connection.id().is_none()
             && self.is_idle()

@@ -103,9 +103,9 @@ impl Session {
     fn schedule_ack(&mut self, now: Time, path: PathKind, length: usize) {
         let control = &mut self.control;
         control.replies_on_connection = path == PathKind::Connection;
-        control.unacknowledged_bytes += length;
+        control.unacknowledged_bytes = control.unacknowledged_bytes.saturating_add(length as u32);
         let threshold = if control.replies_on_connection { CONNECTION_ACK_BYTES } else { DATAGRAM_ACK_BYTES };
-        let deadline = if control.unacknowledged_bytes >= threshold { now } else { now + MAX_ACK_DELAY };
+        let deadline = if control.unacknowledged_bytes as usize >= threshold { now } else { now + MAX_ACK_DELAY };
         control.ack_at = Some(control.ack_at.map_or(deadline, |earlier| earlier.min(deadline)));
     }
 

@@ -43,7 +43,7 @@ impl Session {
         let batch_start = buffer.len();
         for _ in 0..max_segments.min(MAX_BATCH_BYTES / segment_size) {
             let capacity = self.datagram.allowance.map_or(segment_size, |allowance| allowance.min(segment_size));
-            let min_capacity = MIN_PACKET_BYTES + self.response.as_ref().map_or(0, Bytes::len);
+            let min_capacity = MIN_PACKET_BYTES + self.get_response().len();
             if capacity < min_capacity || !self.has_datagram(context.now) {
                 break;
             }
@@ -75,7 +75,7 @@ impl Session {
         while self.has_record(now) && record.len() + MIN_BODY_BYTES < MAX_RECORD_DATA_BYTES {
             let capacity = if self.connection.is_packet_due {
                 // The first packet of a connection must be small enough to pass unauthenticated.
-                record.packets.extend(self.response.clone().map(RecordPacket::Encoded));
+                record.packets.extend(self.response.as_deref().cloned().map(RecordPacket::Encoded));
                 0
             } else {
                 MAX_RECORD_DATA_BYTES
@@ -87,7 +87,7 @@ impl Session {
     }
 
     pub fn create_close_packet(&mut self, now: Time, path: PathKind, reason: SessionError) -> Vec<u8> {
-        let mut buffer = self.response.as_deref().unwrap_or_default().to_vec();
+        let mut buffer = self.get_response().to_vec();
         let packet = self.begin_packet(now, path, &mut buffer);
         Frame::Close(reason).encode(&mut buffer);
         self.seal_packet(&packet, &mut buffer);
@@ -105,6 +105,10 @@ impl Session {
     pub(super) fn needs_challenge(&self) -> bool {
         let is_unproven = self.datagram.allowance.is_some() || !self.uses_datagrams();
         is_unproven && self.datagram.address.is_some() && self.response.is_none()
+    }
+
+    pub(super) fn get_response(&self) -> &[u8] {
+        self.response.as_ref().map_or(&[], |response| response)
     }
 
     fn is_challenge_due(&self, now: Time) -> bool {
@@ -155,7 +159,7 @@ impl Session {
     fn write_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>, end: usize) {
         let (now, frames_end) = (context.now, end - TAG_BYTES);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
-        buffer.extend_from_slice(self.response.as_deref().unwrap_or_default());
+        buffer.extend_from_slice(self.get_response());
         let packet = self.begin_packet(now, PathKind::Datagram, buffer);
 
         let is_challenge = self.is_challenge_due(now);
@@ -202,7 +206,7 @@ impl Session {
         }
         self.sender.take_message_segment(PathKind::Datagram, max_length).or_else(|| {
             let segment = self.sender.take_stream_segment(PathKind::Datagram, max_length)?;
-            self.stream_quota = self.stream_quota.saturating_sub(segment.bytes.len());
+            self.stream_quota = self.stream_quota.saturating_sub(segment.bytes.len() as u16);
             Some(segment)
         })
     }
