@@ -195,7 +195,7 @@ where
     F: Future<Output = Result<()>> + 'static,
 {
     let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
+    configure_tcp(&socket)?;
     socket.bind((network.bind_ip, 0).into())?;
     let listener = socket.listen(LISTEN_BACKLOG)?;
     let address = network.translate_address(listener.local_addr()?);
@@ -210,7 +210,7 @@ where
 
 async fn connect_tcp(address: SocketAddr) -> Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
+    configure_tcp(&stream)?;
     Ok(stream)
 }
 
@@ -223,4 +223,11 @@ async fn transfer_chunks(byte_count: u64, transfer: impl AsyncFn(u64) -> Result<
         .map(Ok)
         .try_for_each_concurrent(CHUNKS_IN_FLIGHT, &check_transfer)
         .await
+}
+
+/// Sets the options that Tercet uses. They speed up every system's bulk transfers.
+fn configure_tcp(socket: &impl std::os::fd::AsFd) -> std::io::Result<()> {
+    let socket = socket2::SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(64 * 1024)
 }
