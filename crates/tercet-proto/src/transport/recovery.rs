@@ -17,6 +17,7 @@ const MIN_WINDOW_BYTES: usize = 2_400;
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 /// A longer sample measures a pause of the peer, not the path.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
+const RESTART_RATIO: u32 = 8;
 
 /// All values are in microseconds.
 #[derive(Default)]
@@ -33,13 +34,16 @@ impl RoundTripEstimator {
             return;
         }
         let sample = (sample.as_micros() as u32).max(1);
-        *self = match self.smoothed {
-            0 => Self { smoothed: sample, minimum: sample, variation: sample / 2 },
-            smoothed => Self {
-                smoothed: (smoothed * 7 + sample) / 8,
-                minimum: self.minimum.min(sample),
-                variation: (self.variation * 3 + smoothed.abs_diff(sample)) / 4,
-            },
+        let minimum = if self.smoothed == 0 { sample } else { self.minimum.min(sample) };
+        // A far lower sample shows that the earlier ones measured a busy peer. A sparse session would keep them for minutes.
+        *self = if self.smoothed == 0 || sample < self.smoothed / RESTART_RATIO {
+            Self { smoothed: sample, minimum, variation: sample / 2 }
+        } else {
+            Self {
+                smoothed: (self.smoothed * 7 + sample) / 8,
+                minimum,
+                variation: (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4,
+            }
         };
     }
 
