@@ -38,7 +38,7 @@ pub struct Measurement {
     pub wall_time: Duration,
     /// CPU time of the host, user and kernel.
     pub cpu_time: Duration,
-    /// Growth of the host's resident memory since before its first peer.
+    /// Growth of the host's resident memory during the load.
     pub memory_growth_bytes: u64,
     pub report: Report,
     pub resident_report: Report,
@@ -74,13 +74,13 @@ impl Trial {
         }
         let mut host = Child::spawn(Role::Host(self.host.into()), host_cores)?;
         let target: Target = host.receive()?;
-        let initial_memory_bytes = host.read_resident_bytes()?;
         let mut residents = match &self.resident_load {
             Some(load) => start_generators(load, &target, free_cores.by_ref().take(1).collect())?,
             None => Vec::new(),
         };
         let mut generators = start_generators(&self.load, &target, free_cores.take(generator_count).collect())?;
 
+        let initial_memory_bytes = host.read_resident_bytes()?;
         let (start_time, start_cpu_time) = (Instant::now(), host.read_cpu_time()?);
         residents.iter_mut().chain(&mut generators).try_for_each(|generator| generator.send(&()))?;
         let report = collect_reports(&mut generators)?;
