@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::join_all};
 use rand::Rng;
 use tokio::task::JoinHandle;
 use tokio_util::{either::Either, task::TaskTracker};
@@ -39,13 +39,25 @@ impl OperationGroup {
 
     /// Runs `operation`, which returns whether it succeeded. A failure closes the group.
     pub fn spawn(self: &Arc<Self>, operation: impl Future<Output = bool> + Send + 'static) -> JoinHandle<()> {
-        let group = self.clone();
-        self.driver.spawn(self.operations.track_future(operation.map(move |is_success| {
+        self.spawn_all([operation])
+    }
+
+    /// Like [`Self::spawn`], with one task for all `operations`.
+    pub fn spawn_all(
+        self: &Arc<Self>,
+        operations: impl IntoIterator<Item: Future<Output = bool> + Send + 'static>,
+    ) -> JoinHandle<()> {
+        let operations = join_all(operations.into_iter().map(|operation| self.clone().record_failure(operation)));
+        self.driver.spawn(self.operations.track_future(operations.map(drop)))
+    }
+
+    fn record_failure(self: Arc<Self>, operation: impl Future<Output = bool>) -> impl Future<Output = ()> {
+        operation.map(move |is_success| {
             if !is_success {
-                group.has_failed.store(true, Ordering::Relaxed);
-                group.close();
+                self.has_failed.store(true, Ordering::Relaxed);
+                self.close();
             }
-        })))
+        })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -91,11 +103,10 @@ impl ScoredReference {
     pub fn start_burst(&self, scheduled: Duration, call_count: u32, rng: &mut impl Rng) {
         let (meter, calls) = (self.group.driver.meter(), &self.group.driver.workload().calls);
         let burst = meter.start_burst(self.token, scheduled, call_count);
-        for _ in 0..call_count {
+        self.group.spawn_all((0..call_count).map(|_| {
             let shape = CallShape::draw(calls, rng);
-            let call = self.recorded.query(shape);
-            self.group.spawn(call.inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success)));
-        }
+            self.recorded.query(shape).inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success))
+        }));
     }
 
     /// Starts an upload or a download.

@@ -23,6 +23,7 @@ mod message;
 mod peer;
 mod quota;
 mod session;
+mod spare;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -40,10 +41,10 @@ use self::host::publication::Publication;
 use self::host::queue::{Object, Queue};
 use self::host::request::{QueuedCall, RunningCall};
 use self::host::rights::{RevocationIndex, RevokerName};
-use self::host::spare::SpareBuffers;
 use self::ids::QueueId;
 use self::peer::{Peer, Peers};
 use self::quota::Quotas;
+use self::spare::SpareBuffers;
 use self::stream::Stream;
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::crypto::Tag;
@@ -75,6 +76,10 @@ pub struct Endpoint {
 
     references: SlotMap<ReferenceId, Reference>,
     calls: SlotMap<CallId, Call>,
+    /// New calls. Their timers are armed after their packets are sent, and after any change of their timeouts.
+    unarmed_calls: Vec<CallId>,
+    spare_unsent_calls: SpareBuffers<CallId>,
+    spare_sent_calls: SpareBuffers<(u64, CallId)>,
     unsent_call_bytes: usize,
     revokers: BTreeMap<RevokerId, Revoker>,
     revoker_count: u64,
@@ -153,6 +158,9 @@ impl Endpoint {
             streams: SlotMap::default(),
             references: SlotMap::default(),
             calls: SlotMap::default(),
+            unarmed_calls: Vec::new(),
+            spare_unsent_calls: SpareBuffers::new(),
+            spare_sent_calls: SpareBuffers::new(),
             unsent_call_bytes: 0,
             revokers: BTreeMap::new(),
             revoker_count: 0,
@@ -208,6 +216,7 @@ impl Endpoint {
     /// Returns when to call [`Endpoint::handle_timeout`] and poll again. It is the current time if a
     /// poll has left work for an earlier one.
     pub fn poll_timeout(&mut self) -> Option<Time> {
+        self.arm_new_call_timers();
         if self.transport.has_work() || self.tasks.len() + self.scheduled_peers.len() + self.events.len() > 0 {
             return Some(self.now());
         }
@@ -216,6 +225,7 @@ impl Endpoint {
 
     /// Handles the timers that are due. After a stall, read the sockets first.
     pub fn handle_timeout(&mut self) {
+        self.arm_new_call_timers();
         self.run_tasks();
         while let Some(key) = self.timers.pop_expired(self.now()) {
             match key {

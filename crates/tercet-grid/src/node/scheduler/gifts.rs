@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use futures_util::future::join_all;
 use itertools::Itertools;
 use rand::rngs::SmallRng;
 use tercet::{Grant, Remote, Revoker};
@@ -49,13 +50,14 @@ impl Scheduler {
         mut revocations: Option<&mut Vec<Revocation>>,
     ) -> Vec<Gift> {
         let (driver, mut gifts) = (self.driver, Vec::with_capacity(part.len()));
+        let mut giver_calls = Vec::new();
         for &PlannedGift { handoff, ref connection, is_output } in part {
             let reference = match handoff.object_index {
                 Some(index) => connection.objects[&index].clone(),
                 None => create_fresh_object(driver, connection),
             };
             for _ in 0..handoff.giver_call_count {
-                driver.spawn(reference.query_unscored(CallShape::draw(&driver.workload().calls, rng)));
+                giver_calls.push(reference.query_unscored(CallShape::draw(&driver.workload().calls, rng)));
             }
             let hops = self.draw_chain(assignment, &reference, rng);
             let gift = reference.give(worker.name);
@@ -66,6 +68,9 @@ impl Scheduler {
                 revocations.push(Revocation { gift: gift.id, revoker, reference: Arc::downgrade(&reference) });
             }
             gifts.push(Gift { capability: Capability::Reference(remote), is_used: handoff.is_used, hops, ..gift });
+        }
+        if !giver_calls.is_empty() {
+            driver.spawn(join_all(giver_calls));
         }
         gifts
     }

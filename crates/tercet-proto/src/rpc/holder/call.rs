@@ -86,10 +86,10 @@ impl Endpoint {
             handle_count: 2,
         });
         reference.call_count += 1;
-        reference.unsent_calls.push_back(id);
+        self.spare_unsent_calls.supply(&mut reference.unsent_calls).push_back(id);
         reference.unsent_bytes += charge;
         self.unsent_call_bytes += charge;
-        self.arm_call_timer(id);
+        self.unarmed_calls.push(id);
         self.schedule_reference(target);
         Ok((id, promise))
     }
@@ -112,7 +112,7 @@ impl Endpoint {
         };
         call.timeout = timeout;
         call.streams.clone().into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
-        self.arm_call_timer(id);
+        self.unarmed_calls.push(id);
         if let Some((session, call)) = self.find_sent_call(id) {
             self.calls[id].has_late_timeout = true;
             self.send_frame(session, &Frame::SetTimeout { call, timeout });
@@ -133,6 +133,14 @@ impl Endpoint {
         }
         Limit::BufferedBytes.check(self.unsent_call_bytes + charge, self.config.max_buffered_bytes)?;
         Ok(charge)
+    }
+
+    pub(in crate::rpc) fn arm_new_call_timers(&mut self) {
+        while let Some(id) = self.unarmed_calls.pop() {
+            if self.calls.get(id).is_some_and(|call| !call.is_reported) {
+                self.arm_call_timer(id);
+            }
+        }
     }
 
     pub(super) fn arm_call_timer(&mut self, id: CallId) {
@@ -177,7 +185,7 @@ impl Endpoint {
         let CallContent { method, trace, mut message } = content.expect("an unsent call has its content");
         let elapsed = now - call.progress_at;
         call.is_replayable = self.transport.is_before_first_message(session);
-        reference.sent_calls.push_back((position, id));
+        self.spare_sent_calls.supply(&mut reference.sent_calls).push_back((position, id));
         reference.sent_bytes += charge;
         self.peers[session].held.call_bytes += charge;
         self.schedule_peer(session);

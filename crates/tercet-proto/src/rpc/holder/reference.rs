@@ -289,8 +289,8 @@ impl Endpoint {
             self.references.remove(id);
         } else {
             // A giver holds many references that it rarely calls.
-            self.references[id].unsent_calls.shrink_to_fit();
-            self.references[id].sent_calls.shrink_to_fit();
+            self.spare_unsent_calls.reclaim(&mut self.references[id].unsent_calls);
+            self.spare_sent_calls.reclaim(&mut self.references[id].sent_calls);
         }
     }
 }

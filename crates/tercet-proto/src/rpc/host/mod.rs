@@ -8,4 +8,3 @@ mod redemption;
 mod reply;
 pub(super) mod request;
 pub(super) mod rights;
-pub(super) mod spare;

@@ -146,7 +146,7 @@ impl Transport {
         let queue_delay = self.admission.estimate_delay();
         match source.connection {
             Some(connection) if is_queued => self.pool.mark_invited(connection),
-            None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 => {}
+            None if is_queued && queue_delay < INITIAL_TIMEOUT => {}
             _ => {
                 let delay = (queue_delay + INITIAL_TIMEOUT).min(Duration::from_secs(2));
                 let tag = super::compute_retry_tag(&key, remote_session, delay);

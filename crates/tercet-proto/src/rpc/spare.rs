@@ -1,4 +1,4 @@
-//! Buffers of idle queues, kept for the next queue that receives a call.
+//! Buffers of idle references and queues, kept for the next one that has a call.
 
 use std::collections::VecDeque;
 
@@ -6,7 +6,7 @@ const MAX_BUFFER_COUNT: usize = 64;
 const MAX_BUFFER_CAPACITY: usize = 128;
 
 /// A reused buffer does not grow again for each batch of calls, and is usually still in the CPU's cache.
-pub(in crate::rpc) struct SpareBuffers<T>(Vec<VecDeque<T>>);
+pub(super) struct SpareBuffers<T>(Vec<VecDeque<T>>);
 
 impl<T> SpareBuffers<T> {
     pub fn new() -> Self {
