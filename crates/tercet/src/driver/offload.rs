@@ -16,7 +16,7 @@ use super::udp::BatchSocket;
 /// Waking a thread costs about as much as one job, and starting one as much as four.
 const JOBS_PER_THREAD: usize = 4;
 /// The backlog beyond this stays in the endpoint, which orders it fairly.
-const MAX_JOBS_PER_THREAD: usize = 12;
+const MAX_JOBS_PER_THREAD: usize = 16;
 
 pub(super) enum Job {
     Send(SendQueue),
