@@ -94,3 +94,11 @@ fn probes_measure_their_metrics() {
     assert!(run.get_metric("scheduler_volume_extra_bytes") < 4096.0);
     assert!(run.get_metric("bulk_vs_plain_tcp") > 0.0 && run.get_metric("beside_bulk_call_p99") > 0.0);
 }
+
+#[test]
+fn wide_jobs_arrive_whole() {
+    let run = Run::execute(&["jobs.refs={ fixed = 50 }", "scale.one_machine.handoffs_per_min=10000"]);
+    let gift_count = run.list_events("give").count();
+    assert!(gift_count > 0 && gift_count.is_multiple_of(50), "gift_count={gift_count}");
+    assert_eq!(run.list_events("settle").filter(|event| event["outcome"] == "confirmed").count(), gift_count);
+}

@@ -58,6 +58,9 @@ pub enum StartError {
     /// The node listens on all interfaces, and they could not be listed.
     #[error("cannot list the network interfaces; set an address with `advertise`: {0}")]
     ListInterfaces(io::Error),
+    /// The thread or the runtime of [`NodeBuilder::start_on_thread`] could not be created.
+    #[error("cannot start the node's thread: {0}")]
+    Thread(io::Error),
 }
 
 impl NodeBuilder {
@@ -121,6 +124,25 @@ impl NodeBuilder {
             spawn_metrics_task(&node, interval);
         }
         Ok(node)
+    }
+
+    /// Starts the node on a new thread with a single-threaded runtime, which ends when the node has shut down.
+    ///
+    /// One node serves small calls on about one core. A host that needs more starts one node for each core, and divides
+    /// its objects among them; see `examples/partitioned_host.rs`. Handlers, and tasks that they spawn, run on the thread.
+    pub async fn start_on_thread(self) -> Result<Node, StartError> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let run_thread = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Err(error) => _ = sender.send(Err(StartError::Thread(error))),
+            Ok(runtime) => {
+                let result = runtime.block_on(self.start());
+                let stopped = result.as_ref().ok().map(|node| node.shared().stopped.clone());
+                _ = sender.send(result);
+                stopped.inspect(|stopped| runtime.block_on(stopped.cancelled()));
+            }
+        };
+        std::thread::Builder::new().name("tercet-node".into()).spawn(run_thread).map_err(StartError::Thread)?;
+        receiver.await.map_err(|error| StartError::Thread(io::Error::other(error)))?
     }
 
     fn validate(&self) -> Result<(), ConfigError> {

@@ -6,7 +6,7 @@ use anyhow::{Error, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Certificate, Config, Context, Node, Remote, Uri};
+use tercet::{ByteStream, Certificate, Config, Context, Node, NodeBuilder, Remote, Uri};
 use tokio::sync::OnceCell;
 
 use super::{Client, Host, Layout, Network, Operation, SMALL_CALL_BYTES, System};
@@ -63,21 +63,22 @@ pub async fn start_host(host: &Host) -> Result<TercetTarget> {
     let uris = match host.layout {
         Layout::OneNode => vec![start_node().await?],
         Layout::Shards(count) => try_join_all((0..count).map(|_| start_node())).await?,
-        Layout::Partitions(count) => try_join_all((0..count).map(|_| start_on_new_thread(start_node()))).await?,
+        Layout::Partitions(count) => try_join_all((0..count).map(|_| start_partition(host))).await?,
     };
     let uris = uris.iter().map(Uri::expose).collect();
     Ok(TercetTarget { uris, layout: host.layout, lease_duration: host.config.lease_duration })
 }
 
-async fn start_on_new_thread(start_node: impl Future<Output = Result<Uri>> + Send + 'static) -> Result<Uri> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let task = runtime.spawn(start_node);
-    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-    task.await?
+async fn start_partition(host: &Host) -> Result<Uri> {
+    publish_service(create_builder(host.network, host.config.clone())?.start_on_thread().await?)
 }
 
 /// Starts a node that serves until the runtime ends, and returns the URI of its `Bench` object.
 async fn start_service(network: Network, config: Config) -> Result<Uri> {
+    publish_service(create_builder(network, config)?.start().await?)
+}
+
+fn create_builder(network: Network, config: Config) -> Result<NodeBuilder> {
     let mut builder = Node::builder().config(config);
     let mut address = SocketAddr::from((network.bind_ip, 0));
     if network.advertised_ip != network.bind_ip {
@@ -85,7 +86,10 @@ async fn start_service(network: Network, config: Config) -> Result<Uri> {
         address = std::net::TcpListener::bind(address)?.local_addr()?;
         builder = builder.advertise(network.translate_address(address).into());
     }
-    let node = builder.listen(address).start().await?;
+    Ok(builder.listen(address))
+}
+
+fn publish_service(node: Node) -> Result<Uri> {
     let uri = node.publish("bench", &BenchRef::new(&node, Service))?;
     std::mem::forget(node);
     Ok(uri)

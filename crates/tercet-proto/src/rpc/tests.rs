@@ -326,3 +326,18 @@ fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
         assert!(network.endpoints[CALLEE].poll_io_event().is_some());
     }
 }
+
+#[test]
+fn charge_stream_bytes_before_the_next_poll() {
+    let mut network = Network::new(&Config::default());
+    let target = network.obtain_reference(CALLER, CALLEE);
+    let (stream, mut call) = (network.endpoints[CALLER].create_stream(), OutgoingCall::default());
+    call.message.streams.push(stream);
+    network.endpoints[CALLER].start_call(target, call).unwrap();
+    network.run_for(Duration::ZERO);
+
+    let caller = &mut network.endpoints[CALLER];
+    let before = caller.statistics().buffered_bytes;
+    assert_eq!(caller.write_stream(stream, &mut vec![0; 60_000].into()), Poll::Ready(Ok(())));
+    assert_eq!(caller.statistics().buffered_bytes - before, 60_000);
+}

@@ -1,4 +1,4 @@
-//! Handlers and handshakes on a multi-threaded runtime.
+//! Handlers and handshakes on several threads.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -6,8 +6,9 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Deserializer};
-use tercet::Remote;
+use tercet::{Config, Remote};
 use tokio::task::block_in_place;
 
 use crate::support::*;
@@ -119,5 +120,46 @@ async fn revocation_does_not_wait_for_the_backlog_of_other_references() -> Resul
 
     revoker.revoke().await?;
     assert!(call_count.load(SeqCst) < CALLS_PER_REFERENCE, "{call_count:?} calls ran first");
+    Ok(())
+}
+
+/// A burst of handshakes and sends completes with threads, without them, and while the blocking pool is full.
+#[test]
+fn offloaded_jobs_do_not_depend_on_the_blocking_pool() -> Result<()> {
+    for (max_offload_threads, blocking_thread_count) in [(7, 64), (7, 1), (0, 1)] {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .max_blocking_threads(blocking_thread_count)
+            .build()?;
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        runtime.block_on(async {
+            let client = start_node_with(Config { max_offload_threads, ..create_config() }).await;
+            let hosts = join_all((0..60).map(|_| start_node())).await;
+            let uris: Vec<_> = hosts.iter().map(publish_server).collect();
+            let services: Vec<ServiceRef> = try_join_all(uris.iter().map(|uri| client.connect(uri))).await?;
+            for length in 1..=3 {
+                assert_eq!(try_join_all(services.iter().map(|service| service.append(0))).await?, [length; 60]);
+            }
+            client.shutdown().await;
+            std::net::UdpSocket::bind(client.local_address().unwrap())?;
+            wait_until(|| hosts.iter().all(|host| host.peers().is_empty())).await;
+            anyhow::Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn node_on_its_own_thread_reports_errors_and_frees_its_port() -> Result<()> {
+    let (host, client) =
+        (create_builder().listen(([127, 0, 0, 1], 0).into()).start_on_thread().await?, start_node().await);
+    let address = host.local_address().unwrap();
+    assert_contains(create_builder().listen(address).start_on_thread().await.unwrap_err(), "cannot bind");
+    let service: ServiceRef = client.connect(&publish_server(&host)).await?;
+    assert_eq!(service.append(7).await?, 1);
+    drop(host);
+    service.closed().await;
+    wait_until(|| std::net::UdpSocket::bind(address).is_ok()).await;
     Ok(())
 }

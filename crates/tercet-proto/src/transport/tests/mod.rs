@@ -1,5 +1,8 @@
 //! Tests that need a session's keys or its exact packets.
 
+mod deferral;
+mod jobs;
+
 use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, Timestamp};
 use super::record::RecordPacket;
 use super::*;
@@ -260,4 +263,26 @@ fn unblock_datagrams_only_for_an_acknowledgement_in_a_datagram() {
         session.handle_frames(&mut transport.context, path, true, &plaintext, None).unwrap();
         assert_eq!(session.datagram.is_blocked, path == PathKind::Connection);
     }
+}
+
+#[test]
+fn forget_round_trips_that_measured_a_busy_peer() {
+    let mut estimator = recovery::RoundTripEstimator::default();
+    for (sample_us, expected_us) in [(320_000, 320_000), (160_000, 300_000), (200, 200)] {
+        estimator.add_sample(Duration::from_micros(sample_us));
+        assert_eq!(estimator.get_smoothed(), Duration::from_micros(expected_us));
+    }
+}
+
+#[test]
+fn send_a_prioritized_session_first() {
+    let [mut giver, mut shard, mut worker] = [1, 2, 3].map(create_transport);
+    let [(shard_id, _), (worker_id, id_at_worker)] =
+        [&mut shard, &mut worker].map(|host| establish_session(&mut giver, host));
+    for id in [shard_id, worker_id] {
+        giver.write_message(id, |output| output.extend(b"call"));
+    }
+    giver.prioritize_session(worker_id);
+    worker.handle_datagram(ADDRESS, &mut take_datagram(&mut giver));
+    assert_eq!(list_deliveries(&mut worker), [id_at_worker]);
 }
