@@ -27,6 +27,12 @@ run_steps() {
     run_workload peak warmup_s=10 "duration_s=$at_s" 'probe=[]' 'pass={}' "step=[$steps]"
 }
 
+# run_death TARGET: the peak workload, in which one node of TARGET is killed and restarts 5 s later.
+run_death() {
+    run_workload peak duration_s=20 'probe=[]' 'pass={}' \
+        "fault=[{at_s=2, kind=\"kill_restart\", target=\"$1\", share=0.001, length_s=5}]"
+}
+
 # run_giver_fault FAULTS: a grid of 244 nodes, with long-lived objects only, under faults of the schedulers.
 run_giver_fault() {
     run_workload smoke $scale.workers=200 $scale.shards=40 $scale.schedulers=4 $scale.handoffs_per_min=6000 \
@@ -45,6 +51,12 @@ case $experiment in
         exec unshare --net --map-root-user sh -c 'ip link set lo up && nft "$0" && exec "$@"' \
             "$rule" "$0" "${experiment%-loss}" "${extra_arguments[@]}"
         ;;
+    peak-burst)
+        # The largest factors of a burst, sustained.
+        run_workload peak duration_s=10 'probe=[]' 'pass={}' 'step=[{at_s=0, handoff_factor=6, call_factor=1.4}]'
+        ;;
+    peak-shard-death) run_death hottest_shards ;;
+    peak-scheduler-death) run_death schedulers ;;
     stampede-instant) run_workload stampede stampede.0.window_ms=0 'pass={stampede_success=1}' ;;
     stampede-large)
         run_workload stampede $scale.workers=19850 stampede.0.recipients=19800 'pass={stampede_success=1}'

@@ -76,6 +76,9 @@ pub struct Config {
     pub max_sessions_per_peer: usize,
     /// Most handshakes that wait for the CPU; further ones get a retry delay. Default: 8,192.
     pub max_queued_handshakes: usize,
+    /// Ephemeral keys that the node computes ahead, at about 250 bytes each. Each shortens one handshake by about
+    /// 10 µs, so a host that expects stampedes raises it. Default: 32.
+    pub spare_key_count: usize,
     /// Largest receive window of a stream, which bounds its bytes per round trip. Default: 16 MiB.
     pub max_stream_window_bytes: usize,
     /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
@@ -155,6 +158,7 @@ impl Default for Config {
             max_sessions: 65_536,
             max_sessions_per_peer: 64,
             max_queued_handshakes: 8192,
+            spare_key_count: 32,
             max_stream_window_bytes: 16 * MIB,
             max_wormhole_bytes: KIB,
             max_datagram_bytes: 1400,
@@ -194,6 +198,7 @@ impl Config {
         check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
         check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
         check!(max_spin_duration in Duration::ZERO..=Duration::from_millis(10));
+        check!(spare_key_count in 0..=MIB);
         check!(max_offload_threads in 0..=256);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);

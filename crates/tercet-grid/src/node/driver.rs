@@ -32,6 +32,8 @@ use crate::{
 
 /// `Config::max_connections` of shards and schedulers.
 const SERVER_MAX_CONNECTIONS: usize = 4096;
+/// `Config::spare_key_count` of shards, any of which can be stampeded.
+const SHARD_SPARE_KEY_COUNT: usize = 4096;
 /// The time that the node gets to transmit a gift before `kill_giver` ends the process.
 const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 
@@ -57,7 +59,10 @@ impl Driver {
         let defaults = Config { max_offload_threads: count_offload_threads(plan), ..Config::default() };
         let config = plan.workload.override_config(match plan.get_role(process.index) {
             Role::Worker => defaults,
-            Role::Shard | Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..defaults },
+            Role::Shard => {
+                Config { max_connections: SERVER_MAX_CONNECTIONS, spare_key_count: SHARD_SPARE_KEY_COUNT, ..defaults }
+            }
+            Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..defaults },
         })?;
         let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
         let name = NodeName { identity: process.index, incarnation: process.generation };

@@ -69,7 +69,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         timer_deadline: None,
         expired_deadline: None,
         slice_end: Time::ZERO,
-        spare_keys_at: Time::ZERO,
+        spare_keys_at: Time::ZERO + SPARE_KEY_DELAY,
         spin_budget: SpinBudget::new(shared.settings.config.max_spin_duration),
         shared,
     };

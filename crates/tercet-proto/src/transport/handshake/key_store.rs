@@ -9,9 +9,6 @@ use crate::transport::{Context, Transport};
 use crate::{NodeId, NodeKey};
 
 const MAX_PRE_SHARED_KEYS: usize = 14_000;
-/// A node with more peers can expect larger bursts of handshakes. A key takes about 250 bytes.
-const SPARE_KEYS_PER_ACCEPTED_SESSION: usize = 64;
-const MAX_SPARE_KEYS: usize = 4096;
 
 #[derive(Default)]
 pub(in crate::transport) struct KeyStore {
@@ -19,7 +16,6 @@ pub(in crate::transport) struct KeyStore {
     pre_shared_keys: HashMap<NodeId, Secret>,
     /// Unused ephemeral keys.
     spare_keys: Vec<Arc<KeyPair>>,
-    target_spare_count: usize,
 }
 
 impl KeyStore {
@@ -28,10 +24,6 @@ impl KeyStore {
             self.pre_shared_keys.clear();
         }
         self.pre_shared_keys.insert(peer, key);
-    }
-
-    pub(super) fn record_accepted_session(&mut self) {
-        self.target_spare_count = MAX_SPARE_KEYS.min(self.target_spare_count + SPARE_KEYS_PER_ACCEPTED_SESSION);
     }
 }
 
@@ -77,7 +69,10 @@ impl KeyMaterial {
 
 impl Transport {
     pub fn needs_spare_keys(&self) -> bool {
-        self.context.key_store.spare_keys.len() < self.context.key_store.target_spare_count
+        let Context { key_store, config, addresses, .. } = &self.context;
+        // A client of a single host is unlikely to need another key.
+        let expects_handshakes = !addresses.is_empty() || key_store.pre_shared_keys.len() > 1;
+        expects_handshakes && key_store.spare_keys.len() < config.spare_key_count
     }
 
     pub fn compute_spare_key(&mut self) {

@@ -194,7 +194,6 @@ impl Transport {
         };
         let (context, source, node_id) = (&mut self.context, attempt.source, attempt.initiator);
         context.key_store.insert_pre_shared_key(node_id, pre_shared_key);
-        context.key_store.record_accepted_session();
 
         // The responder dials only the IP address from which the session came.
         let dial_address = remote.addresses.first().map(|address| match address {
