@@ -177,8 +177,10 @@ impl Process {
         while self.handshakes.len() < MAX_RUNNING_HANDSHAKES
             && let Some(job) = self.endpoint().poll_handshake()
         {
-            let end =
-                world.timeline.now + Duration::from_micros(world.random.choose_item([0, 150, 150, 2_000, 120_000]));
+            // The shortest `handoff_timeout` covers a stall in only one of a handshake's three jobs.
+            let may_stall = job.is_incoming() || world.scenario.timeouts().handoff_timeout >= Duration::from_secs(1);
+            let duration_us = world.random.choose_item([0, 150, 150, 2_000, if may_stall { 120_000 } else { 0 }]);
+            let end = world.timeline.now + Duration::from_micros(duration_us);
             self.handshakes.push((end, job.run()));
             world.timeline.schedule_event(end, Event::WakeNode(self.node));
         }

@@ -28,6 +28,11 @@ enum Output {
 }
 
 impl HandshakeJob {
+    /// Whether the job answers another node's first message.
+    pub fn is_incoming(&self) -> bool {
+        matches!(self.0, Job::Response(_))
+    }
+
     /// Performs the step.
     pub fn run(self) -> HandshakeOutput {
         HandshakeOutput(match self.0 {
