@@ -24,9 +24,9 @@ const MAX_SEND_BYTES: usize = 65_000;
 /// The most sends between two reads of the socket.
 const MAX_SENDS_PER_BATCH: usize = 64;
 /// Sends that take less time in total are not offloaded.
-const MIN_OFFLOADED_SEND_TIME: Duration = Duration::from_micros(200);
+const MIN_OFFLOADED_SEND_TIME: Duration = Duration::from_micros(120);
 /// The sends of one offloaded job take about this long.
-const SEND_JOB_TIME: Duration = Duration::from_micros(40);
+const SEND_JOB_TIME: Duration = Duration::from_micros(30);
 
 thread_local! {
     /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
@@ -103,25 +103,31 @@ impl DatagramSocket {
         state.is_dirty |= transmits.len() == MAX_SENDS_PER_BATCH;
         drop(state);
 
-        if self.unsent.transmits.len() < 2 || !self.offload.has_threads() {
+        if !self.offload.has_threads() || (self.unsent.transmits.len() < 2 && !self.offload.is_active()) {
             return self.unsent.flush(&self.udp);
         }
         let jobs = self.split_off_jobs();
         let (start, send_count) = (Instant::now(), self.unsent.transmits.len() as u32);
         self.unsent.flush(&self.udp);
-        self.mean_send_time = (self.mean_send_time + start.elapsed() / send_count) / 2;
+        if let Some(send_time) = start.elapsed().checked_div(send_count) {
+            self.mean_send_time = (self.mean_send_time + send_time) / 2;
+        }
         if !jobs.is_empty() {
             self.offload.submit(jobs.into_iter().map(Job::Send));
         }
     }
 
-    /// Takes the sends that are worth offloading. The first one, which can be urgent, does not wait for a thread.
+    /// Takes the sends that are worth offloading. The first one, which can be urgent, does not wait for a thread to wake.
     fn split_off_jobs(&mut self) -> Vec<SendQueue> {
-        let min_time = if self.offload.is_active() { SEND_JOB_TIME } else { MIN_OFFLOADED_SEND_TIME };
+        let (min_time, kept_count) = match self.offload.is_active() {
+            true if self.offload.is_polled() => (Duration::ZERO, 0),
+            true => (SEND_JOB_TIME, 1),
+            false => (MIN_OFFLOADED_SEND_TIME, 1),
+        };
         if self.mean_send_time * (self.unsent.transmits.len() as u32) < min_time || self.offload.get_capacity().0 == 0 {
             return Vec::new();
         }
-        self.unsent.split_off_chunks(1, (SEND_JOB_TIME.div_duration_f32(self.mean_send_time) as usize).max(1))
+        self.unsent.split_off_chunks(kept_count, (SEND_JOB_TIME.div_duration_f32(self.mean_send_time) as usize).max(1))
     }
 }
 
