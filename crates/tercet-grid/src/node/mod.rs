@@ -3,8 +3,8 @@
 //! A [`scheduler`] follows its [`schedule`] and gives references to the objects of a [`shard`] to a [`worker`]. Every
 //! operation on such a reference goes through [`reference`], which records the history and checks the replies.
 //!
-//! A process has one thread. An event and the action that it records are therefore in the same order whenever no
-//! `await` separates them.
+//! A process's tasks share one thread. An event and the action that it records are therefore in the same order
+//! whenever no `await` separates them.
 
 mod artifact;
 mod behavior;

@@ -19,7 +19,8 @@ use crate::{
 /// Calls the object of an onward gift, continues its chain, and waits until the chain has ended.
 pub async fn accept_gift(driver: &'static Driver, class: Class, gift: Gift, hold_time: Duration) {
     let group = OperationGroup::new(driver, class);
-    let reference = ScoredReference::receive(&group, &gift);
+    let (reference, handoff) = ScoredReference::receive(&group, &gift);
+    group.spawn(handoff);
     drop(gift.capability);
     group.spawn(reference.recorded.query_unscored(CallShape::default()));
     start_chain(reference.clone(), gift.hops);

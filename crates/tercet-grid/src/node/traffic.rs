@@ -91,12 +91,11 @@ impl ScoredReference {
         Self { recorded, group: group.clone(), givers, token: group.driver.meter().start_reference(start) }
     }
 
-    /// Takes the reference in `gift`, and measures its handoff.
-    pub fn receive(group: &Arc<OperationGroup>, gift: &Gift) -> Arc<Self> {
+    /// Takes the reference in `gift`. Also returns the operation that measures its handoff, which `group` must run.
+    pub fn receive(group: &Arc<OperationGroup>, gift: &Gift) -> (Arc<Self>, impl Future<Output = bool> + use<>) {
         let reference = Self::new(group, RecordedReference::receive(group.driver, gift).into(), gift.givers.clone());
         let (handoff, token, meter) = (reference.recorded.settle(gift.id), reference.token, group.driver.meter());
-        group.spawn(handoff.inspect(move |&is_confirmed| meter.settle_reference(token, is_confirmed)));
-        Arc::new(reference)
+        (Arc::new(reference), handoff.inspect(move |&is_confirmed| meter.settle_reference(token, is_confirmed)))
     }
 
     /// Sends `call_count` small calls back to back. Their latency counts from `scheduled`.

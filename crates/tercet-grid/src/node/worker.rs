@@ -144,24 +144,24 @@ impl RunningJob {
 
     /// Takes `gifts`, and returns a future of the times of their first results.
     fn receive_gifts(&mut self, gifts: Vec<Gift>) -> oneshot::Receiver<Vec<Option<Duration>>> {
-        let first_calls = join_all(gifts.into_iter().filter_map(|gift| self.receive_gift(gift)));
+        let (mut handoffs, mut first_calls) = (Vec::with_capacity(gifts.len()), Vec::with_capacity(gifts.len()));
+        for gift in gifts {
+            let (reference, handoff) = ScoredReference::receive(&self.group, &gift);
+            handoffs.push(handoff);
+            first_calls.extend(gift.is_used.then(|| self.make_first_call(&reference)));
+            regift::start_chain(reference.clone(), gift.hops);
+            if gift.is_used { &mut self.used_references } else { &mut self.unused_references }.push(reference);
+        }
+        self.group.spawn_all(handoffs);
         let (sender, receiver) = oneshot::channel();
-        self.group.spawn(first_calls.map(|times| {
+        self.group.spawn(join_all(first_calls).map(|times| {
             let is_success = !times.contains(&None);
             sender.send(times).is_ok() && is_success
         }));
         receiver
     }
 
-    /// Takes `gift`. If the job uses it, makes the first call, and returns a future of the time of its result.
-    fn receive_gift(&mut self, gift: Gift) -> Option<impl Future<Output = Option<Duration>> + use<>> {
-        let reference = ScoredReference::receive(&self.group, &gift);
-        let first_call = gift.is_used.then(|| self.make_first_call(&reference));
-        regift::start_chain(reference.clone(), gift.hops);
-        if gift.is_used { &mut self.used_references } else { &mut self.unused_references }.push(reference);
-        first_call
-    }
-
+    /// Returns a future of the time of the result.
     fn make_first_call(&mut self, reference: &Arc<ScoredReference>) -> impl Future<Output = Option<Duration>> + use<> {
         let driver = self.worker.driver;
         let shape = CallShape::draw(&driver.workload().calls, &mut self.rng);

@@ -12,6 +12,7 @@ mod offload;
 mod request;
 mod resolver;
 mod send_queue;
+mod spare_keys;
 mod spin;
 mod udp;
 
@@ -34,6 +35,7 @@ use self::datagram::DatagramSocket;
 use self::dispatch::Dispatcher;
 pub(crate) use self::listener::Sockets;
 use self::offload::Job;
+use self::spare_keys::SpareKeySchedule;
 use self::spin::SpinBudget;
 use crate::Node;
 use crate::shared::{Phase, Shared, State};
@@ -49,11 +51,6 @@ const MAX_BATCHES_AFTER_STALL: usize = 256;
 /// Established sessions are served before handshakes, but a flood of datagrams must not starve those.
 const MAX_BATCHES_BETWEEN_JOBS: usize = 8;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
-/// Spare keys are computed only this long after the last handshake, so that they never compete with a burst.
-const SPARE_KEY_DELAY: Duration = Duration::from_millis(50);
-/// A batch takes about 0.1 ms, so a refill uses a twentieth of a core.
-const SPARE_KEY_BATCH_SIZE: usize = 12;
-const SPARE_KEY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Starts the tasks of `node`.
 pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
@@ -69,7 +66,7 @@ pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
         timer_deadline: None,
         expired_deadline: None,
         slice_end: Time::ZERO,
-        spare_keys_at: Time::ZERO + SPARE_KEY_DELAY,
+        spare_keys: SpareKeySchedule::start(Time::ZERO),
         spin_budget: SpinBudget::new(shared.settings.config.max_spin_duration),
         shared,
     };
@@ -115,8 +112,7 @@ struct Driver {
     expired_deadline: Option<Time>,
     /// Until when the driver works off a backlog without yielding.
     slice_end: Time,
-    /// The earliest time for the next batch of spare keys.
-    spare_keys_at: Time,
+    spare_keys: SpareKeySchedule,
     spin_budget: SpinBudget,
 }
 
@@ -136,8 +132,8 @@ impl Driver {
                 return;
             }
             full_batch_count = if has_datagrams { (full_batch_count + 1) % MAX_BATCHES_BETWEEN_JOBS } else { 0 };
-            let has_run_jobs = full_batch_count == 0 && self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
-            if has_datagrams || has_run_jobs { self.share_thread().await } else { self.wait_for_work().await }
+            let has_jobs = full_batch_count == 0 && self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
+            if has_datagrams || has_jobs { self.share_thread().await } else { self.wait_for_work().await }
         }
     }
 
@@ -166,9 +162,9 @@ impl Driver {
         let handshakes = std::iter::from_fn(|| state.endpoint.poll_handshake().map(Job::Handshake));
         let handshakes: Vec<_> = handshakes.take(self.socket.offload.get_capacity().1).collect();
         if !handshakes.is_empty() {
-            self.spare_keys_at = state.time + SPARE_KEY_DELAY;
+            self.spare_keys = SpareKeySchedule::start(state.time);
         }
-        let spare_key_deadline = compute_spare_keys(&mut state, &mut self.spare_keys_at);
+        let spare_key_deadline = self.spare_keys.compute_due_keys(&mut state);
         let deadline = if self.socket.is_send_blocked() {
             Some(state.time + SEND_RETRY_DELAY)
         } else {
@@ -290,15 +286,6 @@ impl Driver {
         state.driver_waker = Some(context.waker().clone());
         Poll::Pending
     }
-}
-
-/// Computes a batch of spare keys if `due_at` has passed, and returns when the next one is due.
-fn compute_spare_keys(state: &mut State, due_at: &mut Time) -> Option<Time> {
-    if *due_at <= state.time && state.endpoint.needs_spare_keys() {
-        (0..SPARE_KEY_BATCH_SIZE).for_each(|_| state.endpoint.compute_spare_key());
-        *due_at = state.time + SPARE_KEY_INTERVAL;
-    }
-    state.endpoint.needs_spare_keys().then_some(*due_at)
 }
 
 /// Moves the task to the end of its thread's run queue.
