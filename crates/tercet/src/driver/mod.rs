@@ -21,7 +21,7 @@ use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_proto::{IoEvent, Time};
 use tokio::task::yield_now;
@@ -250,7 +250,8 @@ impl Driver {
         if self.has_work().await {
             return reschedule_task(&self.shared).await;
         }
-        let start = self.shared.now();
+        // Unlike the runtime's clock, this one advances when a test has paused time.
+        let start = Instant::now();
         let (mut now, spin_end) = (start, start + self.spin_budget.get_limit());
         loop {
             // A yield polls the runtime's sockets and timers without sleeping.
@@ -260,7 +261,7 @@ impl Driver {
                 suspend_task(|_| {}).await
             }
             let has_slept = now >= spin_end;
-            now = self.shared.now();
+            now = Instant::now();
             if has_slept || self.has_work().await {
                 return self.spin_budget.record_idle_period(now - start);
             }

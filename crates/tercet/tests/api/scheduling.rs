@@ -163,3 +163,20 @@ async fn node_on_its_own_thread_reports_errors_and_frees_its_port() -> Result<()
     wait_until(|| std::net::UdpSocket::bind(address).is_ok()).await;
     Ok(())
 }
+
+#[test]
+fn polling_driver_lets_a_paused_clock_advance() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+    std::thread::spawn(move || {
+        runtime.block_on(async {
+            let service = ServiceRef::new(&start_node().await, Server::default());
+            for entry in 0..200 {
+                service.append(entry).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            sender.send(())
+        })
+    });
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+}
