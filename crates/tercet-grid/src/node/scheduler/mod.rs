@@ -146,13 +146,17 @@ impl Scheduler {
         };
         let gifts = prepare_part(parts.next().unwrap_or_default()).await?;
         let call = worker.service.assign(job, gifts, parts.len()).timeout(driver.call_timeout());
+        driver.trigger_kill_after_send().await;
         for part in parts {
             // The node sends each part now, so the worker redeems it while the next one is prepared.
             tokio::task::yield_now().await;
-            worker.service.add_gifts(job.id, prepare_part(part).await?).detach().or(Err(assignment.worker))?;
+            // After a missing part, the worker fails the job.
+            let Ok(gifts) = prepare_part(part).await else { break };
+            if worker.service.add_gifts(job.id, gifts).detach().is_err() {
+                break;
+            }
         }
         let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
-        driver.trigger_kill_after_send().await;
         let outcome = match call.await {
             Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
             Err(error) => {
