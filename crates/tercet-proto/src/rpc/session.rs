@@ -136,6 +136,7 @@ impl Endpoint {
         let Some(peer) = self.peers.get_mut(session) else { return };
         peer.is_scheduled = false;
         self.transport.set_awaiting(session, peer.is_awaited());
+        self.transport.set_may_give(session, !peer.held.references.is_empty());
         let references = std::mem::take(&mut peer.held.blocked);
         // Only the first waiters are tried. One that proceeds schedules the session again.
         let (credit_waiter, throttled_queue) =

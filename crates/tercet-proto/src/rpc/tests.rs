@@ -341,3 +341,22 @@ fn charge_stream_bytes_before_the_next_poll() {
     assert_eq!(caller.write_stream(stream, &mut vec![0; 60_000].into()), Poll::Ready(Ok(())));
     assert_eq!(caller.statistics().buffered_bytes - before, 60_000);
 }
+
+#[test]
+fn attach_a_wormhole_soon_after_a_large_reply_to_the_host() {
+    let mut network = Network::new(&Config::default());
+    let target = network.obtain_reference(CALLER, HOST);
+    let (mut call, (_, callback)) = (OutgoingCall::default(), network.endpoints[CALLER].create_object());
+    call.message.references.push(callback.into());
+    network.endpoints[CALLER].start_call(target, call).unwrap();
+    let callback = network.take_request(HOST).unwrap().message.references[0];
+
+    network.endpoints[HOST].start_call(callback, OutgoingCall::default()).unwrap();
+    network.run_for(Duration::ZERO);
+    let Some(Event::Request(request)) = network.events[CALLER].pop() else { panic!("the callback was not called") };
+    network.endpoints[CALLER].finish_request(request.id, Ok(create_call(vec![0; 1200]).message));
+    network.run_for(Duration::from_millis(20));
+
+    network.endpoints[CALLER].start_call(target, OutgoingCall::default()).unwrap();
+    assert!(!network.issue_certificate(target).wormhole.is_empty());
+}

@@ -110,6 +110,11 @@ impl Transport {
         }
     }
 
+    /// While set, the peer acknowledges promptly, which keeps wormholes small.
+    pub fn set_may_give(&mut self, session: SessionId, may_give: bool) {
+        self.sessions.entry(session).and_modify(|session| session.may_give = may_give);
+    }
+
     /// Returns when the latest fresh packet arrived.
     pub fn get_last_arrival(&self, session: SessionId) -> Time {
         self.sessions.get(&session).map_or(self.context.now, |session| session.lease.renewed_at)

@@ -89,6 +89,10 @@ impl Receiver {
         }
     }
 
+    pub fn has_message_gap(&self) -> bool {
+        !self.messages.out_of_order.is_empty()
+    }
+
     pub fn has_pending_acks(&self) -> bool {
         !self.pending_acks.is_empty()
     }

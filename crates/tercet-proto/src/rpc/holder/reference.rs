@@ -138,6 +138,7 @@ impl Endpoint {
         let number = number.unwrap_or_else(|| table.allocate_number());
         table.references.insert(number, id);
         table.unconfirmed_count += 1;
+        self.transport.set_may_give(session, true);
         let reference = &mut self.references[id];
         (reference.route, reference.awaits_confirmation) = (Some(Route { session, number }), true);
         self.schedule_reference(id);

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use super::Session;
 use super::transmit::MIN_PACKET_BYTES;
+use crate::Time;
 use crate::transport::Context;
-use crate::transport::recovery::INITIAL_WINDOW_BYTES;
+use crate::transport::recovery::{INITIAL_WINDOW_BYTES, MAX_ACK_DELAY};
 
 const MAX_ACK_DEFERRAL: Duration = Duration::from_millis(750);
+const MAX_GAP_REPEATS: u8 = 8;
 
 impl Session {
     /// Returns the longest time for which either side defers an acknowledgement.
@@ -34,6 +36,7 @@ impl Session {
         };
         control.is_peer_timer_running
             && fits_path
+            && !self.may_give
             && backlog.unsent > 0
             && backlog.on_connection() == 0
             && backlog.unacknowledged < self.recovery.window.min(INITIAL_WINDOW_BYTES)
@@ -49,5 +52,15 @@ impl Session {
         let deadline = context.now + context.add_jitter(self.compute_ack_deferral() * 3 / 4);
         self.control.ack_at = self.control.ack_at.and(Some(deadline));
         self.control.is_peer_timer_running = false;
+        self.control.gap_repeat_count = MAX_GAP_REPEATS;
+    }
+
+    /// Schedules another report of a gap in the message channel, in case this one is lost.
+    pub(super) fn repeat_gap_report(&mut self, now: Time) {
+        if self.control.gap_repeat_count > 0 && self.receiver.has_message_gap() {
+            self.control.gap_repeat_count -= 1;
+            self.control.ack_at.get_or_insert(now + self.recovery.round_trip.get_smoothed() + MAX_ACK_DELAY);
+            self.receiver.repeat_acks();
+        }
     }
 }

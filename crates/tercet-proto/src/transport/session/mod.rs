@@ -64,6 +64,8 @@ pub(super) struct Session {
     pub connection: ConnectionPath,
     /// The other sessions that the busier of the two nodes had at the handshake, up to 255.
     pub other_session_count: u8,
+    /// This node holds references to the peer's objects, so its unacknowledged bytes count against a wormhole's limit.
+    pub may_give: bool,
     control: PendingControl,
     /// A message backlog that moved to the connection stays there up to this offset.
     message_backlog_end: u64,
@@ -88,6 +90,8 @@ struct PendingControl {
     replies_on_connection: bool,
     /// The peer will soon retransmit message bytes unless the pending acknowledgement arrives.
     is_peer_timer_running: bool,
+    /// How often to repeat the report of a gap, to a peer that may have no short timer.
+    gap_repeat_count: u8,
     unacknowledged_bytes: u32,
     pong: Option<u64>,
     is_ping_due: bool,
@@ -123,6 +127,7 @@ impl Session {
             other_session_count: remote.session_count.max(agreement.session_count),
             // An initiator retransmits its first message until the response arrives.
             control: PendingControl { is_peer_timer_running: !agreement.is_initiator, ..PendingControl::default() },
+            may_give: false,
             message_backlog_end: 0,
             stream_quota: 0,
             stream_quota_refill_at: Time::MAX,

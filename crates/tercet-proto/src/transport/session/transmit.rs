@@ -176,7 +176,7 @@ impl Session {
             (if self.is_initiator { Frame::DialFailed } else { Frame::DialRequest }).encode(buffer);
         }
         if self.uses_datagrams() && !defers_ack {
-            self.write_replies(buffer, frames_end);
+            self.write_replies(now, buffer, frames_end);
         }
         let data_end = if defers_ack { frames_end - DEFERRAL_BYTES } else { frames_end };
         while buffer.len() + MAX_FRAME_BYTES < data_end
@@ -186,7 +186,7 @@ impl Session {
             buffer.extend_from_slice(&segment.bytes);
         }
         if defers_ack && !self.sender.messages.has_data() {
-            self.write_replies(buffer, frames_end - 1);
+            self.write_replies(now, buffer, frames_end - 1);
             if self.control.ack_at.is_none() {
                 Frame::DeferAck.encode(buffer);
                 self.recovery.set_ack_deferred(true);
@@ -222,7 +222,7 @@ impl Session {
             self.connection.is_ping_unanswered = true;
             Frame::Ping(0).encode(&mut head);
         }
-        self.write_replies(&mut head, MAX_CONTROL_BYTES / 2);
+        self.write_replies(now, &mut head, MAX_CONTROL_BYTES / 2);
         while capacity > 0
             && let Some(segment) = self.take_connection_segment(capacity)
         {
@@ -248,7 +248,7 @@ impl Session {
     }
 
     /// Writes the pong and as many acknowledgements as fit before `end`.
-    fn write_replies(&mut self, buffer: &mut Vec<u8>, end: usize) {
+    fn write_replies(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
         if let Some(token) = self.control.pong.take() {
             Frame::Pong(token).encode(buffer);
         }
@@ -261,6 +261,7 @@ impl Session {
         control.is_peer_timer_running = false;
         if !self.receiver.has_pending_acks() {
             (control.ack_at, control.is_reply_requested, control.unacknowledged_bytes) = (None, false, 0);
+            self.repeat_gap_report(now);
         }
     }
 

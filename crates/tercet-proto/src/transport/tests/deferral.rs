@@ -12,8 +12,8 @@ struct Exchange {
     reply_bytes: usize,
     received_bytes: [usize; 2],
     datagram_count: usize,
-    /// The index of the datagram to drop, counting both directions.
-    lost_index: Option<usize>,
+    /// The indexes of the datagrams to drop, counting both directions.
+    lost_indexes: Vec<usize>,
 }
 
 impl Exchange {
@@ -26,7 +26,7 @@ impl Exchange {
             reply_bytes,
             received_bytes: [0; 2],
             datagram_count: 0,
-            lost_index: None,
+            lost_indexes: Vec::new(),
         }
     }
 
@@ -49,7 +49,7 @@ impl Exchange {
     fn deliver_datagrams(&mut self, sender: usize, receiver: usize) {
         let mut datagram = Vec::new();
         while self.transports[sender].poll_datagram(&mut datagram, 1).is_some() {
-            if self.lost_index != Some(self.datagram_count) {
+            if !self.lost_indexes.contains(&self.datagram_count) {
                 self.transports[receiver].handle_datagram(ADDRESS, &mut datagram);
             }
             self.datagram_count += 1;
@@ -84,7 +84,7 @@ fn repair_any_lost_datagram_without_waiting_for_the_deferral() {
         for lost_offset in 0..=reply_bytes / 1200 + 1 {
             let mut exchange = Exchange::new(reply_bytes);
             (0..2).for_each(|_| exchange.call_and_run(3));
-            exchange.lost_index = Some(exchange.datagram_count + lost_offset);
+            exchange.lost_indexes = vec![exchange.datagram_count + lost_offset];
             exchange.call_and_run(60);
             assert_eq!(exchange.received_bytes, [3 * reply_bytes, 12], "lost_offset={lost_offset}");
         }
@@ -98,4 +98,16 @@ fn close_without_waiting_for_the_deferral() {
     exchange.transports[HOST].close_session(exchange.ids[HOST], SessionError::Shutdown);
     exchange.run_for(5);
     assert!(exchange.transports.iter().all(Transport::is_empty));
+}
+
+#[test]
+fn repair_any_three_lost_datagrams_without_waiting_for_the_deferral() {
+    for loss_mask in (0u32..1 << 9).filter(|mask| mask.count_ones() <= 3) {
+        let mut exchange = Exchange::new(2000);
+        (0..2).for_each(|_| exchange.call_and_run(3));
+        let lost_offsets = (0..9).filter(|offset| loss_mask >> offset & 1 == 1);
+        exchange.lost_indexes = lost_offsets.map(|offset| exchange.datagram_count + offset).collect();
+        exchange.call_and_run(250);
+        assert_eq!(exchange.received_bytes, [6000, 12], "loss_mask={loss_mask:#b}");
+    }
 }
