@@ -23,6 +23,7 @@ pub struct Process {
     is_accepting: bool,
     /// The handshake jobs that are running, each with the time at which it completes.
     handshakes: Vec<(Duration, HandshakeOutput)>,
+    incoming_handshake_end: Duration,
     /// The time of the earliest timer event in the queue.
     wake_time: Option<Duration>,
     /// The start and the end of the current pause.
@@ -50,6 +51,7 @@ impl Process {
             connections: BTreeMap::new(),
             is_accepting: true,
             handshakes: Vec::new(),
+            incoming_handshake_end: Duration::ZERO,
             wake_time: None,
             pause: None,
             shutdown_deadline: None,
@@ -180,13 +182,26 @@ impl Process {
             // The shortest `handoff_timeout` covers a stall in only one of a handshake's three jobs.
             let may_stall = job.is_incoming() || world.scenario.timeouts().handoff_timeout >= Duration::from_secs(1);
             let duration_us = world.random.choose_item([0, 150, 150, 2_000, if may_stall { 120_000 } else { 0 }]);
-            let end = world.timeline.now + Duration::from_micros(duration_us);
+            let mut end = world.timeline.now + Duration::from_micros(duration_us);
+            // Half of the nodes have one core, on which a stall delays the incoming handshakes behind it.
+            if job.is_incoming() && self.node.is_multiple_of(2) {
+                end = end.max(self.incoming_handshake_end + Duration::from_micros(duration_us));
+                self.incoming_handshake_end = end;
+            }
             self.handshakes.push((end, job.run()));
             world.timeline.schedule_event(end, Event::WakeNode(self.node));
         }
-        let Some((_, output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
+        let Some((_, mut output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
             return false;
         };
+        if world.random.choose_item([false, true])
+            && let Some((datagram, destinations)) = output.take_datagram()
+        {
+            for destination in destinations {
+                world.network.send_datagram(&mut world.timeline, self.node, destination, &datagram);
+            }
+            self.endpoint().compute_spare_key();
+        }
         let handled_count = self.endpoint().statistics().counters.calls_handled;
         self.endpoint().finish_handshake(output);
         if self.crashes_after_handshake {
