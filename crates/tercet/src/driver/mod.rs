@@ -127,7 +127,7 @@ impl Driver {
             }
             self.dispatcher.dispatch_events().await;
             self.socket.send_batch(&self.shared);
-            let (phase, is_dirty) = self.finish_iteration();
+            let (phase, is_dirty) = self.finish_iteration(has_datagrams);
             if phase == Phase::Stopped {
                 return;
             }
@@ -152,15 +152,19 @@ impl Driver {
 
     /// Performs the endpoint's I/O requests, advances a shutdown, queues handshakes and arms the timer. Also returns
     /// whether the endpoint has work left.
-    fn finish_iteration(&mut self) -> (Phase, bool) {
+    fn finish_iteration(&mut self, has_datagrams: bool) -> (Phase, bool) {
         let mut tasks = Vec::new();
         let mut state = self.shared.lock();
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(self.handle_io_event(&mut state, event));
         }
         let drain_deadline = self.advance_shutdown(&mut state);
+        // Each new session adds to a backlog of datagrams, so a node without spare cores then admits them one by one.
+        let offload = &self.socket.offload;
+        let is_throttled = !offload.has_threads() && (has_datagrams || state.is_dirty);
+        let capacity = if is_throttled { usize::from(!offload.is_active()) } else { offload.get_capacity().1 };
         let handshakes = std::iter::from_fn(|| state.endpoint.poll_handshake().map(Job::Handshake));
-        let handshakes: Vec<_> = handshakes.take(self.socket.offload.get_capacity().1).collect();
+        let handshakes: Vec<_> = handshakes.take(capacity).collect();
         if !handshakes.is_empty() {
             self.spare_keys = SpareKeySchedule::start(state.time);
         }
