@@ -18,8 +18,7 @@ impl Endpoint {
         match CredentialIdentifier::decode_exact(identifier).ok()? {
             CredentialIdentifier::Publication(id) => self.authorize_lookup(initiator, id),
             CredentialIdentifier::Certificate(claims) => {
-                let key = self.compute_expected_mac(initiator, &claims).ok()?;
-                Some(Authorization { key, class: claims.issuer.0, backlog: claims.backlog })
+                Some(Authorization { key: self.compute_expected_mac(initiator, &claims).ok()?, class: claims.issuer.0 })
             }
         }
     }

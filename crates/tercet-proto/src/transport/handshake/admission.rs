@@ -30,8 +30,6 @@ pub(crate) struct Authorization {
     pub key: Secret,
     /// Names the giver's session or the published object. Classes are served in turn.
     pub class: u64,
-    /// The initiator's `Credential::backlog`.
-    pub backlog: Duration,
 }
 
 /// A first message.

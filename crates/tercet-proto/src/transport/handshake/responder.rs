@@ -137,7 +137,7 @@ impl Transport {
         let is_copy = queued_copy.map(|connection| *connection = source.connection.or(*connection)).is_some();
         let is_queued =
             is_copy || self.admission.push(self.context.now, attempt, self.context.config.max_queued_handshakes);
-        let Some(Authorization { key, backlog, .. }) = authorization else {
+        let Some(Authorization { key, .. }) = authorization else {
             self.context.counters.packets_dropped += 1;
             source.connection.filter(|_| !is_queued).inspect(|&connection| self.abort_connection(connection));
             return;
@@ -146,8 +146,7 @@ impl Transport {
         let queue_delay = self.admission.estimate_delay();
         match source.connection {
             Some(connection) if is_queued => self.pool.mark_invited(connection),
-            // The initiator expects this much silence, and a retry packet costs a fifth of a handshake.
-            None if is_queued && queue_delay < INITIAL_TIMEOUT + backlog / 2 => {}
+            None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 => {}
             _ => {
                 let delay = (queue_delay + INITIAL_TIMEOUT).min(Duration::from_secs(2));
                 let tag = super::compute_retry_tag(&key, remote_session, delay);

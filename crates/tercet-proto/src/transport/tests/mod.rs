@@ -40,10 +40,7 @@ fn accept_session(host: &mut Transport) -> Option<SessionId> {
     loop {
         match host.poll_event()? {
             TransportEvent::Initiation(initiation) => {
-                host.admit_initiation(
-                    *initiation,
-                    Some(Authorization { key: CREDENTIAL_KEY, class: 0, backlog: Duration::ZERO }),
-                );
+                host.admit_initiation(*initiation, Some(Authorization { key: CREDENTIAL_KEY, class: 0 }));
                 run_handshakes(host);
             }
             TransportEvent::Established(session, ..) => return Some(session),
