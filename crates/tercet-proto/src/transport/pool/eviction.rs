@@ -12,6 +12,7 @@ use crate::transport::path::ConnectionState;
 
 /// The time for which a busy connection is safe from eviction, beyond a few round trips.
 const TURN_DURATION: Duration = Duration::from_millis(250);
+const MAX_TURN_DURATION: Duration = Duration::from_secs(1);
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
@@ -40,11 +41,13 @@ impl Transport {
             .collect();
         candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
         // A busy connection is interrupted only if the other candidates are too few for the waiters. The accept queue
-        // can hold any number of those.
-        if self.pool.accept_state != AcceptState::Waiting
-            && candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len()
-        {
-            candidates.retain(|&(rank, ..)| rank != Rank::TurnEnded);
+        // counts as one waiter, so a longer turn bounds the wait of the connections in it.
+        if candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len() {
+            let is_overdue = |id| {
+                self.pool.accept_state == AcceptState::Waiting
+                    && self.context.now - self.pool.connections[&id].changed_at >= MAX_TURN_DURATION
+            };
+            candidates.retain(|&(rank, _, id)| rank != Rank::TurnEnded || is_overdue(id));
         }
         candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
         if candidates.is_empty() {
