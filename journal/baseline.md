@@ -57,3 +57,14 @@ Median and range of 6 or 12 alternating runs:
 The kernel had no `netem`, and a TCP proxy would not delay TCP's handshake, which would hide one of gRPC's round trips.
 A TUN device that returns each packet with its addresses exchanged delays everything and needs no checksum update. Its
 queue cannot be lengthened inside a user namespace, so it may drop packets in bulk transfers.
+
+## Gain at e52e50d
+
+Three alternating 15 s runs of `peak` at full scale, on a contended machine. The gain includes the grid's own changes.
+
+| | Baseline | e52e50d |
+|---|---|---|
+| `all_ready` p50, ms | 3.46 (3.33–3.55) | 1.79 (1.74–2.40) |
+| `all_ready` p99, ms | 112 (93–221) | 7.8 (7.0–11.5) |
+| Call p99, ms | 9.6 (8.5–11.9) | 2.8 (2.8–5.3) |
+| Cores of shards and workers | 23.4 | 17.4 |

@@ -41,3 +41,20 @@ a fast and a slow state, so ranges overlap and the minimum is the steadiest figu
 A pipelined call has no hot spot left. Reaching 3x tarpc would take a second path that skips the queue, the event and the
 quota for a call that can run at once, which duplicates the ordering rules. That was not built, and neither was io_uring,
 which saved about 6%, within the noise, in a raw echo server.
+
+## Second attempt
+
+Medians of seven or nine alternating runs.
+
+| Variant | Scenario | Before | After | Kept |
+|---|---|---|---|---|
+| Reuse the request's buffer for the reply | pipelined, µs | 0.78 | 0.80 | No |
+| TCP instead of datagrams | pipelined, µs | 0.78 | 0.90 | No |
+| 8,952-byte datagrams | pipelined, µs | 0.78 | 0.65 | As a setting: it needs jumbo frames |
+| AES-128 instead of AES-256 (7f708ed) | upload, GB/s | 3.63 | 3.70 | Yes; noise on this CPU |
+| Read buffers shared between connections | upload, GB/s | 4.04 | 4.30 | No: noise |
+| An 8 MiB window; turns of 2 MiB | upload, GB/s | 4.04 | 4.10 | No |
+| `TCP_NOTSENT_LOWAT` of 64 instead of 128 KiB (3df173a) | upload, GB/s | 3.69 | 5.08 | Yes |
+
+The last change seemed to reach the floor. But the option speeds up the floor and the peers too, so they now have it, and
+uploads are at 79%. No source line has more than 3% of a pipelined call.

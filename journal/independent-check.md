@@ -177,3 +177,16 @@ not reproduced, and broke no guarantee.
 
 Not checked: neither run has enough sessions for the long delay, and the count is taken only at the handshake, so a
 session that precedes a stampede keeps the short one.
+
+## Fourth check
+
+Another model checked offloading, spinning and deferred acknowledgements from outside: 15 runs, 5,474,197 calls, 718,663
+handoffs and 440 faults, with loss, duplication and reordering. It found no safety violation and three regressions, all fixed
+([spinning.md](spinning.md), [deferred-acks.md](deferred-acks.md)). Two seeds passed again at e52e50d.
+
+Its five runs of one seed fail, as do three of four before those changes: a `TcpOnly` node with 4 connections and about 185
+peers exceeds a `handoff_timeout` of 2 s after the faults have ended. Some of those runs also report `PipelineFailed`; the
+harness's handler returns a pipelined reference of its own, whose failure would explain that. This is not fixed.
+
+An initiator's steps became jobs, so the simulator could stall one handshake three times within a 250 ms timeout, and ten
+seeds failed. It now stalls those steps only where the timeout is at least 1 s. The checker judged that as strict as before.

@@ -15,3 +15,12 @@ the rest of that is not explained.
 
 The refusals were seen once, and their cause is inferred from the code. A session's charge was updated at the driver's next
 poll, so thousands of streams could each see free memory before any of them was charged.
+
+## The accept queue
+
+The unevenness had a cause: the whole accept queue counted as one waiter, so one idle connection protected all busy ones.
+Ending every turn at 250 ms (1e27d2a) moved the index from 0.45 (0.21–0.51) to 0.84 (0.40–0.89) in five alternating runs, and
+throughput from 0.60 to 0.54 GB/s. But a tenth of a stampede's downloads then missed the end of the run. A busy connection now
+keeps its slot for 1 s while idle ones can be evicted; with that and the restored retry packets, all downloads finish.
+The index then fell to 0.22 in one run, so the pool is still unfair. The two changes were not tested separately, and 250 ms
+with retry packets is the next thing to try.

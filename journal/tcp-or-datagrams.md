@@ -33,6 +33,6 @@ wake-up of a cold process, whichever socket causes it.
 **Open.**
 
 - Under loss, the job p99 is about 230 ms, although a lost first message is repeated after 100 ms and a lost call after
-  20 ms. The 200 ms interval of address validation is the suspect; that was not confirmed.
+  20 ms. The 200 ms interval of address validation is the suspect; that was wrong, see [deferred-acks.md](deferred-acks.md).
 - With `Auto`, schedulers open hundreds of connections while they connect to all their nodes at once, presumably because
   handshakes that wait 250 ms for the CPU are also tried over TCP. The connections close when idle.
