@@ -92,11 +92,7 @@ pub(super) enum Frame {
     /// The rest of the packet is ignored.
     Padding,
     /// Followed by `length` bytes.
-    Data {
-        channel: ChannelId,
-        offset: u64,
-        length: usize,
-    },
+    Data(SegmentHeader),
     Ack(Ack),
     Ping(u64),
     Pong(u64),
@@ -114,7 +110,7 @@ pub(super) const MAX_FRAME_BYTES: usize = 31;
 
 wire_enum!(Frame {
     0 => Padding,
-    1 => Data { channel, offset, length },
+    1 => Data(header),
     2 => Ack(ack),
     3 => Ping(token),
     4 => Pong(token),
@@ -146,14 +142,18 @@ impl ChannelId {
 wire_struct!(ChannelId { 0 });
 
 /// A byte range of a channel.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentHeader {
+    pub channel: ChannelId,
+    pub offset: u64,
+    pub length: usize,
+}
+
+wire_struct!(SegmentHeader { channel, offset, length });
+
+/// Received bytes of a channel.
 pub(super) struct Segment {
     pub channel: ChannelId,
     pub offset: u64,
     pub bytes: Bytes,
-}
-
-impl Segment {
-    pub fn to_frame(&self) -> Frame {
-        Frame::Data { channel: self.channel, offset: self.offset, length: self.bytes.len() }
-    }
 }

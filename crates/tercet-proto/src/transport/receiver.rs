@@ -15,6 +15,7 @@ const SEGMENT_OVERHEAD_BYTES: usize = 64;
 pub(super) struct Receiver {
     messages: ReceiveChannel,
     streams: BTreeMap<ChannelId, ReceiveChannel>,
+    /// The streams with `is_ack_pending`.
     pending_acks: Vec<ChannelId>,
     /// The size of all out-of-order segments.
     pub reassembly_bytes: usize,
@@ -57,7 +58,7 @@ impl Receiver {
         let Segment { channel: id, offset, bytes } = segment;
         let channel = if id == ChannelId::MESSAGES { Some(&mut self.messages) } else { self.streams.get_mut(&id) };
         let Some(channel) = channel else { return false };
-        if !std::mem::replace(&mut channel.is_ack_pending, true) {
+        if !std::mem::replace(&mut channel.is_ack_pending, true) && id != ChannelId::MESSAGES {
             self.pending_acks.push(id);
         }
         if offset > channel.delivered {
@@ -81,8 +82,8 @@ impl Receiver {
 
     /// Schedules an acknowledgement of every channel, for a path that may have lost earlier ones.
     pub fn repeat_acks(&mut self) {
-        let streams = self.streams.iter_mut().map(|(&id, channel)| (id, channel));
-        for (id, channel) in streams.chain([(ChannelId::MESSAGES, &mut self.messages)]) {
+        self.messages.is_ack_pending = true;
+        for (&id, channel) in &mut self.streams {
             if !std::mem::replace(&mut channel.is_ack_pending, true) {
                 self.pending_acks.push(id);
             }
@@ -94,12 +95,12 @@ impl Receiver {
     }
 
     pub fn has_pending_acks(&self) -> bool {
-        !self.pending_acks.is_empty()
+        self.messages.is_ack_pending || !self.pending_acks.is_empty()
     }
 
     pub fn pop_ack(&mut self) -> Option<Ack> {
         loop {
-            let id = self.pending_acks.pop()?;
+            let id = if self.messages.is_ack_pending { ChannelId::MESSAGES } else { self.pending_acks.pop()? };
             let channel = if id == ChannelId::MESSAGES { Some(&mut self.messages) } else { self.streams.get_mut(&id) };
             if let Some(channel) = channel {
                 channel.is_ack_pending = false;
@@ -148,7 +149,14 @@ mod tests {
             let (mut network, mut actual) = (Vec::new(), Vec::new());
             while sender.backlog().unacknowledged > 0 {
                 match sender.take_stream_segment(PathKind::Datagram, rng.random_range(1..1400)) {
-                    Some(segment) => network.extend(vec![(segment.offset, segment.bytes); rng.random_range(0..3)]),
+                    Some(segment) => {
+                        let bytes = if rng.random_ratio(1, 8) {
+                            sender.read_shared(segment)
+                        } else {
+                            sender.read(segment).to_vec().into()
+                        };
+                        network.extend(vec![(segment.offset, bytes); rng.random_range(0..3)]);
+                    }
                     None => sender.rewind(PathKind::Datagram),
                 }
                 while network.len() > 4 {

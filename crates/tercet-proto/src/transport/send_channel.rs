@@ -10,6 +10,9 @@ use crate::config::KIB;
 
 /// Smaller writes are copied together; larger ones are kept by reference.
 const MIN_SHARED_BYTES: usize = 16 * KIB;
+const MIN_TAIL_CAPACITY: usize = 256;
+/// A busy channel keeps this much capacity for its next writes.
+const MAX_SPARE_BYTES: usize = 16 * KIB;
 
 /// Byte counts of one or more channels.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,6 +41,7 @@ impl Backlog {
 pub(super) struct SendChannel {
     /// Buffers with their start offsets, followed by `tail`.
     chunks: VecDeque<(u64, Bytes)>,
+    /// Small writes stay here until they are acknowledged, so that a call allocates nothing.
     tail: Vec<u8>,
     pub acknowledged: u64,
     /// Earlier bytes are acknowledged or on the current connection, so no timer resends them.
@@ -64,7 +68,7 @@ impl SendChannel {
 
     pub fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         let length = self.tail.len();
-        self.tail.reserve(256);
+        self.tail.reserve(MIN_TAIL_CAPACITY);
         encode(&mut self.tail);
         self.end += (self.tail.len() - length) as u64;
     }
@@ -79,19 +83,29 @@ impl SendChannel {
         self.chunks.push_back((start, bytes));
     }
 
-    /// Returns at most `max_length` bytes from `offset`, which is in `acknowledged..end`.
-    pub fn read(&mut self, offset: u64, max_length: usize) -> Bytes {
-        if offset >= self.end - self.tail.len() as u64 {
-            self.freeze_tail();
-        }
-        let (start, chunk) = &self.chunks[self.chunks.partition_point(|&(start, _)| start <= offset) - 1];
-        let index = (offset - start) as usize;
-        chunk.slice(index..chunk.len().min(index + max_length))
+    /// Returns at most `max_length` bytes from `offset`, which is in `acknowledged..=end`.
+    pub fn read(&self, offset: u64, max_length: usize) -> &[u8] {
+        let bytes = match offset.checked_sub(self.get_tail_offset()) {
+            Some(index) => &self.tail[index as usize..],
+            None => {
+                let (start, chunk) = self.find_chunk(offset);
+                &chunk[(offset - start) as usize..]
+            }
+        };
+        &bytes[..bytes.len().min(max_length)]
     }
 
-    /// Marks the next bytes as sent on `path`. A connection repeats bytes that are only in
-    /// datagrams, so that what it carries never has a gap.
-    pub fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, Bytes)> {
+    /// Like [`Self::read`], for bytes that are used without the channel.
+    pub fn read_shared(&mut self, offset: u64, max_length: usize) -> Bytes {
+        if offset >= self.get_tail_offset() {
+            self.freeze_tail();
+        }
+        self.find_chunk(offset).1.slice_ref(self.read(offset, max_length))
+    }
+
+    /// Marks the next bytes as sent on `path`, and returns their offset and length. A connection repeats bytes that
+    /// are only in datagrams, so that what it carries never has a gap.
+    pub fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, usize)> {
         let range = match path {
             PathKind::Connection => self.reliable..self.end,
             PathKind::Datagram if self.repair.is_empty() => self.sent..self.end,
@@ -100,14 +114,14 @@ impl SendChannel {
         if range.is_empty() {
             return None;
         }
-        let bytes = self.read(range.start, max_length.min((range.end - range.start) as usize));
-        let end = range.start + bytes.len() as u64;
+        let length = self.read(range.start, max_length.min((range.end - range.start) as usize)).len();
+        let end = range.start + length as u64;
         self.sent = self.sent.max(end);
         self.repair.start = self.repair.start.max(end);
         if path == PathKind::Connection {
             self.reliable = end;
         }
-        Some((range.start, bytes))
+        Some((range.start, length))
     }
 
     /// Frees the bytes before `offset`. Returns whether `gap` reports a new loss.
@@ -115,14 +129,13 @@ impl SendChannel {
         if !(self.acknowledged..=self.end).contains(&offset) {
             return false;
         }
-        if offset > self.end - self.tail.len() as u64 {
-            self.freeze_tail();
-        }
+
         self.acknowledged = offset;
         self.reliable = self.reliable.max(offset);
         self.sent = self.sent.max(offset);
         self.repair.start = self.repair.start.max(offset);
         while self.chunks.pop_front_if(|(start, chunk)| *start + chunk.len() as u64 <= offset).is_some() {}
+        self.trim_tail();
 
         let is_loss = gap > 0 && self.reliable == offset && offset < self.sent && offset >= self.repair.end;
         if is_loss {
@@ -145,11 +158,31 @@ impl SendChannel {
 
     pub fn shrink_to_fit(&mut self) {
         self.chunks.shrink_to_fit();
+        if self.tail.is_empty() {
+            self.tail = Vec::new();
+        }
+    }
+
+    fn find_chunk(&self, offset: u64) -> &(u64, Bytes) {
+        &self.chunks[self.chunks.partition_point(|&(start, _)| start <= offset) - 1]
+    }
+
+    fn get_tail_offset(&self) -> u64 {
+        self.end - self.tail.len() as u64
+    }
+
+    /// Removes the acknowledged bytes once they are at least half of the tail, which bounds the copying.
+    fn trim_tail(&mut self) {
+        let acknowledged_count = self.acknowledged.saturating_sub(self.get_tail_offset()) as usize;
+        if 2 * acknowledged_count >= self.tail.len() {
+            self.tail.drain(..acknowledged_count);
+            self.tail.shrink_to(MAX_SPARE_BYTES + 2 * self.tail.len());
+        }
     }
 
     fn freeze_tail(&mut self) {
         if !self.tail.is_empty() {
-            self.chunks.push_back((self.end - self.tail.len() as u64, std::mem::take(&mut self.tail).into()));
+            self.chunks.push_back((self.get_tail_offset(), std::mem::take(&mut self.tail).into()));
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::packet::{ChannelId, PathKind, Segment};
+use bytes::Bytes;
+
+use super::packet::{ChannelId, PathKind, SegmentHeader};
 use super::send_channel::{Backlog, SendChannel};
 
 #[derive(Default)]
@@ -64,18 +66,28 @@ impl Sender {
         Some(output)
     }
 
-    pub fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<Segment> {
-        let (offset, bytes) = self.messages.take(path, max_length)?;
-        Some(Segment { channel: ChannelId::MESSAGES, offset, bytes })
+    pub fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
+        let (offset, length) = self.messages.take(path, max_length)?;
+        Some(SegmentHeader { channel: ChannelId::MESSAGES, offset, length })
     }
 
-    pub fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<Segment> {
+    pub fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let channel = self.schedule.pop_front()?;
-        let (offset, bytes) = self.update(channel, |stream| {
+        let (offset, length) = self.update(channel, |stream| {
             stream.is_scheduled = false;
             stream.take(path, max_length)
         })??;
-        Some(Segment { channel, offset, bytes })
+        Some(SegmentHeader { channel, offset, length })
+    }
+
+    /// Returns the bytes of a segment that was just taken.
+    pub fn read(&self, segment: SegmentHeader) -> &[u8] {
+        self.streams.get(&segment.channel).map_or(&self.messages, Box::as_ref).read(segment.offset, segment.length)
+    }
+
+    pub fn read_shared(&mut self, segment: SegmentHeader) -> Bytes {
+        let channel = self.streams.get_mut(&segment.channel).map_or(&mut self.messages, Box::as_mut);
+        channel.read_shared(segment.offset, segment.length)
     }
 
     pub fn rewind(&mut self, path: PathKind) {

@@ -83,10 +83,9 @@ impl Transport {
         let mut payload = Parameters::new(context, id, initiator.session_count).encode_to_vec();
         payload.extend(super::compute_credential_proof(&credential.key));
         let used_bytes = OVERHEAD_BYTES + credential.identifier.len() + payload.len();
-        let (room, messages) =
-            (context.config.max_datagram_bytes.saturating_sub(used_bytes), &mut initiator.sender.messages);
-        let early_bytes = if messages.end > 0 { messages.read(0, room) } else { Bytes::new() };
-        payload.extend_from_slice(&early_bytes);
+        let early_bytes =
+            initiator.sender.messages.read(0, context.config.max_datagram_bytes.saturating_sub(used_bytes));
+        payload.extend_from_slice(early_bytes);
         Some(InitiationJob {
             id,
             keys: KeyMaterial::new(context, initiator.host),

@@ -203,6 +203,7 @@ impl Session {
         let (now, blocked_after) = (context.now, blocked_after.min(self.lease.duration / 8));
         if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
             context.counters.retransmissions += 1;
+
             self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;
             self.sender.rewind(PathKind::Datagram);
         }
@@ -280,7 +281,7 @@ impl Session {
         let mut sealed = offset.encode_to_vec();
         while offset < end {
             let bytes = self.sender.messages.read(offset, (end - offset) as usize);
-            sealed.extend_from_slice(&bytes);
+            sealed.extend_from_slice(bytes);
             offset += bytes.len() as u64;
         }
         let mut tag = [0; TAG_BYTES];

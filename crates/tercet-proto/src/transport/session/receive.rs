@@ -4,7 +4,9 @@ use bytes::Bytes;
 
 use super::Session;
 use crate::config::{KIB, MIB};
-use crate::transport::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, Source, Timestamp};
+use crate::transport::packet::{
+    Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp,
+};
 use crate::transport::recovery::MAX_ACK_DELAY;
 use crate::transport::{Context, Input, TransportEvent};
 use crate::wire::{Malformed, Wire};
@@ -27,6 +29,7 @@ impl Session {
         length: usize,
     ) -> bool {
         self.bytes_received += length as u64;
+
         let fresh_number = &mut self.fresh_packet_numbers[header.path as usize];
         if header.number < *fresh_number || header.number == u64::MAX {
             return false;
@@ -69,7 +72,7 @@ impl Session {
         while !plaintext.is_empty() {
             match Frame::decode(&mut plaintext)? {
                 Frame::Padding => break,
-                Frame::Data { channel, offset, length } => {
+                Frame::Data(SegmentHeader { channel, offset, length }) => {
                     let data = plaintext.split_off(..length).ok_or(Malformed)?;
                     let bytes = match buffer {
                         Some(buffer) if length >= MIN_SHARED_BYTES => buffer.slice_ref(data),

@@ -8,7 +8,7 @@ use super::{BULK_BYTES, Session};
 use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
 use crate::transport::Context;
-use crate::transport::packet::{Frame, Header, MAX_FRAME_BYTES, PathKind, SealedHeader, Segment};
+use crate::transport::packet::{Frame, Header, MAX_FRAME_BYTES, PathKind, SealedHeader, SegmentHeader};
 use crate::transport::record::{MAX_CONTROL_BYTES, MAX_RECORD_DATA_BYTES, Record, RecordPacket};
 use crate::wire::Wire;
 use crate::{SessionError, Time, Transmit};
@@ -47,6 +47,7 @@ impl Session {
             if capacity < min_capacity || !self.has_datagram(context.now) {
                 break;
             }
+
             let start = buffer.len();
             self.write_datagram(context, buffer, start + capacity);
             let length = buffer.len() - start;
@@ -182,8 +183,8 @@ impl Session {
         while buffer.len() + MAX_FRAME_BYTES < data_end
             && let Some(segment) = self.take_datagram_segment(data_end - buffer.len() - MAX_FRAME_BYTES)
         {
-            segment.to_frame().encode(buffer);
-            buffer.extend_from_slice(&segment.bytes);
+            Frame::Data(segment).encode(buffer);
+            buffer.extend_from_slice(self.sender.read(segment));
         }
         if defers_ack && !self.sender.messages.has_data() {
             self.write_replies(now, buffer, frames_end - 1);
@@ -200,13 +201,13 @@ impl Session {
         self.seal_packet(&packet, buffer);
     }
 
-    fn take_datagram_segment(&mut self, max_length: usize) -> Option<Segment> {
+    fn take_datagram_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
         if !self.has_datagram_data() {
             return None;
         }
         self.sender.take_message_segment(PathKind::Datagram, max_length).or_else(|| {
             let segment = self.sender.take_stream_segment(PathKind::Datagram, max_length)?;
-            self.stream_quota = self.stream_quota.saturating_sub(segment.bytes.len() as u16);
+            self.stream_quota = self.stream_quota.saturating_sub(segment.length as u16);
             Some(segment)
         })
     }
@@ -226,18 +227,18 @@ impl Session {
         while capacity > 0
             && let Some(segment) = self.take_connection_segment(capacity)
         {
-            segment.to_frame().encode(&mut head);
-            if segment.bytes.len() >= MIN_BODY_BYTES {
-                body = segment.bytes;
+            Frame::Data(segment).encode(&mut head);
+            if segment.length >= MIN_BODY_BYTES {
+                body = self.sender.read_shared(segment);
                 break;
             }
-            head.extend_from_slice(&segment.bytes);
-            capacity = capacity.saturating_sub(segment.bytes.len() + MAX_FRAME_BYTES);
+            head.extend_from_slice(self.sender.read(segment));
+            capacity = capacity.saturating_sub(segment.length + MAX_FRAME_BYTES);
         }
         RecordPacket::Plaintext { key: self.send_keys.rotate_to(number).clone(), number, head, header_length, body }
     }
 
-    fn take_connection_segment(&mut self, max_length: usize) -> Option<Segment> {
+    fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
         if self.has_connection_messages() {
             if self.sender.messages.backlog().unsent >= MESSAGE_BACKLOG_BYTES {
                 self.message_backlog_end = self.sender.messages.end;

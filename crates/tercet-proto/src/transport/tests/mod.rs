@@ -3,7 +3,7 @@
 mod deferral;
 mod jobs;
 
-use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, Timestamp};
+use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, SegmentHeader, Timestamp};
 use super::record::RecordPacket;
 use super::*;
 use crate::crypto;
@@ -70,11 +70,12 @@ fn list_deliveries(transport: &mut Transport) -> Vec<SessionId> {
 fn create_data_packet(sender: &mut Session, session: SessionId, number: u64) -> RecordPacket {
     let mut head = Header::Sealed(SealedHeader { session, path: PathKind::Connection, number }).encode_to_vec();
     let header_length = head.len();
-    let segment = Segment { channel: ChannelId::MESSAGES, offset: 0, bytes: Bytes::from_static(b"call") };
+    let body = Bytes::from_static(b"call");
     Timestamp { sent_at: Time::ZERO, echo: None }.encode(&mut head);
-    segment.to_frame().encode(&mut head);
+    packet::Frame::Data(SegmentHeader { channel: ChannelId::MESSAGES, offset: 0, length: body.len() })
+        .encode(&mut head);
     let key = sender.send_keys.rotate_to(number).clone();
-    RecordPacket::Plaintext { key, number, head, header_length, body: segment.bytes }
+    RecordPacket::Plaintext { key, number, head, header_length, body }
 }
 
 #[test]
