@@ -1,5 +1,7 @@
 //! Objects that URIs name.
 
+use std::time::Duration;
+
 use super::fork::Fork;
 use crate::crypto::{self, Secret, Tag};
 use crate::rpc::Endpoint;
@@ -52,7 +54,7 @@ impl Endpoint {
 
     pub(super) fn authorize_lookup(&self, node_id: NodeId, id: Tag) -> Option<Authorization> {
         let key = compute_lookup_proof(&self.publications.get(&id)?.secret, node_id);
-        Some(Authorization { key, class: u128::from_be_bytes(id) as u64 })
+        Some(Authorization { key, class: u128::from_be_bytes(id) as u64, backlog: Duration::ZERO })
     }
 
     pub(in crate::rpc) fn handle_lookup(

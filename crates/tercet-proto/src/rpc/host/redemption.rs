@@ -17,9 +17,11 @@ impl Endpoint {
     pub(in crate::rpc) fn authorize(&self, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
         match CredentialIdentifier::decode_exact(identifier).ok()? {
             CredentialIdentifier::Publication(id) => self.authorize_lookup(initiator, id),
-            CredentialIdentifier::Certificate(claims) => {
-                Some(Authorization { key: self.compute_expected_mac(initiator, &claims).ok()?, class: claims.issuer.0 })
-            }
+            CredentialIdentifier::Certificate(claims) => Some(Authorization {
+                key: self.compute_expected_mac(initiator, &claims).ok()?,
+                class: claims.issuer.0,
+                backlog: claims.backlog,
+            }),
         }
     }
 

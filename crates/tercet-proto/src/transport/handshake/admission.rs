@@ -30,6 +30,8 @@ pub(crate) struct Authorization {
     pub key: Secret,
     /// Names the giver's session or the published object. Classes are served in turn.
     pub class: u64,
+    /// The silence that the initiator expects, as in its `Credential`.
+    pub backlog: Duration,
 }
 
 /// A first message.

@@ -137,7 +137,7 @@ impl Transport {
         let is_copy = queued_copy.map(|connection| *connection = source.connection.or(*connection)).is_some();
         let is_queued =
             is_copy || self.admission.push(self.context.now, attempt, self.context.config.max_queued_handshakes);
-        let Some(Authorization { key, .. }) = authorization else {
+        let Some(Authorization { key, backlog, .. }) = authorization else {
             self.context.counters.packets_dropped += 1;
             source.connection.filter(|_| !is_queued).inspect(|&connection| self.abort_connection(connection));
             return;
@@ -146,11 +146,14 @@ impl Transport {
         let queue_delay = self.admission.estimate_delay();
         match source.connection {
             Some(connection) if is_queued => self.pool.mark_invited(connection),
-            None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 => {}
+            // A retry packet costs more than the copies that it prevents, so it is sent only to prevent a dial.
+            None if is_queued
+                && queue_delay < INITIAL_TIMEOUT / 2 + backlog.min(self.context.config.handoff_timeout / 3) / 3 => {}
             _ => {
                 let delay = (queue_delay + INITIAL_TIMEOUT).min(Duration::from_secs(2));
                 let tag = super::compute_retry_tag(&key, remote_session, delay);
                 self.context.counters.handshakes_deferred += 1;
+
                 let retry = Header::Retry { session: remote_session, delay, tag }.encode_to_vec();
                 match source.connection {
                     Some(_) => self.send_final_packet(source, retry),

@@ -40,7 +40,10 @@ fn accept_session(host: &mut Transport) -> Option<SessionId> {
     loop {
         match host.poll_event()? {
             TransportEvent::Initiation(initiation) => {
-                host.admit_initiation(*initiation, Some(Authorization { key: CREDENTIAL_KEY, class: 0 }));
+                host.admit_initiation(
+                    *initiation,
+                    Some(Authorization { key: CREDENTIAL_KEY, class: 0, backlog: Duration::ZERO }),
+                );
                 run_handshakes(host);
             }
             TransportEvent::Established(session, ..) => return Some(session),
