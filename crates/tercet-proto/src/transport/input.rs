@@ -9,6 +9,7 @@ use super::packet::{Header, PROTOCOL_VERSION, SealedHeader, Source};
 use super::path::ConnectionState;
 use super::record::{ReceivedPacket, RecordReader};
 use crate::crypto::TAG_BYTES;
+
 use crate::wire::{Malformed, Wire};
 use crate::{ConnectionId, Paths, SessionError};
 
@@ -32,18 +33,19 @@ impl Transport {
         if let Some(session) = connection.session.and_then(|session| self.sessions.get(&session)) {
             reader.key = session.receive_keys.current.clone().or(reader.key.take());
         }
-        let result = match reader.pop_packet() {
-            Ok(None) => return false,
-            Ok(Some(ReceivedPacket::Encoded(mut packet))) => {
-                self.context.counters.bytes_received += packet.len() as u64;
-                self.handle_packet(source, &mut packet)
-            }
-            Ok(Some(ReceivedPacket::Plaintext(header, plaintext))) => {
-                self.context.counters.bytes_received += (plaintext.len() + SEALED_OVERHEAD_BYTES) as u64;
+        let Some(packet) = reader.pop_packet().transpose() else { return false };
+        let length = packet.as_ref().map_or(0, |packet| match packet {
+            ReceivedPacket::Encoded(packet) => packet.len(),
+            ReceivedPacket::Plaintext(_, plaintext) => plaintext.len() + SEALED_OVERHEAD_BYTES,
+        }) as u64;
+        self.context.counters.bytes_received += length;
+        connection.byte_count += length;
+        let result = packet.and_then(|packet| match packet {
+            ReceivedPacket::Encoded(mut packet) => self.handle_packet(source, &mut packet),
+            ReceivedPacket::Plaintext(header, plaintext) => {
                 self.handle_plaintext(source, header, &plaintext, Some(&plaintext))
             }
-            Err(error) => Err(error),
-        };
+        });
         if result.is_err() {
             self.context.counters.packets_dropped += 1;
             self.abort_connection(id);

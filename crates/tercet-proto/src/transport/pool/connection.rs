@@ -45,7 +45,9 @@ impl Transport {
             None => session.and_then(|session| session.poll_record(now)),
         };
         connection.is_writable_signaled = record.is_some();
-        self.context.counters.bytes_sent += record.as_ref()?.len() as u64;
+        let length = record.as_ref()?.len() as u64;
+        self.context.counters.bytes_sent += length;
+        connection.byte_count += length;
         connection.active_at = now;
         if has_streams {
             self.context.emit(TransportEvent::BacklogReduced(session_id));
@@ -142,6 +144,7 @@ impl Transport {
             is_draining: false,
             changed_at: now,
             active_at: now,
+            byte_count: 0,
             pending_packet: None,
             is_writable_signaled: false,
             timer: Timer::default(),

@@ -7,12 +7,16 @@ use rand::Rng;
 use super::connection::DIAL_TIMEOUT;
 use super::{AcceptState, Connection};
 use crate::ConnectionId;
+use crate::config::MIB;
 use crate::transport::Transport;
 use crate::transport::path::ConnectionState;
 
 /// The time for which a busy connection is safe from eviction, beyond a few round trips.
 const TURN_DURATION: Duration = Duration::from_millis(250);
+/// Connections share the node's bandwidth, so in a large pool the turn lasts longer until it has moved `TURN_BYTES`.
+const TURN_DURATION_PER_CONNECTION: Duration = Duration::from_millis(4);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(1);
+const TURN_BYTES: u64 = 4 * MIB as u64;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
@@ -23,8 +27,16 @@ const MAX_EVICTION_CANDIDATES: usize = 256;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     Unauthenticated,
+    /// It precedes `Idle`, because a busy pool always has a connection that has just become idle.
+    TurnBytesUsed,
     Idle,
     TurnEnded,
+}
+
+impl Rank {
+    fn is_busy(self) -> bool {
+        matches!(self, Self::TurnBytesUsed | Self::TurnEnded)
+    }
 }
 
 impl Transport {
@@ -40,14 +52,11 @@ impl Transport {
             .filter_map(|(&id, connection)| Some((self.rank_for_eviction(connection)?, connection.active_at, id)))
             .collect();
         candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
-        // A busy connection is interrupted only if the other candidates are too few for the waiters. The accept queue
-        // counts as one waiter, so a longer turn bounds the wait of the connections in it.
-        if candidates.partition_point(|&(rank, ..)| rank != Rank::TurnEnded) >= self.pool.waiters.len() {
-            let is_overdue = |id| {
-                self.pool.accept_state == AcceptState::Waiting
-                    && self.context.now - self.pool.connections[&id].changed_at >= MAX_TURN_DURATION
-            };
-            candidates.retain(|&(rank, _, id)| rank != Rank::TurnEnded || is_overdue(id));
+        // A busy connection is interrupted only if the others may be too few. The accept queue's length is unknown.
+        if self.pool.accept_state != AcceptState::Waiting
+            && candidates.iter().filter(|(rank, ..)| !rank.is_busy()).count() >= self.pool.waiters.len()
+        {
+            candidates.retain(|(rank, ..)| !rank.is_busy());
         }
         candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
         if candidates.is_empty() {
@@ -97,6 +106,12 @@ impl Transport {
         if session.is_idle() && session.response.is_none() && silence >= round_trip + EVICTION_INTERVAL {
             return Some(Rank::Idle);
         }
-        (age >= TURN_DURATION + 4 * round_trip).then_some(Rank::TurnEnded)
+        let (rank, turn_duration) = if connection.byte_count >= TURN_BYTES {
+            (Rank::TurnBytesUsed, TURN_DURATION)
+        } else {
+            let duration = TURN_DURATION_PER_CONNECTION * self.pool.connections.len() as u32;
+            (Rank::TurnEnded, duration.clamp(TURN_DURATION, MAX_TURN_DURATION))
+        };
+        (age >= turn_duration + 4 * round_trip).then_some(rank)
     }
 }

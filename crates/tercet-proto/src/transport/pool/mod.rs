@@ -39,6 +39,8 @@ pub(super) struct Connection {
     /// When it was opened or validated, or began to drain.
     changed_at: Time,
     pub active_at: Time,
+    /// The bytes sent and received.
+    pub byte_count: u64,
     /// A packet that does not come from a session's channels.
     pending_packet: Option<Bytes>,
     is_writable_signaled: bool,

@@ -28,9 +28,9 @@ use crate::{SessionError, SessionId, Time};
 /// A backlog of this size asks for a connection.
 pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// Streams that wait for a connection send this much in datagrams in each interval, so that
-/// waiting for a turn causes no timeout.
-const STREAM_QUOTA_BYTES: u16 = 8192;
-const STREAM_QUOTA_INTERVAL: Duration = Duration::from_secs(1);
+/// waiting for a turn causes no timeout. Thousands of sessions can wait, so it is one datagram, which also forestalls both probes.
+const STREAM_QUOTA_BYTES: u16 = 1024;
+const STREAM_QUOTA_INTERVAL: Duration = Duration::from_millis(900);
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
 const BLOCKED_AFTER: Duration = Duration::from_millis(400);
 /// Added for each other session if this one must dial, so that the peers of an overloaded host do not all dial it.

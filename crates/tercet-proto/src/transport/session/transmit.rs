@@ -126,8 +126,10 @@ impl Session {
 
     fn has_datagram(&self, now: Time) -> bool {
         let control = &self.control;
-        let is_control_due =
-            control.is_ping_due || control.is_dial_frame_due || self.is_reply_due(now, PathKind::Datagram);
+        // The initiator's dial probably waits in the accept queue by now, so further requests join other packets.
+        let is_dial_frame_urgent =
+            control.is_dial_frame_due && (self.is_initiator || !self.connection.has_failed_repeatedly());
+        let is_control_due = control.is_ping_due || is_dial_frame_urgent || self.is_reply_due(now, PathKind::Datagram);
         is_control_due || self.has_datagram_data() || self.is_challenge_due(now)
     }
 
