@@ -14,6 +14,7 @@ mod config;
 mod crypto;
 mod error;
 mod identity;
+mod prefetch;
 mod rpc;
 mod statistics;
 mod text;

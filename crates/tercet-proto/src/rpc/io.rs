@@ -3,9 +3,28 @@
 use std::net::SocketAddr;
 
 use super::Endpoint;
+use crate::prefetch::prefetch_value;
+use crate::transport::peek_session;
 use crate::{ConnectionId, HandshakeJob, HandshakeOutput, IoEvent, Record, RecordReader, SessionId, Transmit};
 
 impl Endpoint {
+    /// Loads the state that `datagrams` will need into the CPU's cache. Optional; call it before handling a batch.
+    pub fn prefetch_state<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]> + Clone) {
+        let sessions = datagrams.filter_map(peek_session);
+        for session in sessions.clone() {
+            self.transport.prefetch_session(session);
+            self.peers.get(session).map(prefetch_value);
+        }
+        // This pass follows the pointers that the first one has loaded.
+        for (session, peer) in sessions.filter_map(|session| Some((session, self.peers.get(session)?))) {
+            self.transport.prefetch_buffers(session);
+            self.quotas.prefetch_account(peer.account);
+            if let Some((_, &queue)) = peer.hosted.queues.last_key_value() {
+                prefetch_value(&*self.queues[queue]);
+            }
+        }
+    }
+
     /// Handles one datagram, which it decrypts in place.
     pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
         self.transport.handle_datagram(source, datagram);

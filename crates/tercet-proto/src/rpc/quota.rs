@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use slotmap::SlotMap;
 
+use crate::prefetch::prefetch_value;
 use crate::{Config, Limit, LimitError, NodeId};
 
 /// For each depth, the most that an account may hold, in halves of the free capacity. Deeper gifts
@@ -85,6 +86,10 @@ impl Quotas {
             self.index.remove(&(account, *node_id));
             self.accounts.remove(id);
         }
+    }
+
+    pub fn prefetch_account(&self, account: Option<AccountId>) {
+        account.inspect(|&id| prefetch_value(&self.accounts[id]));
     }
 
     pub fn get_total(&self, resource: Resource) -> usize {

@@ -9,14 +9,26 @@ use super::packet::{Header, PROTOCOL_VERSION, SealedHeader, Source};
 use super::path::ConnectionState;
 use super::record::{ReceivedPacket, RecordReader};
 use crate::crypto::TAG_BYTES;
-
+use crate::prefetch::prefetch_value;
 use crate::wire::{Malformed, Wire};
-use crate::{ConnectionId, Paths, SessionError};
+use crate::{ConnectionId, Paths, SessionError, SessionId};
 
 /// The size of a sealed packet beyond its plaintext, at least.
 const SEALED_OVERHEAD_BYTES: usize = 11 + TAG_BYTES;
 
 impl Transport {
+    pub fn prefetch_session(&self, id: SessionId) {
+        self.sessions.get(&id).map(Box::as_ref).map(prefetch_value);
+    }
+
+    pub fn prefetch_buffers(&self, id: SessionId) {
+        let Some(session) = self.sessions.get(&id) else { return };
+        for keys in [&session.receive_keys, &session.send_keys] {
+            keys.current.as_deref().map(prefetch_value);
+        }
+        session.sender.messages.prefetch_tail();
+    }
+
     pub fn handle_datagram(&mut self, address: SocketAddr, datagram: &mut [u8]) {
         self.context.counters.bytes_received += datagram.len() as u64;
         let source = Source { address: crate::address::canonicalize(address), connection: None };

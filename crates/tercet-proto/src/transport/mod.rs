@@ -40,7 +40,7 @@ pub(crate) use self::handshake::admission::Authorization;
 pub use self::handshake::job::{HandshakeJob, HandshakeOutput};
 pub(crate) use self::handshake::{Credential, SessionInfo};
 pub(crate) use self::lease::PROBE_INTERVAL;
-pub(crate) use self::packet::ChannelId;
+pub(crate) use self::packet::{ChannelId, peek_session};
 pub(crate) use self::session::BULK_BYTES;
 
 use self::context::Context;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::crypto::Tag;
-use crate::wire::{wire_enum, wire_struct};
+use crate::wire::{Wire, wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
 pub(crate) const PROTOCOL_VERSION: u8 = 2;
@@ -57,6 +57,11 @@ pub(super) struct SealedHeader {
 }
 
 wire_struct!(SealedHeader { session, path, number });
+
+/// Returns the session that a sealed packet names, without authenticating it.
+pub(crate) fn peek_session(mut packet: &[u8]) -> Option<SessionId> {
+    if let Ok(Header::Sealed(header)) = Header::decode(&mut packet) { Some(header.session) } else { None }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PathKind {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::packet::PathKind;
 use crate::config::KIB;
+use crate::prefetch::prefetch_bytes;
 
 /// Smaller writes are copied together; larger ones are kept by reference.
 const MIN_SHARED_BYTES: usize = 16 * KIB;
@@ -154,6 +155,10 @@ impl SendChannel {
         }
         self.sent = self.reliable;
         self.repair = 0..0;
+    }
+
+    pub fn prefetch_tail(&self) {
+        prefetch_bytes(self.tail.as_ptr(), self.tail.capacity().min(MIN_TAIL_CAPACITY));
     }
 
     pub fn shrink_to_fit(&mut self) {

@@ -140,6 +140,7 @@ fn finish_jobs(offload: &mut Offload, unsent: &mut SendQueue, shared: &Shared) {
 
 fn deliver_datagrams(slots: &mut [IoSliceMut<'_>], metadata: &[RecvMeta], shared: &Shared) {
     let (mut state, _) = shared.lock_and_set_time();
+    state.endpoint.prefetch_state(slots.iter().zip(metadata).map(|(slot, metadata)| &slot[..metadata.len]));
     for (slot, metadata) in slots.iter_mut().zip(metadata) {
         for datagram in slot[..metadata.len].chunks_mut(metadata.stride.max(1)) {
             state.endpoint.handle_datagram(metadata.addr, datagram);
