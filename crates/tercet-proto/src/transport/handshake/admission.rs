@@ -36,7 +36,7 @@ pub(crate) struct Authorization {
 
 /// A first message.
 pub(super) struct Attempt {
-    /// A hash of the packet, which identifies its copies.
+    /// The packet's tag, which identifies the copies of a valid attempt.
     pub fingerprint: Tag,
     pub source: Source,
     pub packet_length: usize,

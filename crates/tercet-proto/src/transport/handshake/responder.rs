@@ -99,11 +99,12 @@ impl Transport {
         let (body_start, packet) = (packet.len() - body.len(), Bytes::copy_from_slice(packet));
         let mut body = &packet[body_start..];
         let InitiationBody { initiator, credential, noise_message } = InitiationBody::decode(&mut body)?;
-        if body.len() != TAG_BYTES || packet.len() > MAX_DATAGRAM_BYTES {
+        if packet.len() > MAX_DATAGRAM_BYTES {
             return Err(Malformed);
         }
-        // Copies are recognized without the credential, which the host may have forgotten since.
-        let fingerprint = crypto::compute_tag(&Secret::default(), "fingerprint", &packet);
+        // Copies are recognized without the credential, which the host may have forgotten since. Whoever knows the tag
+        // can replay the whole packet, so other bytes with that tag gain nothing by passing as a copy.
+        let fingerprint = Tag::decode_exact(body)?;
         if let Some(&id) = self.initiation_fingerprints.get(&fingerprint) {
             self.repeat_response(id, source, packet.len());
             return Ok(());
@@ -184,7 +185,7 @@ impl Transport {
 
     pub(super) fn finish_response(&mut self, output: ResponseOutput) {
         let ResponseOutput { attempt, verdict, exchange } = output;
-        let latest_connection = self.admission.in_progress.remove(&attempt.fingerprint).flatten();
+        let latest_connection = attempt.class.and_then(|_| self.admission.in_progress.remove(&attempt.fingerprint)?);
         let Some(Exchange { pre_shared_key, remote, early_bytes, response, send_secret, receive_secret }) = exchange
         else {
             self.context.counters.packets_dropped += u64::from(attempt.class.is_some());
