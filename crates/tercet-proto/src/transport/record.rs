@@ -98,6 +98,9 @@ impl RecordReader {
             let packet_count = (MAX_RECORD_DATA_BYTES / packet_length.max(1)).clamp(1, 8);
             let capacity = if self.key.is_some() { packet_count * packet_length } else { packet_length };
             self.buffer.reserve(capacity.saturating_sub(self.buffer.len()) + READ_AHEAD_BYTES);
+            // A reused allocation can be larger than that.
+            let surplus = (self.buffer.capacity() - READ_AHEAD_BYTES) % packet_length.max(1);
+            drop(self.buffer.split_off(self.buffer.capacity() - surplus));
         }
         &mut self.buffer
     }

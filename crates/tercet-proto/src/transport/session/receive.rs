@@ -16,7 +16,8 @@ use crate::{SessionError, Time};
 const MIN_SHARED_BYTES: usize = 16 * KIB;
 /// Unacknowledged bytes that end the acknowledgement delay.
 const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
-const CONNECTION_ACK_BYTES: usize = MIB;
+/// Twice the usual interval of stream credits, so that those carry the acknowledgements.
+const CONNECTION_ACK_BYTES: usize = 2 * MIB;
 
 impl Session {
     /// Returns whether the packet is newer than all earlier ones on its kind of path. Frames are
