@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::handshake::key_store::KeyStore;
+use super::pool::AcceptState;
 use super::recovery::RoundTripEstimator;
 use super::{Input, TransportEvent};
 use crate::crypto::{self, Secret, Tag};
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     pub(super) round_trip: RoundTripEstimator,
     pub(super) reset_key: Secret,
     pub(super) key_store: KeyStore,
+    /// Whether an incoming connection waits for a slot in the pool.
+    pub(super) accept_state: AcceptState,
     pub(super) inputs: VecDeque<Input>,
     pub(super) io_events: VecDeque<IoEvent>,
     /// Datagrams that do not come from a session's channels.
@@ -50,6 +53,7 @@ impl Context {
             reset_key: key.derive_secret("reset", &[]),
             key,
             key_store: KeyStore::default(),
+            accept_state: AcceptState::Idle,
             inputs: VecDeque::new(),
             io_events: VecDeque::new(),
             datagrams: VecDeque::new(),

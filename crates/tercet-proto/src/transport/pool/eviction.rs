@@ -16,7 +16,7 @@ const TURN_DURATION: Duration = Duration::from_millis(250);
 /// Connections share the node's bandwidth, so in a large pool the turn lasts longer until it has moved `TURN_BYTES`.
 const TURN_DURATION_PER_CONNECTION: Duration = Duration::from_millis(4);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(1);
-const TURN_BYTES: u64 = 4 * MIB as u64;
+const TURN_BYTES: u64 = 2 * MIB as u64;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
@@ -53,7 +53,7 @@ impl Transport {
             .collect();
         candidates.sort_unstable_by_key(|&(rank, active_at, id)| (rank, (rank == Rank::Idle).then_some(active_at), id));
         // A busy connection is interrupted only if the others may be too few. The accept queue's length is unknown.
-        if self.pool.accept_state != AcceptState::Waiting
+        if self.context.accept_state != AcceptState::Waiting
             && candidates.iter().filter(|(rank, ..)| !rank.is_busy()).count() >= self.pool.waiters.len()
         {
             candidates.retain(|(rank, ..)| !rank.is_busy());
@@ -83,7 +83,7 @@ impl Transport {
                 && self.context.now - connection.changed_at > (3 * round_trip + MIN_ACCEPT_WAIT).min(TURN_DURATION * 2)
         };
         let is_deadlocked =
-            self.pool.accept_state == AcceptState::Waiting && self.pool.connections.values().all(is_unanswered);
+            self.context.accept_state == AcceptState::Waiting && self.pool.connections.values().all(is_unanswered);
         // A random delay lets one of two nodes yield first.
         self.pool
             .connections

@@ -23,7 +23,7 @@ pub(super) struct Pool {
     next_id: u64,
     draining_count: usize,
     waiters: VecDeque<Waiter>,
-    accept_state: AcceptState,
+
     timer: Timer,
     next_eviction_at: Time,
 }
@@ -52,9 +52,8 @@ enum Waiter {
     Dial(SessionId),
 }
 
-#[derive(Default, PartialEq, Eq)]
-enum AcceptState {
-    #[default]
+#[derive(PartialEq, Eq)]
+pub(super) enum AcceptState {
     Idle,
     Waiting,
     /// A slot is kept for the driver's next `accept_connection`.
@@ -91,7 +90,7 @@ impl Pool {
     }
 
     fn has_free_slot(&self, context: &Context) -> bool {
-        self.connections.len() + usize::from(self.accept_state == AcceptState::Reserved)
+        self.connections.len() + usize::from(context.accept_state == AcceptState::Reserved)
             < context.config.max_connections
     }
 }
@@ -99,12 +98,13 @@ impl Pool {
 impl Transport {
     pub fn accept_connection(&mut self, address: SocketAddr) -> Option<ConnectionId> {
         let pool = &mut self.pool;
-        if pool.accept_state == AcceptState::Reserved || (pool.waiters.is_empty() && pool.has_free_slot(&self.context))
+        if self.context.accept_state == AcceptState::Reserved
+            || (pool.waiters.is_empty() && pool.has_free_slot(&self.context))
         {
-            pool.accept_state = AcceptState::Idle;
+            self.context.accept_state = AcceptState::Idle;
             return Some(self.add_connection(crate::address::canonicalize(address), None));
         }
-        if std::mem::replace(&mut pool.accept_state, AcceptState::Waiting) == AcceptState::Idle {
+        if std::mem::replace(&mut self.context.accept_state, AcceptState::Waiting) == AcceptState::Idle {
             // This entry stands for the whole accept queue, so it alternates with the dials.
             pool.waiters.insert(pool.waiters.len().min(1), Waiter::Accept);
         }
@@ -123,7 +123,7 @@ impl Transport {
             match self.pool.waiters.pop_front() {
                 Some(Waiter::Dial(session)) => self.dial_peer(session),
                 Some(Waiter::Accept) => {
-                    self.pool.accept_state = AcceptState::Reserved;
+                    self.context.accept_state = AcceptState::Reserved;
                     self.context.io_events.push_back(IoEvent::AcceptReady);
                 }
                 None => return,

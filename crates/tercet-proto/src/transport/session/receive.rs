@@ -7,6 +7,7 @@ use crate::config::{KIB, MIB};
 use crate::transport::packet::{
     Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp,
 };
+use crate::transport::pool::AcceptState;
 use crate::transport::recovery::MAX_ACK_DELAY;
 use crate::transport::{Context, Input, TransportEvent};
 use crate::wire::{Malformed, Wire};
@@ -18,6 +19,8 @@ const MIN_SHARED_BYTES: usize = 16 * KIB;
 const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
 /// Twice the usual interval of stream credits, so that those carry the acknowledgements.
 const CONNECTION_ACK_BYTES: usize = 2 * MIB;
+/// The stream bytes that each failed dial earns while the pool is full. A peer reports about one a second.
+const OVERFLOW_QUOTA_BYTES: u16 = 32 * KIB as u16;
 
 impl Session {
     /// Returns whether the packet is newer than all earlier ones on its kind of path. Frames are
@@ -98,7 +101,7 @@ impl Session {
                 }
                 Frame::DeferAck => self.handle_defer_ack(context),
                 Frame::DialRequest => self.handle_dial_request(),
-                Frame::DialFailed => self.connection.is_unavailable = !self.connection.is_validated(),
+                Frame::DialFailed => self.handle_dial_failure(context),
             }
         }
         Ok(None)
@@ -137,6 +140,15 @@ impl Session {
                 self.lease.unacknowledged_since = None;
             }
             context.emit(TransportEvent::BacklogReduced(self.id));
+        }
+    }
+
+    /// Dials also fail when this node's accept queue overflows. Unlimited datagrams would then pass the queued peers.
+    fn handle_dial_failure(&mut self, context: &Context) {
+        let is_pool_full = context.accept_state != AcceptState::Idle;
+        self.connection.is_unavailable = !is_pool_full && !self.connection.is_validated();
+        if is_pool_full {
+            self.stream_quota = OVERFLOW_QUOTA_BYTES;
         }
     }
 
