@@ -116,12 +116,16 @@ impl Wire<'_> for u64 {
 
     #[inline]
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
+        let first = u8::decode(input)?;
+        if first < 0x80 {
+            return Ok(first.into());
+        }
+        let mut value = u64::from(first & 0x7f);
+        for shift in (1..10).map(|index| 7 * index) {
             let byte = u8::decode(input)?;
             value |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                let is_canonical = shift == 0 || (byte != 0 && value >> shift == u64::from(byte));
+                let is_canonical = byte != 0 && value >> shift == u64::from(byte);
                 return if is_canonical { Ok(value) } else { Err(Malformed) };
             }
         }

@@ -22,6 +22,7 @@ impl Endpoint {
         self.transport.write_message(session, |output| frame.encode_with_prefix(output))
     }
 
+    #[inline(never)]
     pub(super) fn handle_transport_event(&mut self, event: TransportEvent) {
         match event {
             TransportEvent::Initiation(initiation) => {

@@ -201,6 +201,7 @@ impl Endpoint {
 
     /// Like [`Endpoint::poll_event`], but leaves the bookkeeping of sessions to its next call. A driver
     /// uses this between the calls of a batch.
+    #[inline]
     pub fn poll_ready_event(&mut self) -> Option<Event> {
         self.run_tasks();
         // These IDs are not reused before the driver has seen their last event.
@@ -239,8 +240,15 @@ impl Endpoint {
         self.transport.handle_timeout();
     }
 
+    #[inline]
     fn run_tasks(&mut self) {
-        self.handle_transport_events();
+        while self.transport.has_inputs() || !self.tasks.is_empty() {
+            self.handle_transport_events();
+            self.drain_tasks();
+        }
+    }
+
+    fn drain_tasks(&mut self) {
         while let Some(task) = self.tasks.pop_front() {
             match task {
                 Task::AdvanceReference(id) => self.advance_reference(id),
@@ -251,9 +259,6 @@ impl Endpoint {
                     self.break_reference(id, ReferenceError::PipelineFailed, evidence);
                     self.release_reference(id);
                 }
-            }
-            if self.tasks.is_empty() {
-                self.handle_transport_events();
             }
         }
     }

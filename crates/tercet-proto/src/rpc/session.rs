@@ -125,8 +125,11 @@ impl Endpoint {
         self.fail_revokers(session, error);
     }
 
+    #[inline]
     pub(super) fn schedule_peer(&mut self, session: SessionId) {
-        if self.peers.get_mut(session).is_some_and(|peer| !std::mem::replace(&mut peer.is_scheduled, true)) {
+        if self.scheduled_peers.back() != Some(&session)
+            && self.peers.get_mut(session).is_some_and(|peer| !std::mem::replace(&mut peer.is_scheduled, true))
+        {
             self.scheduled_peers.push_back(session);
         }
     }

@@ -143,6 +143,7 @@ impl Transport {
 
     /// Segments are reassembled here, not on arrival, so that the RPC layer has opened the channels
     /// that earlier bytes announce.
+    #[inline(never)]
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
         loop {
             if self.context.inputs.is_empty() {
