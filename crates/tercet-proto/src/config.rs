@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
+/// Fits an MTU of 1,500 bytes with room for a tunnel's headers.
+const BASE_DATAGRAM_BYTES: usize = 1400;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
@@ -84,7 +86,7 @@ pub struct Config {
     /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
     /// Default: 1,024.
     pub max_wormhole_bytes: usize,
-    /// Largest UDP payload. Default: 1,400.
+    /// Largest UDP payload. A session uses at most 1,400 bytes until a probe of this size has arrived. Default: 8,952.
     pub max_datagram_bytes: usize,
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
     pub socket_buffer_bytes: usize,
@@ -161,7 +163,7 @@ impl Default for Config {
             spare_key_count: 32,
             max_stream_window_bytes: 16 * MIB,
             max_wormhole_bytes: KIB,
-            max_datagram_bytes: 1400,
+            max_datagram_bytes: MAX_DATAGRAM_BYTES,
             socket_buffer_bytes: 4 * MIB,
             max_offload_threads: 7,
             paths: Paths::Auto,
@@ -203,6 +205,11 @@ impl Config {
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())
+    }
+
+    /// Returns the size of datagrams on a path that has not been probed.
+    pub(crate) fn get_base_datagram_bytes(&self) -> usize {
+        self.max_datagram_bytes.min(BASE_DATAGRAM_BYTES)
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {

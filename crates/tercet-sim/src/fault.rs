@@ -28,6 +28,10 @@ enum Fault {
         peer: usize,
         duration: Duration,
     },
+    MtuReduction {
+        peer: usize,
+        duration: Duration,
+    },
     TcpReset,
     TcpCorruption,
     Pause {
@@ -67,6 +71,9 @@ impl Simulation {
             }
             Fault::TcpBlock { peer, duration } => {
                 self.world.network.links[node][peer].tcp_blocked_until = self.extend_fault_period(duration);
+            }
+            Fault::MtuReduction { peer, duration } => {
+                self.world.network.links[node][peer].mtu_reduced_until = self.extend_fault_period(duration);
             }
             Fault::TcpReset => world.network.reset_connections(&mut world.timeline, node),
             Fault::TcpCorruption => world.network.corrupt_connections(node),
@@ -121,7 +128,11 @@ impl Simulation {
         let duration = random.draw_duration(shortest..=3 * lease);
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
-            Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
+            Profile::MaskedFaults => random.choose_item([
+                Fault::TcpReset,
+                Fault::UdpBlock { peer, duration },
+                Fault::MtuReduction { peer, duration },
+            ]),
             Profile::SingleFault => {
                 let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
                 let pause = Fault::Pause { duration };
@@ -142,6 +153,7 @@ impl Simulation {
                 Fault::OneWayPartition { peer, duration },
                 Fault::UdpBlock { peer, duration },
                 Fault::TcpBlock { peer, duration },
+                Fault::MtuReduction { peer, duration },
                 Fault::TcpReset,
                 Fault::TcpCorruption,
                 Fault::Pause { duration },

@@ -133,7 +133,7 @@ pub struct NodeSettings {
 impl NodeSettings {
     fn generate(random: &mut Random, profile: Profile, node: usize, mut config: Config) -> Self {
         config.max_wormhole_bytes = random.choose_item([0, KIB, KIB, KIB, 16 * KIB]);
-        config.max_datagram_bytes = random.choose_item([1232, 1400, 1400, 8952]);
+        config.max_datagram_bytes = random.choose_item([1232, 1400, 8952, 8952]);
         config.session_linger = Duration::from_millis(random.choose_item([0, 100, 10_000, 10_000, 10_000]));
         if random.draw_bool(0.03) {
             config.paths = Paths::TcpOnly;

@@ -7,6 +7,7 @@
 mod channels;
 mod clock;
 mod context;
+mod datagram_size;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
 mod handshake;

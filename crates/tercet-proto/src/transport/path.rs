@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::Context;
+use super::datagram_size::DatagramSize;
 use crate::{ConnectionId, Time};
 
 /// An unvalidated address receives at most this multiple of the bytes that came from it.
@@ -24,13 +25,22 @@ pub(super) struct DatagramPath {
     /// The token of each ping in a datagram. Its echo proves that datagrams reach `address`.
     pub challenge: u64,
     pub next_challenge_at: Time,
-    challenge_count: u32,
+    challenge_count: u8,
+    pub size: DatagramSize,
 }
 
 impl DatagramPath {
     pub fn new(context: &mut Context, address: Option<SocketAddr>, is_blocked: bool) -> Self {
         let challenge = context.rng.random();
-        Self { address, allowance: None, is_blocked, challenge, next_challenge_at: context.now, challenge_count: 0 }
+        Self {
+            address,
+            allowance: None,
+            is_blocked,
+            challenge,
+            next_challenge_at: context.now,
+            challenge_count: 0,
+            size: DatagramSize::default(),
+        }
     }
 
     /// Records a fresh datagram at a responder. A new address is unvalidated.
@@ -46,13 +56,20 @@ impl DatagramPath {
     pub fn record_challenge(&mut self, context: &mut Context) {
         let interval = Duration::from_millis(200) * (1 << self.challenge_count.min(7));
         self.next_challenge_at = context.now + context.add_jitter(interval);
-        self.challenge_count += 1;
+        self.challenge_count = self.challenge_count.saturating_add(1);
     }
 
     pub fn handle_pong(&mut self, token: u64) {
         if token == self.challenge {
             (self.allowance, self.is_blocked, self.challenge_count) = (None, false, 0);
+        } else if token == self.get_size_token() {
+            self.size.confirm_maximum();
         }
+    }
+
+    /// Returns the token of a ping that probes the datagram size.
+    pub fn get_size_token(&self) -> u64 {
+        !self.challenge
     }
 
     pub fn is_working(&self) -> bool {

@@ -19,8 +19,7 @@ use crate::shared::Shared;
 
 /// The kernel coalesces received datagrams up to 64 KiB. The padding puts the starts of the slots in different cache sets.
 const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
-/// The most bytes that one segmented send can carry.
-const MAX_SEND_BYTES: usize = 65_000;
+
 /// The most sends between two reads of the socket.
 const MAX_SENDS_PER_BATCH: usize = 64;
 /// Sends that take less time in total are not offloaded.
@@ -38,7 +37,7 @@ pub(super) struct DatagramSocket {
     pub offload: Offload,
     /// The moving average of the time that one send takes. It varies tenfold between machines.
     mean_send_time: Duration,
-    max_segments: usize,
+
     /// Datagrams remain here after a batch only if the socket was full.
     unsent: SendQueue,
 }
@@ -50,7 +49,7 @@ impl DatagramSocket {
             offload: Offload::new(&udp, config.max_offload_threads),
             udp,
             mean_send_time: Duration::ZERO,
-            max_segments: (MAX_SEND_BYTES / config.max_datagram_bytes).max(1),
+
             unsent: SendQueue::default(),
         })
     }
@@ -95,7 +94,7 @@ impl DatagramSocket {
                 return;
             }
         }
-        let max_segments = self.udp.max_segments().min(self.max_segments);
+        let max_segments = self.udp.max_segments();
         let SendQueue { transmits, contents } = &mut self.unsent;
         let mut state = shared.lock();
         let poll_datagram = || state.endpoint.poll_datagram(contents, max_segments);

@@ -84,7 +84,7 @@ impl Transport {
         payload.extend(super::compute_credential_proof(&credential.key));
         let used_bytes = OVERHEAD_BYTES + credential.identifier.len() + payload.len();
         let early_bytes =
-            initiator.sender.messages.read(0, context.config.max_datagram_bytes.saturating_sub(used_bytes));
+            initiator.sender.messages.read(0, context.config.get_base_datagram_bytes().saturating_sub(used_bytes));
         payload.extend_from_slice(early_bytes);
         Some(InitiationJob {
             id,

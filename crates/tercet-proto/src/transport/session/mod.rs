@@ -205,6 +205,7 @@ impl Session {
             context.counters.retransmissions += 1;
 
             self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;
+            self.datagram.size.handle_timeout();
             self.sender.rewind(PathKind::Datagram);
         }
         if self.lease.next_ping_at() <= now {

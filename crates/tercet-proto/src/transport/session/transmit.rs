@@ -39,7 +39,7 @@ impl Session {
         buffer: &mut Vec<u8>,
         max_segments: usize,
     ) -> Option<Transmit> {
-        let (destination, segment_size) = (self.datagram.address?, context.config.max_datagram_bytes);
+        let (destination, mut segment_size) = (self.datagram.address?, self.datagram.size.get_bytes(&context.config));
         let batch_start = buffer.len();
         for _ in 0..max_segments.min(MAX_BATCH_BYTES / segment_size) {
             let capacity = self.datagram.allowance.map_or(segment_size, |allowance| allowance.min(segment_size));
@@ -55,6 +55,12 @@ impl Session {
             if length < segment_size {
                 break;
             }
+            self.datagram.size.record_full_datagram();
+        }
+        let is_proven = self.datagram.allowance.is_none() && self.datagram.is_working();
+        if buffer.len() == batch_start && is_proven && self.datagram.size.poll_probe(&context.config) {
+            segment_size = context.config.max_datagram_bytes;
+            self.write_size_probe(context.now, buffer, batch_start + segment_size);
         }
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
@@ -200,6 +206,13 @@ impl Session {
         if self.has_datagram_data() || (is_challenge && self.datagram.is_blocked) {
             buffer.resize(frames_end, 0);
         }
+        self.seal_packet(&packet, buffer);
+    }
+
+    fn write_size_probe(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
+        let packet = self.begin_packet(now, PathKind::Datagram, buffer);
+        Frame::Ping(self.datagram.get_size_token()).encode(buffer);
+        buffer.resize(end - TAG_BYTES, 0);
         self.seal_packet(&packet, buffer);
     }
 

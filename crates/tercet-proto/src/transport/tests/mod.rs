@@ -1,6 +1,8 @@
 //! Tests that need a session's keys or its exact packets.
 
+mod datagram_size;
 mod deferral;
+mod exchange;
 mod jobs;
 
 use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, SegmentHeader, Timestamp};
