@@ -14,6 +14,7 @@ mod config;
 mod crypto;
 mod error;
 mod identity;
+mod lazy_box;
 mod prefetch;
 mod rpc;
 mod statistics;

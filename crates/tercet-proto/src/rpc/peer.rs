@@ -11,6 +11,7 @@ use super::host::ledger::Ledger;
 use super::ids::{QueueId, ReferenceNumber};
 use super::quota::AccountId;
 use super::wait_queue::WaitQueue;
+use crate::lazy_box::LazyBox;
 use crate::time::Timer;
 use crate::transport::{ChannelId, SessionInfo};
 use crate::{Address, NodeId, ReferenceId, RevokerId, SessionId, StreamId, Time};
@@ -52,17 +53,17 @@ pub(super) struct HeldTable {
     /// Those of `references` that wait for the peer's `Confirm`.
     pub unconfirmed_count: usize,
     /// References that wait for the peer's `Resolve`.
-    pub placeholders: BTreeMap<u64, ReferenceId>,
+    pub placeholders: LazyBox<BTreeMap<u64, ReferenceId>>,
     /// References that wait for the handshake.
     pub blocked: Vec<ReferenceId>,
-    pub credit_waiters: BTreeMap<CreditRank, ReferenceId>,
+    pub credit_waiters: LazyBox<BTreeMap<CreditRank, ReferenceId>>,
     pub credit_wait_count: u64,
     /// The charges of calls that were sent and have no reply.
     pub call_bytes: usize,
     /// Placeholders that this node must resolve.
     pub owed_gift_count: usize,
     /// Revokers of gifts of the peer's objects.
-    pub revokers: BTreeSet<RevokerId>,
+    pub revokers: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame that was sent.
     pub keeps_open: bool,
     pub next_serial: u64,
@@ -91,8 +92,8 @@ pub(super) struct HostedTable {
 
 #[derive(Default)]
 pub(super) struct StreamTable {
-    pub outgoing: BTreeMap<ChannelId, StreamId>,
-    pub incoming: BTreeMap<ChannelId, StreamId>,
+    pub outgoing: LazyBox<BTreeMap<ChannelId, StreamId>>,
+    pub incoming: LazyBox<BTreeMap<ChannelId, StreamId>>,
     pub outgoing_channel_count: u64,
     pub incoming_channel_count: u64,
     /// Outgoing streams that wait for the transport's backlog to shrink.
@@ -154,6 +155,12 @@ impl HostedTable {
 impl StreamTable {
     pub fn len(&self) -> usize {
         self.outgoing.len() + self.incoming.len()
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.outgoing.free_if_empty();
+        self.incoming.free_if_empty();
+        self.blocked.free_if_empty();
     }
 }
 

@@ -2,18 +2,24 @@
 
 use std::collections::BTreeMap;
 
+use crate::lazy_box::LazyBox;
+
 /// The position under which its owner is registered in a [`WaitQueue`].
 #[derive(Default)]
 pub(super) struct WaitPosition(Option<u64>);
 
 #[derive(Default)]
 pub(super) struct WaitQueue<K> {
-    entries: BTreeMap<u64, K>,
+    entries: LazyBox<BTreeMap<u64, K>>,
 }
 
-impl<K: Copy> WaitQueue<K> {
+impl<K: Copy + 'static> WaitQueue<K> {
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn free_if_empty(&mut self) {
+        self.entries.free_if_empty();
     }
 
     pub fn first(&self) -> Option<K> {

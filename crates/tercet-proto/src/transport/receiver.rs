@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 
 use super::packet::{Ack, ChannelId, Segment};
 use super::recovery::MAX_WINDOW_BYTES;
+use crate::lazy_box::LazyBox;
 
 /// Only datagrams arrive out of order, so a small multiple of their window suffices.
 const MAX_REASSEMBLY_BYTES: usize = 2 * MAX_WINDOW_BYTES;
@@ -14,9 +15,9 @@ const SEGMENT_OVERHEAD_BYTES: usize = 64;
 #[derive(Default)]
 pub(super) struct Receiver {
     messages: ReceiveChannel,
-    streams: BTreeMap<ChannelId, ReceiveChannel>,
+    streams: LazyBox<BTreeMap<ChannelId, ReceiveChannel>>,
     /// The streams with `is_ack_pending`.
-    pending_acks: Vec<ChannelId>,
+    pending_acks: LazyBox<Vec<ChannelId>>,
     /// The size of all out-of-order segments.
     pub reassembly_bytes: usize,
 }
@@ -24,7 +25,7 @@ pub(super) struct Receiver {
 #[derive(Default)]
 struct ReceiveChannel {
     delivered: u64,
-    out_of_order: BTreeMap<u64, Bytes>,
+    out_of_order: LazyBox<BTreeMap<u64, Bytes>>,
     is_ack_pending: bool,
 }
 
@@ -40,7 +41,9 @@ impl Receiver {
     }
 
     pub fn shrink_to_fit(&mut self) {
-        self.pending_acks.shrink_to_fit();
+        self.messages.out_of_order.free_if_empty();
+        self.streams.free_if_empty();
+        self.pending_acks.free_if_empty();
     }
 
     /// Returns how many bytes of the message channel have been delivered.
@@ -70,10 +73,9 @@ impl Receiver {
         }
         let is_urgent = offset < channel.delivered || !channel.out_of_order.is_empty();
         channel.deliver_new_bytes(offset, bytes, &mut deliver);
-        while let Some(entry) = channel.out_of_order.first_entry()
-            && *entry.key() <= channel.delivered
+        while channel.out_of_order.first_key_value().is_some_and(|(&start, _)| start <= channel.delivered)
+            && let Some((offset, bytes)) = channel.out_of_order.pop_first()
         {
-            let (offset, bytes) = entry.remove_entry();
             self.reassembly_bytes -= compute_charge(&bytes);
             channel.deliver_new_bytes(offset, bytes, &mut deliver);
         }
@@ -83,7 +85,7 @@ impl Receiver {
     /// Schedules an acknowledgement of every channel, for a path that may have lost earlier ones.
     pub fn repeat_acks(&mut self) {
         self.messages.is_ack_pending = true;
-        for (&id, channel) in &mut self.streams {
+        for (&id, channel) in self.streams.iter_mut() {
             if !std::mem::replace(&mut channel.is_ack_pending, true) {
                 self.pending_acks.push(id);
             }
@@ -99,7 +101,7 @@ impl Receiver {
     }
 
     pub fn pop_ack(&mut self) -> Option<Ack> {
-        loop {
+        while self.has_pending_acks() {
             let id = if self.messages.is_ack_pending { ChannelId::MESSAGES } else { self.pending_acks.pop()? };
             let channel = if id == ChannelId::MESSAGES { Some(&mut self.messages) } else { self.streams.get_mut(&id) };
             if let Some(channel) = channel {
@@ -108,6 +110,7 @@ impl Receiver {
                 return Some(Ack { channel: id, offset: channel.delivered, gap });
             }
         }
+        None
     }
 }
 

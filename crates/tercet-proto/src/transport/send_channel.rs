@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::packet::PathKind;
 use crate::config::KIB;
+use crate::lazy_box::LazyBox;
 use crate::prefetch::prefetch_bytes;
 
 /// Smaller writes are copied together; larger ones are kept by reference.
@@ -41,7 +42,7 @@ impl Backlog {
 #[derive(Default)]
 pub(super) struct SendChannel {
     /// Buffers with their start offsets, followed by `tail`.
-    chunks: VecDeque<(u64, Bytes)>,
+    chunks: LazyBox<VecDeque<(u64, Bytes)>>,
     /// Small writes stay here until they are acknowledged, so that a call allocates nothing.
     tail: Vec<u8>,
     pub acknowledged: u64,
@@ -135,7 +136,9 @@ impl SendChannel {
         self.reliable = self.reliable.max(offset);
         self.sent = self.sent.max(offset);
         self.repair.start = self.repair.start.max(offset);
-        while self.chunks.pop_front_if(|(start, chunk)| *start + chunk.len() as u64 <= offset).is_some() {}
+        while self.chunks.front().is_some_and(|(start, chunk)| start + chunk.len() as u64 <= offset) {
+            self.chunks.pop_front();
+        }
         self.trim_tail();
 
         let is_loss = gap > 0 && self.reliable == offset && offset < self.sent && offset >= self.repair.end;
@@ -162,7 +165,7 @@ impl SendChannel {
     }
 
     pub fn shrink_to_fit(&mut self) {
-        self.chunks.shrink_to_fit();
+        self.chunks.free_if_empty();
         if self.tail.is_empty() {
             self.tail = Vec::new();
         }
@@ -187,7 +190,8 @@ impl SendChannel {
 
     fn freeze_tail(&mut self) {
         if !self.tail.is_empty() {
-            self.chunks.push_back((self.get_tail_offset(), std::mem::take(&mut self.tail).into()));
+            let start = self.get_tail_offset();
+            self.chunks.push_back((start, std::mem::take(&mut self.tail).into()));
         }
     }
 }

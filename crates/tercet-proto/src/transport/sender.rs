@@ -6,13 +6,14 @@ use bytes::Bytes;
 
 use super::packet::{ChannelId, PathKind, SegmentHeader};
 use super::send_channel::{Backlog, SendChannel};
+use crate::lazy_box::LazyBox;
 
 #[derive(Default)]
 pub(super) struct Sender {
     pub messages: SendChannel,
-    streams: BTreeMap<ChannelId, Box<SendChannel>>,
+    streams: LazyBox<BTreeMap<ChannelId, Box<SendChannel>>>,
     /// Streams with data to send.
-    schedule: VecDeque<ChannelId>,
+    schedule: LazyBox<VecDeque<ChannelId>>,
     pub stream_backlog: Backlog,
     /// The message offset by which every open stream was announced.
     pub announcement_end: u64,
@@ -95,6 +96,12 @@ impl Sender {
         for channel in self.streams.keys().copied().collect::<Vec<_>>() {
             self.update(channel, |stream| stream.rewind(path));
         }
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.messages.shrink_to_fit();
+        self.streams.free_if_empty();
+        self.schedule.free_if_empty();
     }
 
     /// Restores the invariant that the first scheduled stream has data.

@@ -84,7 +84,7 @@ impl Endpoint {
     }
 
     pub(in crate::rpc) fn fail_revokers(&mut self, session: SessionId, error: &ReferenceError) {
-        for id in std::mem::take(&mut self.peers[session].held.revokers) {
+        for &id in std::mem::take(&mut self.peers[session].held.revokers).iter() {
             self.unbind_revoker(id, Err(error.clone()));
         }
     }

@@ -79,7 +79,7 @@ impl Endpoint {
     pub(super) fn advance_forks(&mut self, id: QueueId) {
         let queue = &self.queues[id];
         if let Err(error) = queue.check_unbroken() {
-            let forks = &queue.unconfirmed_forks | &queue.unopened_forks;
+            let forks = &*queue.unconfirmed_forks | &*queue.unopened_forks;
             return forks.into_iter().for_each(|(_, fork)| self.break_queue(fork, error.clone()));
         }
         let arrived_count = matches!(queue.state, State::Confirmed | State::Open).then(|| queue.count_arrived_calls());

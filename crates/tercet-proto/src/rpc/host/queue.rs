@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::request::{QueuedCall, RunningCall};
 use super::rights::{Revocable, Rights};
+use crate::lazy_box::LazyBox;
 use crate::rpc::dispatch::Violation;
 use crate::rpc::frame::{Frame, IssuedCertificates};
 use crate::rpc::holder::reference::Status;
@@ -32,14 +33,14 @@ pub(in crate::rpc) struct Queue {
     /// The giver's queue and the fence, until this queue opens.
     pub parent: Option<(QueueId, u64)>,
     /// Gifts of this reference, by fence.
-    pub unconfirmed_forks: BTreeSet<(u64, QueueId)>,
-    pub unopened_forks: BTreeSet<(u64, QueueId)>,
+    pub unconfirmed_forks: LazyBox<BTreeSet<(u64, QueueId)>>,
+    pub unopened_forks: LazyBox<BTreeSet<(u64, QueueId)>>,
 
     /// The number of `Call` frames, including refused ones.
     pub received_count: u64,
     pub(super) calls: VecDeque<QueuedCall>,
     /// The positions of the calls whose payload is still arriving.
-    pub incomplete_positions: BTreeSet<u64>,
+    pub incomplete_positions: LazyBox<BTreeSet<u64>>,
     pub(super) running_calls: VecDeque<RunningCall>,
     /// The position of the running call that holds up later ones.
     pub blocking_position: Option<u64>,
@@ -141,11 +142,11 @@ impl Endpoint {
             rights: Rights::default(),
             account,
             parent: None,
-            unconfirmed_forks: BTreeSet::new(),
-            unopened_forks: BTreeSet::new(),
+            unconfirmed_forks: LazyBox::default(),
+            unopened_forks: LazyBox::default(),
             received_count: 0,
             calls: VecDeque::new(),
-            incomplete_positions: BTreeSet::new(),
+            incomplete_positions: LazyBox::default(),
             running_calls: VecDeque::new(),
             blocking_position: None,
             release: None,
@@ -269,6 +270,9 @@ impl Endpoint {
         // An idle queue keeps no buffers.
         self.spare_calls.reclaim(&mut queue.calls);
         self.spare_running_calls.reclaim(&mut queue.running_calls);
+        queue.unconfirmed_forks.free_if_empty();
+        queue.unopened_forks.free_if_empty();
+        queue.incomplete_positions.free_if_empty();
         if queue.release.is_some() && retention.is_none() && queue.pending_gift_count == 0 {
             self.remove_queue(id);
         } else if is_broken {

@@ -210,6 +210,7 @@ impl Endpoint {
             table.blocked.remove(&mut stream.blocked_position);
             self.transport.close_send_channel(session, channel);
         }
+        table.shrink_to_fit();
         self.schedule_peer(session);
     }
 

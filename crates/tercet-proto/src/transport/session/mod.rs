@@ -232,7 +232,7 @@ impl Session {
             && self.is_idle()
         {
             (self.send_keys.current, self.receive_keys.current) = (None, None);
-            self.sender.messages.shrink_to_fit();
+            self.sender.shrink_to_fit();
             self.receiver.shrink_to_fit();
         }
     }
