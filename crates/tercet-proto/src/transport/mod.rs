@@ -157,12 +157,8 @@ impl Transport {
     }
 
     pub fn has_work(&self) -> bool {
-        self.admission.has_yielded
-            || self.scheduled.len()
-                + self.context.inputs.len()
-                + self.context.datagrams.len()
-                + self.loopback_messages.len()
-                > 0
+        self.scheduled.len() + self.context.inputs.len() + self.context.datagrams.len() + self.loopback_messages.len()
+            > 0
     }
 
     pub fn has_inputs(&self) -> bool {

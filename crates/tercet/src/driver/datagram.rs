@@ -133,8 +133,10 @@ impl DatagramSocket {
 fn finish_jobs(offload: &mut Offload, unsent: &mut SendQueue, shared: &Shared) {
     let Some(outputs) = offload.take_outputs() else { return };
     unsent.append(outputs.unsent);
-    let (mut state, _) = shared.lock_and_set_time();
-    outputs.handshakes.into_iter().for_each(|output| state.endpoint.finish_handshake(output));
+    if !outputs.handshakes.is_empty() {
+        let (mut state, _) = shared.lock_and_set_time();
+        outputs.handshakes.into_iter().for_each(|output| state.endpoint.finish_handshake(output));
+    }
 }
 
 fn deliver_datagrams(slots: &mut [IoSliceMut<'_>], metadata: &[RecvMeta], shared: &Shared) {

@@ -112,7 +112,9 @@ impl Endpoint {
         };
         call.timeout = timeout;
         call.streams.clone().into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
-        self.unarmed_calls.push(id);
+        if self.unarmed_calls.last() != Some(&id) {
+            self.unarmed_calls.push(id);
+        }
         if let Some((session, call)) = self.find_sent_call(id) {
             self.calls[id].has_late_timeout = true;
             self.send_frame(session, &Frame::SetTimeout { call, timeout });

@@ -18,8 +18,6 @@ const REFUSAL_BURST: u32 = 32;
 /// A conservative estimate of one handshake, for computing retry delays.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 
-/// This many new attempts between two polls indicate a burst that is still in the socket.
-const BURST_ATTEMPT_COUNT: usize = 16;
 /// Retry packets sent for each handshake. Sending one costs several times as much as queuing its attempt.
 const RETRIES_PER_HANDSHAKE: usize = 32;
 const MAX_QUEUED_RETRIES: usize = 16_384;
@@ -57,10 +55,7 @@ pub(in crate::transport) struct Admission {
     counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
     /// Valid attempts that are queued or running, with the latest connection that carried a copy.
     pub(super) in_progress: HashMap<Tag, Option<ConnectionId>>,
-    /// Attempts queued since the last poll.
-    new_attempt_count: usize,
-    /// The last poll was skipped, so the driver must poll again.
-    pub has_yielded: bool,
+
     retries: VecDeque<(SocketAddr, Bytes)>,
     refusals: VecDeque<Attempt>,
     /// When the refusal budget is full again.
@@ -94,16 +89,10 @@ impl Admission {
         }
         *self.counts_by_initiator.entry(key).or_default() += 1;
         self.queued_count += 1;
-        self.new_attempt_count += 1;
+
         self.in_progress.insert(attempt.fingerprint, attempt.source.connection);
         self.classes.entry(class).or_default().push_back(attempt);
         true
-    }
-
-    /// Whether to read the socket again first. Packets of established sessions wait behind a burst there.
-    pub(super) fn yield_to_socket(&mut self) -> bool {
-        self.has_yielded = std::mem::take(&mut self.new_attempt_count) >= BURST_ATTEMPT_COUNT;
-        self.has_yielded
     }
 
     pub(super) fn push_retry(&mut self, address: SocketAddr, packet: Bytes) {

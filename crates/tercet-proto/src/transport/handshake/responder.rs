@@ -165,9 +165,6 @@ impl Transport {
     }
 
     pub(super) fn poll_response(&mut self) -> Option<ResponseJob> {
-        if self.admission.yield_to_socket() {
-            return None;
-        }
         let (attempt, context) = (self.admission.pop(), &mut self.context);
         context.datagrams.extend(self.admission.take_retries());
         let attempt = attempt?;
