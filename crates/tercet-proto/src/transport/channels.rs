@@ -40,9 +40,16 @@ impl Transport {
     }
 
     /// Opens a channel whose announcement was just written to the message channel.
-    pub fn open_send_channel(&mut self, session: SessionId, channel: ChannelId) {
+    /// While it waits for a connection, it makes some progress within each `timeout`.
+    pub fn open_send_channel(&mut self, session: SessionId, channel: ChannelId, timeout: Duration) {
         if let Some(sender) = self.update_sender(session) {
-            sender.open(channel);
+            sender.open(channel, timeout);
+        }
+    }
+
+    pub fn record_stream_timeout(&mut self, session: SessionId, timeout: Duration) {
+        if let Some(sender) = self.update_sender(session) {
+            sender.record_stream_timeout(timeout);
         }
     }
 

@@ -63,12 +63,11 @@ impl Lease {
         since + (self.duration + self.duration / RENEWAL_COUNT)
     }
 
-    pub fn next_ping_at(&self) -> Time {
+    pub fn next_ping_at(&self, min_probe_interval: Duration) -> Time {
+        let probe_interval = self.probe_interval.max(min_probe_interval);
         match self.awaiting_since {
             _ if self.unanswered_ping_count > 0 => self.ping_retry_at,
-            Some(since) => {
-                (since.max(self.renewed_at) + self.probe_interval).min(self.renewed_at + self.renewal_interval)
-            }
+            Some(since) => (since.max(self.renewed_at) + probe_interval).min(self.renewed_at + self.renewal_interval),
             None => self.renewed_at + self.renewal_interval,
         }
     }

@@ -144,7 +144,7 @@ mod tests {
             let mut rng = StdRng::seed_from_u64(seed);
             let expected: Vec<u8> = (0..60_000).map(|_| rng.random()).collect();
             let (mut sender, mut receiver, channel) = (Sender::default(), Receiver::default(), ChannelId(1));
-            sender.open(channel);
+            sender.open(channel, std::time::Duration::MAX);
             receiver.open(channel);
             for chunk in expected.chunks(rng.random_range(1..30_000)) {
                 sender.update(channel, |stream| stream.write(Bytes::copy_from_slice(chunk)));

@@ -1,12 +1,15 @@
 //! The outgoing channels of a session: messages first, then streams in round-robin order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::packet::{ChannelId, PathKind, SegmentHeader};
 use super::send_channel::{Backlog, SendChannel};
 use crate::lazy_box::LazyBox;
+
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Sender {
@@ -17,13 +20,29 @@ pub(super) struct Sender {
     pub stream_backlog: Backlog,
     /// The message offset by which every open stream was announced.
     pub announcement_end: u64,
+    /// The shortest timeout of a stream since there was none, in whole seconds.
+    min_timeout_seconds: u8,
 }
 
 impl Sender {
     /// Opens a channel whose announcement was just written.
-    pub fn open(&mut self, channel: ChannelId) {
+    pub fn open(&mut self, channel: ChannelId, timeout: Duration) {
+        if !self.has_streams() {
+            self.min_timeout_seconds = u8::MAX;
+        }
+        self.record_stream_timeout(timeout);
         self.streams.insert(channel, Box::default());
         self.announcement_end = self.messages.end;
+    }
+
+    pub fn record_stream_timeout(&mut self, timeout: Duration) {
+        self.min_timeout_seconds = timeout.as_secs().min(self.min_timeout_seconds.into()) as u8;
+    }
+
+    /// Returns how often the streams need progress.
+    pub fn get_progress_interval(&self) -> Duration {
+        (Duration::from_secs(self.min_timeout_seconds.into()) / (4 * self.streams.len().max(1) as u32))
+            .max(MIN_PROGRESS_INTERVAL)
     }
 
     pub fn close(&mut self, channel: ChannelId) {

@@ -50,6 +50,8 @@ const MAX_TIME_SLICE: Duration = Duration::from_millis(20);
 const MAX_BATCHES_AFTER_STALL: usize = 256;
 /// Established sessions are served before handshakes, but a flood of datagrams must not starve those.
 const MAX_BATCHES_BETWEEN_JOBS: usize = 8;
+/// The driver's share of its thread while handshakes wait. They have a deadline, and streams do not.
+const HANDSHAKE_WEIGHT: u32 = 3;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// Starts the tasks of `node`.
@@ -133,7 +135,11 @@ impl Driver {
             }
             full_batch_count = if has_datagrams { (full_batch_count + 1) % MAX_BATCHES_BETWEEN_JOBS } else { 0 };
             let has_jobs = full_batch_count == 0 && self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
-            if has_datagrams || has_jobs { self.share_thread().await } else { self.wait_for_work().await }
+            if has_datagrams || has_jobs {
+                self.share_thread(if has_jobs { HANDSHAKE_WEIGHT } else { 1 }).await
+            } else {
+                self.wait_for_work().await
+            }
         }
     }
 
@@ -235,9 +241,9 @@ impl Driver {
         None
     }
 
-    /// Gives a driver with a backlog as much time as all other tasks together, however many they are. Yielding also
-    /// makes the runtime poll the socket, so established sessions are served before further handshakes.
-    async fn share_thread(&mut self) {
+    /// Gives a driver with a backlog `weight` times as much time as all other tasks together, however many they are.
+    /// Yielding also makes the runtime poll the socket, so established sessions are served before further handshakes.
+    async fn share_thread(&mut self, weight: u32) {
         let start = self.shared.now();
         // Only an idle driver polls its timer.
         let overdue_deadline = self.timer_deadline.take_if(|deadline| *deadline <= start);
@@ -245,7 +251,7 @@ impl Driver {
         if start >= self.slice_end {
             yield_now().await;
             let now = self.shared.now();
-            self.slice_end = now + (now - start).min(MAX_TIME_SLICE);
+            self.slice_end = now + (weight * (now - start)).min(MAX_TIME_SLICE);
         }
     }
 

@@ -138,9 +138,12 @@ impl Endpoint {
         let Some(stream) = self.streams.get_mut(id) else { return };
         let Link::Channel(session, channel) = stream.link else { return };
         stream.terms.timeout = timeout;
+        let is_outgoing = stream.buffer.is_none();
+        if is_outgoing {
+            self.transport.record_stream_timeout(session, timeout);
+        }
         if stream.terms.call.is_some() {
-            let is_upload = stream.buffer.is_none();
-            self.send_frame(session, &Frame::StreamTimeout { channel, is_upload, timeout });
+            self.send_frame(session, &Frame::StreamTimeout { channel, is_upload: is_outgoing, timeout });
         }
         self.update_stream_timer(id);
     }

@@ -1,6 +1,7 @@
 //! The sending end of a stream.
 
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -16,6 +17,7 @@ use crate::{CallId, SessionId, StreamError, StreamId};
 
 /// The most that a stream reads ahead of the network.
 const MAX_UNSENT_BYTES: usize = 512 * KIB;
+const PAYLOAD_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Endpoint {
     /// Creates the sending end of a stream, to be put into one message.
@@ -164,7 +166,10 @@ impl Endpoint {
 
     fn link_outgoing_stream(&mut self, id: StreamId, session: SessionId, channel: ChannelId, terms: StreamTerms) {
         self.peers[session].streams.outgoing.insert(channel, id);
-        self.transport.open_send_channel(session, channel);
+        // A payload outlasts its call, whose timeout is not known here.
+        let max_timeout =
+            if matches!(self.streams[id].owner, Owner::Nobody) { PAYLOAD_PROGRESS_TIMEOUT } else { Duration::MAX };
+        self.transport.open_send_channel(session, channel, terms.timeout.min(max_timeout));
         self.link_stream(id, session, channel, terms);
     }
 }

@@ -46,6 +46,10 @@ impl Transport {
             return self.abort_connection(id);
         }
         let batch_size = self.context.config.max_connections.div_ceil(8);
+        // Ranking is costly, so it waits until half of the previous batch has closed.
+        if 2 * self.pool.draining_count > batch_size {
+            return;
+        }
         let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
         let mut candidates: Vec<_> = open_connections
             .take(MAX_EVICTION_CANDIDATES)

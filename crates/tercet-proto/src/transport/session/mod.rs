@@ -28,9 +28,8 @@ use crate::{SessionError, SessionId, Time};
 /// A backlog of this size asks for a connection.
 pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// Streams that wait for a connection send this much in datagrams in each interval, so that
-/// waiting for a turn causes no timeout. Thousands of sessions can wait, so it is one datagram, which also forestalls both probes.
+/// waiting for a turn causes no timeout. Thousands of sessions can wait, so it is one datagram.
 const STREAM_QUOTA_BYTES: u16 = 1024;
-const STREAM_QUOTA_INTERVAL: Duration = Duration::from_millis(900);
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
 const BLOCKED_AFTER: Duration = Duration::from_millis(400);
 /// Added for each other session if this one must dial, so that the peers of an overloaded host do not all dial it.
@@ -208,7 +207,7 @@ impl Session {
             self.datagram.size.handle_timeout();
             self.sender.rewind(PathKind::Datagram);
         }
-        if self.lease.next_ping_at() <= now {
+        if self.compute_next_ping(context) <= now {
             self.datagram.is_blocked |=
                 self.lease.unanswered_ping_count >= BLOCKED_AFTER_PINGS && now - self.lease.renewed_at >= blocked_after;
             self.lease.record_ping(context);
@@ -221,6 +220,15 @@ impl Session {
         if self.stream_quota_refill_at <= now {
             (self.stream_quota, self.stream_quota_refill_at) = (STREAM_QUOTA_BYTES, Time::MAX);
         }
+    }
+
+    /// The streams of thousands of sessions can wait for a busy node's pool, so those sessions probe less often.
+    fn compute_next_ping(&self, context: &Context) -> Time {
+        let may_await_pool = self.other_session_count == u8::MAX
+            && (self.sender.has_streams() || self.receiver.has_streams())
+            && !self.connection.is_validated()
+            && self.datagram.is_working();
+        self.lease.next_ping_at(if may_await_pool { context.config.handoff_timeout / 3 } else { Duration::ZERO })
     }
 
     /// Frees what an idle session can recreate.
@@ -254,7 +262,7 @@ impl Session {
             self.lease.unacknowledged_since.get_or_insert(now);
         }
         if self.sender.has_stream_data() && !self.connection.is_validated() && !self.sends_streams_in_datagrams() {
-            self.stream_quota_refill_at = self.stream_quota_refill_at.min(now + STREAM_QUOTA_INTERVAL);
+            self.stream_quota_refill_at = self.stream_quota_refill_at.min(now + self.sender.get_progress_interval());
         } else if self.connection.is_validated() {
             (self.stream_quota, self.stream_quota_refill_at) = (0, Time::MAX);
         }
@@ -268,7 +276,7 @@ impl Session {
         ];
         let deadlines =
             [self.recovery.retransmit_at, self.connection.stall_at, self.closing.as_ref().map(|closing| closing.1)];
-        let earliest = self.lease.expiry().min(self.lease.next_ping_at()).min(self.stream_quota_refill_at);
+        let earliest = self.lease.expiry().min(self.compute_next_ping(context)).min(self.stream_quota_refill_at);
         let earliest = deadlines.into_iter().flatten().fold(earliest, Time::min);
         poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now).fold(earliest, Time::min)
     }

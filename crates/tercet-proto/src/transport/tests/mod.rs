@@ -4,6 +4,7 @@ mod datagram_size;
 mod deferral;
 mod exchange;
 mod jobs;
+mod overload;
 
 use super::packet::{Header, PROTOCOL_VERSION, PathKind, SealedHeader, SegmentHeader, Timestamp};
 use super::record::RecordPacket;

@@ -1,0 +1,90 @@
+//! What a host sends and evicts while peers wait for a handshake or a connection.
+
+use super::*;
+use crate::config::MIB;
+
+fn count_datagrams(transport: &mut Transport) -> usize {
+    std::iter::from_fn(|| transport.poll_datagram(&mut Vec::new(), 1)).count()
+}
+
+#[test]
+fn send_retry_packets_only_to_initiators_that_would_dial() {
+    for (backlog, expected_count) in [(Duration::ZERO, 51), (Duration::from_secs(1), 0)] {
+        let mut host = create_transport(0);
+        for mut initiator in (1..=100).map(create_transport) {
+            for _ in 0..3 {
+                start_handshake(&mut initiator, &host);
+                host.handle_datagram(ADDRESS, &mut take_datagram(&mut initiator));
+                let Some(TransportEvent::Initiation(initiation)) = host.poll_event() else { panic!("no initiation") };
+                let class = host.admission.len() as u64;
+                host.admit_initiation(*initiation, Some(Authorization { key: CREDENTIAL_KEY, class, backlog }));
+            }
+        }
+        assert_eq!((host.admission.len(), host.context.counters.handshakes_deferred), (300, expected_count));
+    }
+}
+
+#[test]
+fn accept_a_first_message_after_an_altered_copy_with_its_tag() {
+    let [mut host, mut initiator] = [1, 2].map(create_transport);
+    start_handshake(&mut initiator, &host);
+    let original = take_datagram(&mut initiator);
+    let mut altered = original.clone();
+    altered[original.len() - 20] ^= 1;
+    for mut packet in [altered, original.clone(), original] {
+        host.handle_datagram(ADDRESS, &mut packet);
+        accept_session(&mut host);
+    }
+    assert_eq!((host.sessions.len(), count_datagrams(&mut host)), (1, 1));
+}
+
+#[test]
+fn give_a_waiting_stream_one_datagram_in_each_quarter_of_its_timeout() {
+    for (timeout_seconds, expected_count) in [(2, 20), (20, 2)] {
+        let [mut host, mut client] = [1, 2].map(create_transport);
+        let ((client_id, id), channel) = (establish_session(&mut client, &mut host), ChannelId(1));
+        client.open_receive_channel(client_id, channel);
+        client.write_message(client_id, |output| output.extend(b"call"));
+        host.open_send_channel(id, channel, Duration::from_secs(timeout_seconds));
+        host.write_channel(id, channel, vec![0; MIB].into());
+        // The client's dial waits in its own full pool.
+        client.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
+        let mut delivery_count = 0;
+        for now in (0..1030).map(|step| Time::ZERO + Duration::from_millis(10 * step)) {
+            let deliver_datagrams = |sender: &mut Transport, receiver: &mut Transport| {
+                sender.set_time(now);
+                sender.handle_timeout();
+                let mut datagram = Vec::new();
+                while sender.poll_datagram(&mut datagram, 1).is_some() {
+                    receiver.handle_datagram(ADDRESS, &mut std::mem::take(&mut datagram));
+                }
+                list_deliveries(receiver).len()
+            };
+            deliver_datagrams(&mut client, &mut host);
+            delivery_count += deliver_datagrams(&mut host, &mut client);
+        }
+        assert_eq!(delivery_count, expected_count, "timeout_seconds={timeout_seconds}");
+    }
+}
+
+#[test]
+fn evict_a_connection_that_has_used_its_bytes_before_an_idle_one() {
+    let mut host = create_transport(1);
+    host.context.config = Arc::new(Config { max_connections: 2, ..Config::default() });
+    let [_, (busy_session, busy_connection)] = [2, 3].map(|index| {
+        let (_, session) = establish_session(&mut create_transport(index), &mut host);
+        let connection = host.accept_connection(ADDRESS).unwrap();
+        host.attach_connection(connection, session);
+        (session, connection)
+    });
+    host.open_send_channel(busy_session, ChannelId(1), Duration::MAX);
+    host.write_channel(busy_session, ChannelId(1), vec![0; 2 * MIB].into());
+    while host.poll_record(busy_connection).is_some() {}
+    host.set_time(Time::ZERO + Duration::from_millis(300));
+
+    assert_eq!(host.accept_connection(ADDRESS), None);
+    let closed_connections: Vec<_> = std::iter::from_fn(|| host.poll_io_event())
+        .filter_map(|event| if let IoEvent::Shutdown(id) = event { Some(id) } else { None })
+        .collect();
+    assert_eq!(closed_connections, [busy_connection]);
+}
