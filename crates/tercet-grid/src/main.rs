@@ -23,10 +23,6 @@ use clap::{Parser, Subcommand};
 use launch::{Launch, NodeArguments, NodeProcess, RunArguments};
 use report::Verdict;
 
-/// Shortens a wide job by a seventh. Huge pages are off, because they cost each process 5 MiB (`journal/wide-jobs.md`).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const EXIT_BAD_INPUT: u8 = 2;
 const EXIT_VOID: u8 = 3;
 
