@@ -28,10 +28,6 @@ enum Fault {
         peer: usize,
         duration: Duration,
     },
-    MtuReduction {
-        peer: usize,
-        duration: Duration,
-    },
     TcpReset,
     TcpCorruption,
     Pause {
@@ -60,6 +56,8 @@ impl Simulation {
         let world = &mut self.world;
         world.timeline.write_trace(node, format_args!("FAULT {fault:?}"));
         world.timeline.count_variant("fault", &fault);
+        // Any fault can also change the routes of its node.
+        world.network.links[node].iter_mut().for_each(|link| link.is_mtu_reduced ^= true);
         match fault {
             Fault::Isolation { duration } => {
                 self.block_links((0..self.processes.len()).flat_map(|peer| [(node, peer), (peer, node)]), duration);
@@ -71,9 +69,6 @@ impl Simulation {
             }
             Fault::TcpBlock { peer, duration } => {
                 self.world.network.links[node][peer].tcp_blocked_until = self.extend_fault_period(duration);
-            }
-            Fault::MtuReduction { peer, duration } => {
-                self.world.network.links[node][peer].mtu_reduced_until = self.extend_fault_period(duration);
             }
             Fault::TcpReset => world.network.reset_connections(&mut world.timeline, node),
             Fault::TcpCorruption => world.network.corrupt_connections(node),
@@ -128,11 +123,7 @@ impl Simulation {
         let duration = random.draw_duration(shortest..=3 * lease);
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
-            Profile::MaskedFaults => random.choose_item([
-                Fault::TcpReset,
-                Fault::UdpBlock { peer, duration },
-                Fault::MtuReduction { peer, duration },
-            ]),
+            Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
             Profile::SingleFault => {
                 let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
                 let pause = Fault::Pause { duration };
@@ -153,7 +144,6 @@ impl Simulation {
                 Fault::OneWayPartition { peer, duration },
                 Fault::UdpBlock { peer, duration },
                 Fault::TcpBlock { peer, duration },
-                Fault::MtuReduction { peer, duration },
                 Fault::TcpReset,
                 Fault::TcpCorruption,
                 Fault::Pause { duration },

@@ -166,6 +166,9 @@ impl SendChannel {
 
     pub fn shrink_to_fit(&mut self) {
         self.chunks.free_if_empty();
+    }
+
+    pub fn free_empty_tail(&mut self) {
         if self.tail.is_empty() {
             self.tail = Vec::new();
         }

@@ -78,6 +78,8 @@ impl Sender {
         let stream = self.streams.get_mut(&channel)?;
         let before = stream.backlog();
         let output = change(stream);
+        // Spare capacity is not charged, and a session can have thousands of streams.
+        stream.free_empty_tail();
         self.stream_backlog.replace(before, stream.backlog());
         if stream.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
             self.schedule.push_back(channel);

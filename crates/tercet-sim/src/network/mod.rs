@@ -38,8 +38,8 @@ pub struct Interface {
 pub struct Link {
     pub udp_blocked_until: Duration,
     pub tcp_blocked_until: Duration,
-    /// Until then, the route drops datagrams that exceed an MTU of 1,500 bytes.
-    pub mtu_reduced_until: Duration,
+    /// The route drops datagrams that exceed an MTU of 1,500 bytes.
+    pub is_mtu_reduced: bool,
     latency: Duration,
 }
 
@@ -78,7 +78,7 @@ impl Network {
         let is_lost = self.interfaces[sender].is_udp_blocked
             || self.interfaces[node].is_udp_blocked
             || timeline.now < link.udp_blocked_until
-            || (timeline.now < link.mtu_reduced_until && bytes.len() > ETHERNET_PAYLOAD_BYTES)
+            || (link.is_mtu_reduced && bytes.len() > ETHERNET_PAYLOAD_BYTES)
             || self.random.draw_bool(impairments.loss);
         let suffix = if is_lost { ", lost" } else { "" };
         timeline.write_trace(sender, format_args!("  udp: {} bytes to n{node}{suffix}", bytes.len()));

@@ -20,6 +20,7 @@ const TURN_BYTES: u64 = 2 * MIB as u64;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
+const MAX_DRAIN_WAIT: Duration = Duration::from_millis(20);
 /// Eviction considers only this many of the oldest connections.
 const MAX_EVICTION_CANDIDATES: usize = 256;
 
@@ -46,10 +47,11 @@ impl Transport {
             return self.abort_connection(id);
         }
         let batch_size = self.context.config.max_connections.div_ceil(8);
-        // Ranking is costly, so it waits until half of the previous batch has closed.
-        if 2 * self.pool.draining_count > batch_size {
+        // Ranking is costly, so it waits briefly for half of the previous batch to close.
+        if 2 * self.pool.draining_count > batch_size && self.context.now < self.pool.ranked_at + MAX_DRAIN_WAIT {
             return;
         }
+        self.pool.ranked_at = self.context.now;
         let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
         let mut candidates: Vec<_> = open_connections
             .take(MAX_EVICTION_CANDIDATES)

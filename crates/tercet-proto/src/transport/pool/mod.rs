@@ -26,6 +26,7 @@ pub(super) struct Pool {
 
     timer: Timer,
     next_eviction_at: Time,
+    ranked_at: Time,
 }
 
 pub(super) struct Connection {

@@ -179,8 +179,14 @@ impl Session {
             self.connection.next_dial_at =
                 context.now + 3 * self.recovery.round_trip.get_smoothed() + Duration::from_millis(2);
         }
+        let has_dial_failed = self.is_initiator && !self.connection.is_validated();
         self.connection.detach(context);
         self.connection.is_unavailable |= self.is_initiator && self.connection.has_failed_repeatedly();
+        // The responder repeats its request only rarely, so the initiator continues by itself.
+        if has_dial_failed && self.receiver.has_streams() {
+            self.connection.is_dial_requested = !self.connection.is_unavailable;
+            self.control.is_dial_frame_due = self.connection.is_unavailable;
+        }
         self.sender.rewind(PathKind::Connection);
     }
 
@@ -210,6 +216,9 @@ impl Session {
         if self.compute_next_ping(context) <= now {
             self.datagram.is_blocked |=
                 self.lease.unanswered_ping_count >= BLOCKED_AFTER_PINGS && now - self.lease.renewed_at >= blocked_after;
+            if self.datagram.is_blocked {
+                self.datagram.size.handle_timeout();
+            }
             self.lease.record_ping(context);
             if self.uses_datagrams() {
                 self.control.is_ping_due = true;
@@ -228,11 +237,13 @@ impl Session {
             && (self.sender.has_streams() || self.receiver.has_streams())
             && !self.connection.is_validated()
             && self.datagram.is_working();
-        self.lease.next_ping_at(if may_await_pool { context.config.handoff_timeout / 3 } else { Duration::ZERO })
+        self.lease.next_ping_at(if may_await_pool { context.config.handoff_timeout / 4 } else { Duration::ZERO })
     }
 
     /// Frees what an idle session can recreate.
     pub fn compact(&mut self) {
+        self.sender.messages.free_empty_tail();
+
         // In a stampede, thousands of new sessions wait for a deferred acknowledgement.
         if (self.sender.backlog().unacknowledged == 0 || self.response.is_some())
             && self.control.ack_at.is_none()

@@ -19,7 +19,7 @@ const MIN_SHARED_BYTES: usize = 16 * KIB;
 const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
 /// Twice the usual interval of stream credits, so that those carry the acknowledgements.
 const CONNECTION_ACK_BYTES: usize = 2 * MIB;
-/// The stream bytes that each failed dial earns while the pool is full. A peer reports about one a second.
+/// The stream bytes that each failed dial earns while the pool is full.
 const OVERFLOW_QUOTA_BYTES: u16 = 32 * KIB as u16;
 
 impl Session {

@@ -1,6 +1,6 @@
 //! Discovery of the datagram size.
 
-use super::exchange::Exchange;
+use super::exchange::{Exchange, HOST};
 
 const REPLY_BYTES: usize = 8000;
 
@@ -33,4 +33,17 @@ fn return_to_the_base_size_when_the_path_changes() {
     exchange.max_path_bytes = 1400;
     exchange.call_and_run(60);
     assert_eq!((exchange.oversized_count, exchange.received_bytes[0]), (1, 21 * REPLY_BYTES));
+}
+
+#[test]
+fn unblock_an_idle_path_that_returns_with_a_smaller_mtu() {
+    let mut exchange = create_probed_exchange(9000);
+    exchange.run_for(2000);
+    for (max_path_bytes, duration_ms, is_blocked) in [(0, 40_000, true), (1400, 20_000, false)] {
+        exchange.max_path_bytes = max_path_bytes;
+        exchange.run_for(duration_ms);
+        let host = &exchange.transports[HOST];
+        let path = &host.sessions[&exchange.ids[HOST]].datagram;
+        assert_eq!((path.is_blocked, path.size.get_bytes(&host.context.config)), (is_blocked, 1400));
+    }
 }
