@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, getpid, kill_process, nice, set_parent_process_death_signal};
 use tokio::{
     io::{AsyncBufReadExt, BufReader, Lines},
     net::unix::pipe::Receiver,
@@ -23,9 +23,14 @@ use super::{
 };
 use crate::{
     fault::Cause,
-    plan::{NodeIndex, Plan},
+    plan::{NodeIndex, Plan, Role},
     workload::Trigger,
 };
+
+/// From this many nodes on one machine, workers get a lower priority. A busy machine would otherwise give a hot shard
+/// no more of a core than any worker (`journal/shared-cores.md`).
+const MIN_NODES_FOR_WORKER_NICENESS: usize = 1000;
+const WORKER_NICENESS: i32 = 5;
 
 /// The command line of a node process.
 #[derive(Debug, clap::Args)]
@@ -67,6 +72,9 @@ impl NodeProcess {
         let NodeArguments { directory, index, generation, address } = arguments;
         let plan = Arc::new(Plan::load(&directory)?);
         ensure!(index < plan.get_node_count(), "the plan has no node {index}");
+        if plan.get_role(index) == Role::Worker && plan.get_local_nodes().len() >= MIN_NODES_FOR_WORKER_NICENESS {
+            nice(WORKER_NICENESS)?;
+        }
         let faults = plan.faults.iter().enumerate();
         let kill_giver_faults = faults
             .filter(|(_, fault)| fault.spec.trigger.is_some() && !fault.spec.external && fault.targets.contains(&index))
