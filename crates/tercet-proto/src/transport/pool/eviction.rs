@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::connection::DIAL_TIMEOUT;
-use super::{AcceptState, Connection};
+use super::{AcceptState, Connection, Pool};
 use crate::ConnectionId;
 use crate::config::MIB;
 use crate::transport::Transport;
@@ -20,7 +20,8 @@ const TURN_BYTES: u64 = 2 * MIB as u64;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
-const MAX_DRAIN_WAIT: Duration = Duration::from_millis(20);
+/// A drain that exceeds two round trips by this much no longer delays evictions, since its peer may be unreachable.
+const MAX_DRAIN_WAIT: Duration = Duration::from_millis(100);
 /// Eviction considers only this many of the oldest connections.
 const MAX_EVICTION_CANDIDATES: usize = 256;
 
@@ -46,12 +47,13 @@ impl Transport {
         if let Some(id) = self.find_deadlocked_dial() {
             return self.abort_connection(id);
         }
+        let Pool { evicted, connections, drain_wait_end, .. } = &mut self.pool;
+        evicted.retain(|id| connections.contains_key(id) && self.context.now < *drain_wait_end);
         let batch_size = self.context.config.max_connections.div_ceil(8);
-        // Ranking is costly, so it waits briefly for half of the previous batch to close.
-        if 2 * self.pool.draining_count > batch_size && self.context.now < self.pool.ranked_at + MAX_DRAIN_WAIT {
+        // Ranking is costly, so it waits until half of the previous batch has closed.
+        if 2 * evicted.len() > batch_size {
             return;
         }
-        self.pool.ranked_at = self.context.now;
         let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
         let mut candidates: Vec<_> = open_connections
             .take(MAX_EVICTION_CANDIDATES)
@@ -64,12 +66,14 @@ impl Transport {
         {
             candidates.retain(|(rank, ..)| !rank.is_busy());
         }
-        candidates.truncate(batch_size.saturating_sub(self.pool.draining_count));
+        candidates.truncate(batch_size - self.pool.evicted.len());
         if candidates.is_empty() {
             self.pool.next_eviction_at = self.context.now + EVICTION_INTERVAL;
         }
         for (rank, _, id) in candidates {
             self.context.counters.connections_evicted += 1;
+            self.pool.evicted.push(id);
+            self.pool.drain_wait_end = self.context.now + MAX_DRAIN_WAIT + 2 * self.context.round_trip.get_smoothed();
             if rank == Rank::Unauthenticated { self.abort_connection(id) } else { self.drain_connection(id) }
         }
     }
@@ -99,6 +103,12 @@ impl Transport {
             .filter(|_| is_deadlocked && self.context.rng.random_ratio(1, 8))
     }
 
+    /// Returns when an unanswered first dial gives way to the waiters, to continue as a redial.
+    fn compute_first_dial_turn(&self) -> Duration {
+        let round_count = self.pool.waiters.len().div_ceil(self.context.config.max_connections).max(1);
+        (TURN_DURATION / round_count as u32).max(MIN_ACCEPT_WAIT) + 4 * self.context.round_trip.get_minimum()
+    }
+
     fn rank_for_eviction(&self, connection: &Connection) -> Option<Rank> {
         let (age, silence) = (self.context.now - connection.changed_at, self.context.now - connection.active_at);
         if connection.session.is_none() && !connection.is_invited {
@@ -106,7 +116,9 @@ impl Transport {
         }
         let session = connection.session.and_then(|id| self.sessions.get(&id));
         let Some(session) = session.filter(|session| session.connection.is_validated()) else {
-            return (age >= DIAL_TIMEOUT).then_some(Rank::TurnEnded);
+            let is_first_dial = connection.session.is_some() && !connection.is_redial;
+            let turn_duration = if is_first_dial { self.compute_first_dial_turn() } else { DIAL_TIMEOUT };
+            return (age >= turn_duration).then_some(Rank::TurnEnded);
         };
         let round_trip = session.recovery.round_trip.get_minimum();
         if session.is_idle() && session.response.is_none() && silence >= round_trip + EVICTION_INTERVAL {

@@ -88,3 +88,20 @@ fn evict_a_connection_that_has_used_its_bytes_before_an_idle_one() {
         .collect();
     assert_eq!(closed_connections, [busy_connection]);
 }
+
+#[test]
+fn leave_half_of_the_pool_free_of_dials_to_unreachable_hosts() {
+    let [host, mut node] = [1, 2].map(create_transport);
+    node.context.config = Arc::new(Config { max_connections: 4, paths: crate::Paths::TcpOnly, ..Config::default() });
+    for _ in 0..20 {
+        start_handshake(&mut node, &host);
+    }
+    run_handshakes(&mut node);
+    for elapsed_ms in 0..5000 {
+        node.set_time(Time::ZERO + Duration::from_millis(elapsed_ms));
+        node.handle_timeout();
+        assert_eq!(count_datagrams(&mut node), 0);
+        while node.poll_io_event().is_some() {}
+    }
+    assert_eq!((node.initiators.len(), node.pool.connections.len()), (20, 2));
+}
