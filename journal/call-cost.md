@@ -58,3 +58,27 @@ Medians of seven or nine alternating runs.
 
 The last change seemed to reach the floor. But the option speeds up the floor and the peers too, so they now have it, and
 uploads are at 79%. No source line has more than 3% of a pipelined call.
+
+## Third attempt
+
+| Change | Measure | Before | After | Kept |
+|---|---|---|---|---|
+| Send small writes from one reused buffer (43b9648) | Allocations of a lone reply's packet | 2 | 0 | Yes; not timed alone |
+| Prefetch a batch's sessions in two passes (ed00128) | fan-in, µs, 5 runs | 17.1 (15.7–17.6) | 13.1 (11.9–15.0) | Yes |
+| Probe for jumbo datagrams (85f62a5) | 16 KiB echo, µs, 5 runs | 42.2 (41.3–42.6) | 29.0 (28.2–30.3) | Yes |
+| The same | pipelined, µs, 7 runs | 1.06 (1.04–1.10) | 0.98 (0.95–1.09) | |
+| Fewer look-ups and prologues (1efce3c) | Instructions of both sides | 12,883 | 12,625 | Yes |
+| No moves of partial records; acknowledgements with credits (7778d48) | Share of an upload in copy, AES and comparison | 61% | 66% | Yes; the floor has 77% |
+| One read for each record | Other kernel time of an upload | 26% | 31% | No |
+| Turns of 2 MiB for a reading connection | The same | 28% | 28% | No |
+| A fixed 4 MiB receive buffer | The same | 28% | 23% | No: it needs a raised `rmem_max` |
+| `ring` or `graviola` for AES-GCM | 1,370 bytes, ns | 323 | 380, 344 | No |
+
+Prefetching had failed before because the sessions were then in the L3 cache. It pays while other guests use that cache. On a
+machine where fan-in took 8.5 µs it again gained nothing, and neither did the upload and 16 KiB changes show there.
+
+Instruction counts became repeatable with both nodes on one thread. The largest item of a call, LEB128 decoding, is 3.4%. Starting
+a queue's calls in batches would save an estimated tenth, and would need a way to take back a call that has started.
+
+The rest of the upload gap is partly loopback's. A receiver that serves four connections in turn keeps a smaller window than
+the floor, which drains one at a time, so its acknowledgements run the sender's transmit path: 7% of its time against 1%.

@@ -190,3 +190,14 @@ harness's handler returns a pipelined reference of its own, whose failure would 
 
 An initiator's steps became jobs, so the simulator could stall one handshake three times within a 250 ms timeout, and ten
 seeds failed. It now stalls those steps only where the timeout is at least 1 s. The checker judged that as strict as before.
+
+## Fifth check
+
+Another model ran 24 fresh seeds at af2c97f, with 9.1 million calls, and found no safety violation. Four runs lost healthy
+sessions of the `TcpOnly` node, as did the previous release ([pool-fairness.md](pool-fairness.md)). It reproduced three new
+defects, fixed in 359e2d5: an idle stream kept 16 KiB that was not charged; a path that returned with a smaller MTU stayed
+blocked; and the fallback from blocked TCP took 10.8 s instead of 6.9 s.
+
+It also found that a new MTU fault had displaced a third of the simulator's masked faults while dropping only 4 datagrams in
+30,000 seeds. The MTU now changes in addition to each fault. Few simulated sessions are busy enough to probe, so
+jumbo datagrams are covered mainly by unit tests and by the outside check.

@@ -24,3 +24,35 @@ throughput from 0.60 to 0.54 GB/s. But a tenth of a stampede's downloads then mi
 keeps its slot for 1 s while idle ones can be evicted; with that and the restored retry packets, all downloads finish.
 The index then fell to 0.22 in one run, so the pool is still unfair. The two changes were not tested separately, and 250 ms
 with retry packets is the next thing to try.
+
+## Turns in bytes
+
+A histogram of the clients' downloads showed that the turn's length was the wrong suspect. Nearly all had one or two, and
+one or two clients had about 100. Each fix then exposed the next cause:
+
+| Cause | Change | Jain's index | GB/s |
+|---|---|---|---|
+| Idle connections filled every eviction batch, so a fast one never left | Before | 0.53, 0.90 | 0.47 |
+| Slow ones left after 250 ms, and a download needed 2.4 connections | A turn ends after 4 MiB or 1 s (5faa469) | 0.66 to 0.87 | 0.32 to 0.46 |
+| A waiting session cost the host four sends a second | One datagram of progress; dial requests join it (5faa469) | 0.55 | 0.51 |
+| 650 clients overflowed the accept queue, gave up TCP, and streamed in datagrams at 20x the others' rate | They get 32 KiB for each failed dial (b392ad4) | 0.71, 0.76 | 0.67 |
+| The run was shorter than one round of 4 MiB turns | 2 MiB (b392ad4) | 0.90 | 1.07 |
+
+The machine's speed varied between rows. Three alternating runs of everything, on another machine, moved the index from
+0.36 (0.20–0.38) to 0.91 (0.90–0.92), and the throughput from 0.63 to 1.07 GB/s.
+
+In `stampede-download`, waiting sessions still took so much of the core that handshakes got 5% of it. On a slow machine,
+1 and 132 of them timed out in two of three runs. Sending progress once in a quarter of the stream's timeout gained
+nothing by itself, because liveness probes replaced those packets. With slower probes too, and three quarters of the thread
+for waiting handshakes (04b08bc), four of four runs succeeded. The residents' p99 rose from about 35 to 65 ms.
+
+## Unreachable peers
+
+An independent check saw a `TcpOnly` node, with 4 connections, 185 peers and a 3 s lease, lose healthy sessions when 30 other
+peers became unreachable. Cumulative changes (95ffc3e), with one run of each seed that had failed:
+
+| Change | Seeds that fail |
+|---|---|
+| Repeated dials get half of the pool; a first dial gives way after 250 ms | 2 of 2 |
+| A drain that gets no answer stops blocking evictions | 1 of 4 |
+| A first dial's turn shrinks with the number of waiters, to 20 ms | 0 of 4 |

@@ -19,3 +19,23 @@ and gained nothing.
 
 The launcher now turns randomization off for a run on one machine, and for its plain-socket baseline. This is a property
 of the test bed, not a gain of the library: a real node does not share its cores with thousands of others.
+
+## Variants within one run
+
+Each node got one of several builds, and the measure is its CPU time for each wake-up.
+
+| Variant | Change |
+|---|---|
+| One codegen unit; with fat LTO | -3%; -5%, for a build three times as long |
+| Huge pages for the heap; for the code | -2%; -4% |
+| A position-dependent executable | +2% |
+| mimalloc without and with huge pages | +4%; +8% |
+
+None was kept. A trace of 100 workers showed that about 85% of their wake-ups send a burst or receive its reply, so little
+is left there either.
+
+## Priority
+
+When the machine is overloaded, the hottest shard gets no more of a core than any worker, and its calls time out. On 14 cores,
+two alternating runs gave a job p99 of 7.4 and 5.8 s, with failures; with workers at a niceness of 10, 0.6 and 1.3 s, without.
+But within one run, a job of 28 references took 4.5, 4.7 and 5.3 ms at a niceness of 0, 4 and 10. Workers now have 5.

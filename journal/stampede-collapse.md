@@ -64,3 +64,13 @@ machine. It now limits itself to 1%.
 Stolen time is not the whole explanation. The final runs on 100 machines (048e0dd) had only 1 to 3% stolen, and a p99 of
 639, 426 and 418 ms. That machine's processor may have been slower, or its tunnel dearer with 70 peers than with 10;
 neither was measured. No run after the fix collapsed or lost a handoff.
+
+## A shard that has fallen behind
+
+Counting packets by kind showed that retries were 40% of such a shard's sends, and each wakes a process. Omitting all of
+them had failed, because recipients then dial. The host now omits one only if the certificate's backlog covers the wait
+(4275fd7). With 5,000 recipients in 500 ms, the p99 went from 967 and 705 ms to 664 and 688 ms; the copies of first messages doubled.
+Using their tag as the fingerprint (4548068) saves about 2% more.
+
+Not built: computing the static agreements of all known workers at start. It would take about 13% of a stampede out of the
+measurement, at a cost for each of 2.4 million pairs.

@@ -16,3 +16,9 @@ A second run gave 20.3, 20.0, 19.0 and 21.2 ms for 8, 12, 16 and 32, so 16 was c
 
 The cost: a scheduler that dies between parts leaves a partial job. The worker releases it after `handoff_timeout`, and its
 references get no scheduled work.
+
+## Allocator
+
+Within one run, mimalloc shortened the worker's part of a 470-reference job from 23.2 to 19.9 ms, and glibc with huge pages
+lengthened it. But in three alternating runs of `wide`, the p99 stayed (23.6 and 24.6 ms) while each process's memory doubled.
+mimalloc was added in 287cf56 and removed in 89170da.

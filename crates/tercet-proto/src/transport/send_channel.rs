@@ -131,7 +131,6 @@ impl SendChannel {
         if !(self.acknowledged..=self.end).contains(&offset) {
             return false;
         }
-
         self.acknowledged = offset;
         self.reliable = self.reliable.max(offset);
         self.sent = self.sent.max(offset);

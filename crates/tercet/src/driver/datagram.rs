@@ -19,7 +19,6 @@ use crate::shared::Shared;
 
 /// The kernel coalesces received datagrams up to 64 KiB. The padding puts the starts of the slots in different cache sets.
 const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
-
 /// The most sends between two reads of the socket.
 const MAX_SENDS_PER_BATCH: usize = 64;
 /// Sends that take less time in total are not offloaded.
@@ -37,7 +36,6 @@ pub(super) struct DatagramSocket {
     pub offload: Offload,
     /// The moving average of the time that one send takes. It varies tenfold between machines.
     mean_send_time: Duration,
-
     /// Datagrams remain here after a batch only if the socket was full.
     unsent: SendQueue,
 }
@@ -49,7 +47,6 @@ impl DatagramSocket {
             offload: Offload::new(&udp, config.max_offload_threads),
             udp,
             mean_send_time: Duration::ZERO,
-
             unsent: SendQueue::default(),
         })
     }

@@ -55,7 +55,6 @@ pub(in crate::transport) struct Admission {
     counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
     /// Valid attempts that are queued or running, with the latest connection that carried a copy.
     pub(super) in_progress: HashMap<Tag, Option<ConnectionId>>,
-
     retries: VecDeque<(SocketAddr, Bytes)>,
     refusals: VecDeque<Attempt>,
     /// When the refusal budget is full again.
@@ -89,7 +88,6 @@ impl Admission {
         }
         *self.counts_by_initiator.entry(key).or_default() += 1;
         self.queued_count += 1;
-
         self.in_progress.insert(attempt.fingerprint, attempt.source.connection);
         self.classes.entry(class).or_default().push_back(attempt);
         true

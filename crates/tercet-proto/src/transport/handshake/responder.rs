@@ -154,7 +154,6 @@ impl Transport {
                 let delay = (queue_delay + INITIAL_TIMEOUT).min(Duration::from_secs(2));
                 let tag = super::compute_retry_tag(&key, remote_session, delay);
                 self.context.counters.handshakes_deferred += 1;
-
                 let retry = Header::Retry { session: remote_session, delay, tag }.encode_to_vec();
                 match source.connection {
                     Some(_) => self.send_final_packet(source, retry),

@@ -208,7 +208,6 @@ impl Session {
         let (now, blocked_after) = (context.now, blocked_after.min(self.lease.duration / 8));
         if self.recovery.retransmit_at.is_some_and(|deadline| deadline <= now) {
             context.counters.retransmissions += 1;
-
             self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;
             self.datagram.size.handle_timeout();
             self.sender.rewind(PathKind::Datagram);
@@ -243,7 +242,6 @@ impl Session {
     /// Frees what an idle session can recreate.
     pub fn compact(&mut self) {
         self.sender.messages.free_empty_tail();
-
         // In a stampede, thousands of new sessions wait for a deferred acknowledgement.
         if (self.sender.backlog().unacknowledged == 0 || self.response.is_some())
             && self.control.ack_at.is_none()

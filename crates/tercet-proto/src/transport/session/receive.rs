@@ -33,7 +33,6 @@ impl Session {
         length: usize,
     ) -> bool {
         self.bytes_received += length as u64;
-
         let fresh_number = &mut self.fresh_packet_numbers[header.path as usize];
         if header.number < *fresh_number || header.number == u64::MAX {
             return false;

@@ -47,7 +47,6 @@ impl Session {
             if capacity < min_capacity || !self.has_datagram(context.now) {
                 break;
             }
-
             let start = buffer.len();
             self.write_datagram(context, buffer, start + capacity);
             let length = buffer.len() - start;
