@@ -201,3 +201,9 @@ blocked; and the fallback from blocked TCP took 10.8 s instead of 6.9 s.
 It also found that a new MTU fault had displaced a third of the simulator's masked faults while dropping only 4 datagrams in
 30,000 seeds. The MTU now changes in addition to each fault. Few simulated sessions are busy enough to probe, so
 jumbo datagrams are covered mainly by unit tests and by the outside check.
+
+## Sixth check
+
+Seventy runs at 95ffc3e made 27.2 million calls and 3.5 million gifts under 2,012 faults, with no safety violation. The three
+fixes above held. Three runs lost sessions or handoffs of the `TcpOnly` node, and three regressions of that commit's pool
+change were reproduced, so most of it was removed ([pool-fairness.md](pool-fairness.md)). `leak` passed at a quarter of its scale.

@@ -56,3 +56,8 @@ peers became unreachable. Cumulative changes (95ffc3e), with one run of each see
 | Repeated dials get half of the pool; a first dial gives way after 250 ms | 2 of 2 |
 | A drain that gets no answer stops blocking evictions | 1 of 4 |
 | A first dial's turn shrinks with the number of waiters, to 20 ms | 0 of 4 |
+
+A second check then found that 3 of 70 runs still failed, and that the first and third change hurt nodes with default
+timeouts. A healthy host that had refused one dial waited 9 s behind paused ones, or 10 s for a lost wake-up; and hosts that
+answer after 300 ms needed 150 dials instead of 60. Only the second change stays, and the limit is documented. A better
+design might rank waiters by their last authenticated packet.

@@ -24,7 +24,6 @@ impl Transport {
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
         self.detach_connection(id);
         if let Some(mut connection) = self.pool.connections.remove(&id) {
-            self.pool.redial_count -= usize::from(connection.is_redial);
             self.timers.disarm(&mut connection.timer, TimerKey::Connection(id));
         }
     }
@@ -64,7 +63,6 @@ impl Transport {
             return;
         }
         connection.changed_at = self.context.now;
-        self.pool.redial_count -= usize::from(std::mem::take(&mut connection.is_redial));
         if let Some(session) = self.sessions.get_mut(&session_id).filter(|session| !session.is_initiator)
             && self.context.config.allows_dialing(connection.address)
         {
@@ -121,20 +119,13 @@ impl Transport {
     }
 
     pub(super) fn dial_peer(&mut self, session: SessionId) {
-        let may_redial = self.pool.count_redial_slots(&self.context) > 0;
         let is_needed = self.sessions.get(&session).is_none_or(|session| session.needs_connection());
         let Some(path) = self.get_connection_path(session).filter(|path| path.state == ConnectionState::Queued) else {
             return;
         };
-        let is_redial = path.dial_failure_count > 0;
-        if is_redial && !may_redial {
-            return self.pool.redial_waiters.push_back(session);
-        }
         path.state = ConnectionState::Absent;
         let Some(address) = path.select_address().filter(|_| is_needed) else { return };
         let connection = self.add_connection(address, Some(session));
-        self.pool.connections.entry(connection).and_modify(|connection| connection.is_redial = is_redial);
-        self.pool.redial_count += usize::from(is_redial);
         self.context.io_events.push_back(IoEvent::Connect { connection, address });
         if let Some(path) = self.get_connection_path(session) {
             (path.state, path.is_dial_requested) = (ConnectionState::Dialing(connection), false);
@@ -148,7 +139,6 @@ impl Transport {
             address,
             session,
             is_invited: false,
-            is_redial: false,
             is_draining: false,
             changed_at: now,
             active_at: now,

@@ -103,12 +103,6 @@ impl Transport {
             .filter(|_| is_deadlocked && self.context.rng.random_ratio(1, 8))
     }
 
-    /// Returns when an unanswered first dial gives way to the waiters, to continue as a redial.
-    fn compute_first_dial_turn(&self) -> Duration {
-        let round_count = self.pool.waiters.len().div_ceil(self.context.config.max_connections).max(1);
-        (TURN_DURATION / round_count as u32).max(MIN_ACCEPT_WAIT) + 4 * self.context.round_trip.get_minimum()
-    }
-
     fn rank_for_eviction(&self, connection: &Connection) -> Option<Rank> {
         let (age, silence) = (self.context.now - connection.changed_at, self.context.now - connection.active_at);
         if connection.session.is_none() && !connection.is_invited {
@@ -116,9 +110,7 @@ impl Transport {
         }
         let session = connection.session.and_then(|id| self.sessions.get(&id));
         let Some(session) = session.filter(|session| session.connection.is_validated()) else {
-            let is_first_dial = connection.session.is_some() && !connection.is_redial;
-            let turn_duration = if is_first_dial { self.compute_first_dial_turn() } else { DIAL_TIMEOUT };
-            return (age >= turn_duration).then_some(Rank::TurnEnded);
+            return (age >= DIAL_TIMEOUT).then_some(Rank::TurnEnded);
         };
         let round_trip = session.recovery.round_trip.get_minimum();
         if session.is_idle() && session.response.is_none() && silence >= round_trip + EVICTION_INTERVAL {

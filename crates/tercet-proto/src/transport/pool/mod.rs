@@ -22,9 +22,6 @@ pub(super) struct Pool {
     pub connections: BTreeMap<ConnectionId, Connection>,
     next_id: u64,
     waiters: VecDeque<Waiter>,
-    /// The connections with `is_redial`. They get at most half of the pool, so that unreachable peers cannot fill it.
-    redial_count: usize,
-    redial_waiters: VecDeque<SessionId>,
     timer: Timer,
     next_eviction_at: Time,
     /// The connections of the last eviction, and when the next one stops waiting for them to close.
@@ -38,8 +35,6 @@ pub(super) struct Connection {
     pub session: Option<SessionId>,
     /// It has carried a valid credential, and waits for its handshake.
     is_invited: bool,
-    /// It follows a failed dial, and has carried no answer yet.
-    is_redial: bool,
     /// It is shut down for writing, and waits for the peer's last bytes.
     is_draining: bool,
     /// When it was opened or validated, or began to drain.
@@ -95,10 +90,6 @@ impl Pool {
         }
     }
 
-    fn count_redial_slots(&self, context: &Context) -> usize {
-        context.config.max_connections.div_ceil(2) - self.redial_count
-    }
-
     fn has_free_slot(&self, context: &Context) -> bool {
         self.connections.len() + usize::from(context.accept_state == AcceptState::Reserved)
             < context.config.max_connections
@@ -123,8 +114,6 @@ impl Transport {
 
     /// Gives free slots to the waiters, and makes room for the rest.
     pub(super) fn serve_waiters(&mut self) {
-        let admitted_count = self.pool.count_redial_slots(&self.context).min(self.pool.redial_waiters.len());
-        self.pool.waiters.extend(self.pool.redial_waiters.drain(..admitted_count).map(Waiter::Dial));
         if self.pool.waiters.is_empty() {
             return;
         }

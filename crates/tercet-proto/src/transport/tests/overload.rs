@@ -67,41 +67,42 @@ fn give_a_waiting_stream_one_datagram_in_each_quarter_of_its_timeout() {
     }
 }
 
-#[test]
-fn evict_a_connection_that_has_used_its_bytes_before_an_idle_one() {
+fn create_host_with_full_pool() -> (Transport, [(SessionId, ConnectionId); 2]) {
     let mut host = create_transport(1);
     host.context.config = Arc::new(Config { max_connections: 2, ..Config::default() });
-    let [_, (busy_session, busy_connection)] = [2, 3].map(|index| {
+    let connections = [2, 3].map(|index| {
         let (_, session) = establish_session(&mut create_transport(index), &mut host);
         let connection = host.accept_connection(ADDRESS).unwrap();
         host.attach_connection(connection, session);
         (session, connection)
     });
+    (host, connections)
+}
+
+fn list_closed_connections(host: &mut Transport) -> Vec<ConnectionId> {
+    std::iter::from_fn(|| host.poll_io_event())
+        .filter_map(|event| if let IoEvent::Shutdown(id) = event { Some(id) } else { None })
+        .collect()
+}
+
+#[test]
+fn evict_a_connection_that_has_used_its_bytes_before_an_idle_one() {
+    let (mut host, [_, (busy_session, busy_connection)]) = create_host_with_full_pool();
     host.open_send_channel(busy_session, ChannelId(1), Duration::MAX);
     host.write_channel(busy_session, ChannelId(1), vec![0; 2 * MIB].into());
     while host.poll_record(busy_connection).is_some() {}
     host.set_time(Time::ZERO + Duration::from_millis(300));
 
     assert_eq!(host.accept_connection(ADDRESS), None);
-    let closed_connections: Vec<_> = std::iter::from_fn(|| host.poll_io_event())
-        .filter_map(|event| if let IoEvent::Shutdown(id) = event { Some(id) } else { None })
-        .collect();
-    assert_eq!(closed_connections, [busy_connection]);
+    assert_eq!(list_closed_connections(&mut host), [busy_connection]);
 }
 
 #[test]
-fn leave_half_of_the_pool_free_of_dials_to_unreachable_hosts() {
-    let [host, mut node] = [1, 2].map(create_transport);
-    node.context.config = Arc::new(Config { max_connections: 4, paths: crate::Paths::TcpOnly, ..Config::default() });
-    for _ in 0..20 {
-        start_handshake(&mut node, &host);
+fn evict_another_connection_when_a_drain_gets_no_answer() {
+    let (mut host, [(_, first), (_, second)]) = create_host_with_full_pool();
+    assert_eq!(host.accept_connection(ADDRESS), None);
+    for (elapsed_ms, expected) in [(300, vec![first]), (310, vec![]), (500, vec![second])] {
+        host.set_time(Time::ZERO + Duration::from_millis(elapsed_ms));
+        assert_eq!(list_closed_connections(&mut host), expected);
     }
-    run_handshakes(&mut node);
-    for elapsed_ms in 0..5000 {
-        node.set_time(Time::ZERO + Duration::from_millis(elapsed_ms));
-        node.handle_timeout();
-        assert_eq!(count_datagrams(&mut node), 0);
-        while node.poll_io_event().is_some() {}
-    }
-    assert_eq!((node.initiators.len(), node.pool.connections.len()), (20, 2));
 }
