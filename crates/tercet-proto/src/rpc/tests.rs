@@ -343,6 +343,28 @@ fn charge_stream_bytes_before_the_next_poll() {
 }
 
 #[test]
+fn keep_streams_that_resume_just_before_their_timeout_and_wait_for_a_connection() {
+    let config = Config { call_timeout: Duration::from_secs(8), ..Config::default() };
+    let mut network = Network::new(&config);
+    let target = network.obtain_reference(CALLER, CALLEE);
+    let (streams, mut call) = ([(); 3].map(|()| network.endpoints[CALLER].create_stream()), OutgoingCall::default());
+    call.message.streams.extend(streams);
+    network.endpoints[CALLER].start_call(target, call).unwrap();
+    let request = network.take_request(CALLEE).unwrap();
+    network.run_for(config.call_timeout - Duration::from_millis(300));
+
+    // No dial completes in this network.
+    for stream in streams {
+        assert_eq!(network.endpoints[CALLER].write_stream(stream, &mut vec![0; 1 << 20].into()), Poll::Pending);
+    }
+    network.run_for(Duration::from_millis(400));
+    for stream in request.message.streams {
+        let result = network.endpoints[CALLEE].read_stream(stream);
+        assert!(matches!(result, Poll::Ready(Ok(Some(_)))), "{result:?}");
+    }
+}
+
+#[test]
 fn attach_a_wormhole_soon_after_a_large_reply_to_the_host() {
     let mut network = Network::new(&Config::default());
     let target = network.obtain_reference(CALLER, HOST);

@@ -62,6 +62,13 @@ impl Transport {
         }
     }
 
+    /// Sends the first bytes that were just written to an idle channel at once.
+    pub fn prioritize_channel(&mut self, session: SessionId, channel: ChannelId) {
+        if let Some(session) = self.sessions.get_mut(&session) {
+            session.prioritize_stream(&self.context, channel);
+        }
+    }
+
     /// Discards the channel, including bytes that were not delivered.
     pub fn close_send_channel(&mut self, session: SessionId, channel: ChannelId) {
         if let Some(sender) = self.update_sender(session) {

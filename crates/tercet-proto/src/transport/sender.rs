@@ -88,6 +88,15 @@ impl Sender {
         Some(output)
     }
 
+    /// Returns `false` unless `channel` is the stream that was scheduled last.
+    pub fn move_to_front(&mut self, channel: ChannelId) -> bool {
+        let is_last = self.schedule.back() == Some(&channel);
+        if is_last {
+            self.schedule.rotate_right(1);
+        }
+        is_last
+    }
+
     pub fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let (offset, length) = self.messages.take(path, max_length)?;
         Some(SegmentHeader { channel: ChannelId::MESSAGES, offset, length })

@@ -43,10 +43,15 @@ impl Endpoint {
     pub fn write_stream(&mut self, id: StreamId, chunk: &mut Bytes) -> Poll<Result<(), StreamError>> {
         while !chunk.is_empty() {
             let length = ready!(self.poll_stream_capacity(id))?.min(chunk.len());
-            self.streams[id].offset += length as u64;
+            let (now, stream) = (self.now(), &mut self.streams[id]);
+            let is_timeout_near = now - stream.progress_at >= stream.terms.timeout / 2;
+            stream.offset += length as u64;
             self.record_stream_progress(id);
             if let Link::Channel(session, channel) = self.streams[id].link {
                 self.transport.write_channel(session, channel, chunk.split_to(length));
+                if is_timeout_near {
+                    self.transport.prioritize_channel(session, channel);
+                }
                 // Thousands of other streams may check the node's free memory before the next poll.
                 self.update_charge(session);
                 self.schedule_peer(session);

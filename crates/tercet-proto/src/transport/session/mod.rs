@@ -29,7 +29,7 @@ use crate::{SessionError, SessionId, Time};
 pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// Streams that wait for a connection send this much in datagrams in each interval, so that
 /// waiting for a turn causes no timeout. Thousands of sessions can wait, so it is one datagram.
-const STREAM_QUOTA_BYTES: u16 = 1024;
+const STREAM_QUOTA_BYTES: u32 = 1024;
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
 const BLOCKED_AFTER: Duration = Duration::from_millis(400);
 /// Added for each other session if this one must dial, so that the peers of an overloaded host do not all dial it.
@@ -68,7 +68,7 @@ pub(super) struct Session {
     control: PendingControl,
     /// A message backlog that moved to the connection stays there up to this offset.
     message_backlog_end: u64,
-    stream_quota: u16,
+    stream_quota: u32,
     stream_quota_refill_at: Time,
 
     /// Why the session is closing, and when it stops waiting for acknowledgements.
@@ -196,6 +196,13 @@ impl Session {
         self.recovery.expire_deferral(now);
     }
 
+    /// Lets a stream that was just written send one datagram without waiting for a connection.
+    pub fn prioritize_stream(&mut self, context: &Context, channel: ChannelId) {
+        if self.sender.move_to_front(channel) {
+            self.stream_quota = self.stream_quota.saturating_add(self.datagram.size.get_bytes(&context.config) as u32);
+        }
+    }
+
     /// Starts to wait for the last acknowledgement.
     pub fn start_closing(&mut self, reason: SessionError, deadline: Time) {
         self.closing.get_or_insert(Box::new((reason, deadline)));
@@ -226,7 +233,7 @@ impl Session {
             }
         }
         if self.stream_quota_refill_at <= now {
-            (self.stream_quota, self.stream_quota_refill_at) = (STREAM_QUOTA_BYTES, Time::MAX);
+            (self.stream_quota, self.stream_quota_refill_at) = (self.stream_quota.max(STREAM_QUOTA_BYTES), Time::MAX);
         }
     }
 

@@ -20,7 +20,7 @@ const DATAGRAM_ACK_BYTES: usize = 2 * KIB;
 /// Twice the usual interval of stream credits, so that those carry the acknowledgements.
 const CONNECTION_ACK_BYTES: usize = 2 * MIB;
 /// The stream bytes that each failed dial earns while the pool is full.
-const OVERFLOW_QUOTA_BYTES: u16 = 32 * KIB as u16;
+const OVERFLOW_QUOTA_BYTES: u32 = 32 * KIB as u32;
 
 impl Session {
     /// Returns whether the packet is newer than all earlier ones on its kind of path. Frames are
@@ -147,7 +147,7 @@ impl Session {
         let is_pool_full = context.accept_state != AcceptState::Idle;
         self.connection.is_unavailable = !is_pool_full && !self.connection.is_validated();
         if is_pool_full {
-            self.stream_quota = OVERFLOW_QUOTA_BYTES;
+            self.stream_quota = self.stream_quota.max(OVERFLOW_QUOTA_BYTES);
         }
     }
 

@@ -221,7 +221,7 @@ impl Session {
         }
         self.sender.take_message_segment(PathKind::Datagram, max_length).or_else(|| {
             let segment = self.sender.take_stream_segment(PathKind::Datagram, max_length)?;
-            self.stream_quota = self.stream_quota.saturating_sub(segment.length as u16);
+            self.stream_quota = self.stream_quota.saturating_sub(segment.length as u32);
             Some(segment)
         })
     }
