@@ -351,13 +351,20 @@ fn keep_streams_that_resume_just_before_their_timeout_and_wait_for_a_connection(
     call.message.streams.extend(streams);
     network.endpoints[CALLER].start_call(target, call).unwrap();
     let request = network.take_request(CALLEE).unwrap();
-    network.run_for(config.call_timeout - Duration::from_millis(300));
+    network.run_for(config.call_timeout - Duration::from_secs(2));
+    // The first read sends credit, which is progress only for the sender.
+    for &stream in &request.message.streams {
+        assert_eq!(network.endpoints[CALLEE].read_stream(stream), Poll::Pending);
+    }
+    network.run_for(Duration::from_millis(1500));
 
     // No dial completes in this network.
     for stream in streams {
         assert_eq!(network.endpoints[CALLER].write_stream(stream, &mut vec![0; 1 << 20].into()), Poll::Pending);
     }
-    network.run_for(Duration::from_millis(400));
+    // The first datagram of each stream is lost.
+    while network.endpoints[CALLER].poll_datagram(&mut Vec::new(), 1).is_some() {}
+    network.run_for(Duration::from_millis(600));
     for stream in request.message.streams {
         let result = network.endpoints[CALLEE].read_stream(stream);
         assert!(matches!(result, Poll::Ready(Ok(Some(_)))), "{result:?}");

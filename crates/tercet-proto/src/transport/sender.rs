@@ -121,10 +121,17 @@ impl Sender {
         channel.read_shared(segment.offset, segment.length)
     }
 
+    /// Marks the bytes in flight on `path` as unsent. Streams that lost a datagram are scheduled first.
     pub fn rewind(&mut self, path: PathKind) {
         self.messages.rewind(path);
-        for channel in self.streams.keys().copied().collect::<Vec<_>>() {
+        let backlogs: BTreeMap<_, _> =
+            self.streams.iter().map(|(&channel, stream)| (channel, stream.backlog())).collect();
+        for &channel in backlogs.keys() {
             self.update(channel, |stream| stream.rewind(path));
+        }
+        if path == PathKind::Datagram && self.has_stream_data() {
+            let has_no_loss = |channel: &_| backlogs.get(channel).is_none_or(|backlog| backlog.in_datagrams == 0);
+            self.schedule.make_contiguous().sort_by_cached_key(has_no_loss);
         }
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Stream {
     length: Option<u64>,
     terms: StreamTerms,
     pub progress_at: Time,
+    /// The time of the last write, or of the announcement. The receiver may have seen no later progress.
+    written_at: Time,
     timer: Timer,
     /// The application got `Pending` and needs an event.
     is_waiting: bool,
@@ -194,6 +196,7 @@ impl Endpoint {
         terms.rights.as_ref().inspect(|rights| self.revocation_index.insert(rights, Revocable::Stream(id)));
         let (now, stream) = (self.now(), &mut self.streams[id]);
         (stream.link, stream.terms, stream.progress_at) = (Link::Channel(session, channel), terms, now);
+        stream.written_at = now;
         self.schedule_peer(session);
         self.update_stream_timer(id);
     }

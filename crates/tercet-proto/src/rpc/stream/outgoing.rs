@@ -44,7 +44,7 @@ impl Endpoint {
         while !chunk.is_empty() {
             let length = ready!(self.poll_stream_capacity(id))?.min(chunk.len());
             let (now, stream) = (self.now(), &mut self.streams[id]);
-            let is_timeout_near = now - stream.progress_at >= stream.terms.timeout / 2;
+            let is_timeout_near = now - std::mem::replace(&mut stream.written_at, now) >= stream.terms.timeout / 2;
             stream.offset += length as u64;
             self.record_stream_progress(id);
             if let Link::Channel(session, channel) = self.streams[id].link {

@@ -217,6 +217,7 @@ impl Session {
             context.counters.retransmissions += 1;
             self.datagram.is_blocked |= self.recovery.handle_timeout(now) >= blocked_after;
             self.datagram.size.handle_timeout();
+            self.stream_quota = self.stream_quota.saturating_add(self.sender.stream_backlog.in_datagrams as u32);
             self.sender.rewind(PathKind::Datagram);
         }
         if self.compute_next_ping(context) <= now {
