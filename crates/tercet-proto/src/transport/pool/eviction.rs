@@ -42,14 +42,16 @@ impl Rank {
 }
 
 impl Transport {
-    /// Closes up to an eighth of the pool at once, since a drain takes a round trip or longer.
+    /// Closes a connection for each waiter at once, from an eighth to half of the pool,
+    /// since a drain takes a round trip or longer.
     pub(super) fn evict_connections(&mut self) {
         if let Some(id) = self.find_deadlocked_dial() {
             return self.abort_connection(id);
         }
-        let Pool { evicted, connections, drain_wait_end, .. } = &mut self.pool;
+        let Pool { evicted, connections, drain_wait_end, waiters, .. } = &mut self.pool;
         evicted.retain(|id| connections.contains_key(id) && self.context.now < *drain_wait_end);
-        let batch_size = self.context.config.max_connections.div_ceil(8);
+        let capacity = self.context.config.max_connections;
+        let batch_size = waiters.len().clamp(capacity.div_ceil(8), capacity.div_ceil(2));
         // Ranking is costly, so it waits until half of the previous batch has closed.
         if 2 * evicted.len() > batch_size {
             return;

@@ -1,6 +1,6 @@
 //! The bounded pool of connections.
 //!
-//! Sessions that need a connection wait in a FIFO queue; incoming connections wait in the kernel's
+//! Sessions that need a connection wait in a queue; incoming connections wait in the kernel's
 //! accept queue. While either waits, idle connections and those that have had their turn are closed.
 
 mod connection;
@@ -17,11 +17,16 @@ use super::{Context, TimerKey, Transport};
 use crate::time::Timer;
 use crate::{ConnectionId, IoEvent, SessionId, Time};
 
+/// Only this many of the oldest waiters are compared for a slot.
+const MAX_COMPARED_WAITERS: usize = 512;
+
 #[derive(Default)]
 pub(super) struct Pool {
     pub connections: BTreeMap<ConnectionId, Connection>,
     next_id: u64,
     waiters: VecDeque<Waiter>,
+    /// Alternates with each slot.
+    may_skip_waiters: bool,
     timer: Timer,
     next_eviction_at: Time,
     /// The connections of the last eviction, and when the next one stops waiting for them to close.
@@ -51,6 +56,14 @@ pub(super) struct Connection {
 enum Waiter {
     Accept,
     Dial(SessionId),
+}
+
+/// What is known about the peer of a waiter, best first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reachability {
+    Reachable,
+    Unknown,
+    DialFailed,
 }
 
 #[derive(PartialEq, Eq)]
@@ -121,7 +134,7 @@ impl Transport {
             self.evict_connections();
         }
         while self.pool.has_free_slot(&self.context) {
-            match self.pool.waiters.pop_front() {
+            match self.pop_waiter() {
                 Some(Waiter::Dial(session)) => self.dial_peer(session),
                 Some(Waiter::Accept) => {
                     self.context.accept_state = AcceptState::Reserved;
@@ -135,5 +148,25 @@ impl Transport {
 
     pub(super) fn handle_pool_timeout(&mut self) {
         self.timers.disarm(&mut self.pool.timer, TimerKey::Pool);
+    }
+
+    /// A dial to an unreachable peer holds its slot until it times out, so every second slot skips such dials.
+    fn pop_waiter(&mut self) -> Option<Waiter> {
+        self.pool.may_skip_waiters ^= true;
+        let is_oldest_next =
+            !self.pool.may_skip_waiters || self.get_reachability(self.pool.waiters.front()?) == Reachability::Reachable;
+        let candidates = self.pool.waiters.iter().take(if is_oldest_next { 1 } else { MAX_COMPARED_WAITERS });
+        let (_, index) = candidates.map(|waiter| self.get_reachability(waiter)).zip(0..).min()?;
+        self.pool.waiters.remove(index)
+    }
+
+    fn get_reachability(&self, waiter: &Waiter) -> Reachability {
+        let Waiter::Dial(id) = waiter else { return Reachability::Reachable };
+        let failure_count = match self.sessions.get(id) {
+            Some(session) if session.datagram.is_working() => return Reachability::Reachable,
+            Some(session) => session.connection.dial_failure_count,
+            None => self.initiators.get(id).map_or(0, |initiator| initiator.connection.dial_failure_count),
+        };
+        if failure_count == 0 { Reachability::Unknown } else { Reachability::DialFailed }
     }
 }

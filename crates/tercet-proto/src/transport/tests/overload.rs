@@ -106,3 +106,42 @@ fn evict_another_connection_when_a_drain_gets_no_answer() {
         assert_eq!(list_closed_connections(&mut host), expected);
     }
 }
+
+/// Makes a new session of `host` wait for a slot.
+fn queue_dial(host: &mut Transport, seed: u8, is_reachable: bool) -> SessionId {
+    let (id, _) = establish_session(host, &mut create_transport(seed));
+    let session = host.sessions.get_mut(&id).unwrap();
+    (session.datagram.is_blocked, session.connection.is_dial_requested) = (!is_reachable, true);
+    host.pool.request_connection(id, &mut session.connection);
+    count_datagrams(host);
+    id
+}
+
+#[test]
+fn alternate_between_the_oldest_waiter_and_the_oldest_reachable_one() {
+    let mut host = create_transport(1);
+    host.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
+    let sessions = [2, 3, 4, 5, 6].map(|seed| queue_dial(&mut host, seed, seed >= 5));
+    host.context.config = Arc::default();
+    host.serve_waiters();
+    let dialled: Vec<_> = host.pool.connections.values().filter_map(|connection| connection.session).collect();
+    assert_eq!(dialled, [3, 0, 4, 1, 2].map(|index| sessions[index]));
+}
+
+#[test]
+fn evict_a_connection_for_each_waiter_up_to_half_of_the_pool() {
+    for (waiter_count, expected_count) in [(1, 1), (3, 3), (20, 4)] {
+        let mut host = create_transport(1);
+        host.context.config = Arc::new(Config { max_connections: 8, ..Config::default() });
+        for seed in 100..108 {
+            let (_, session) = establish_session(&mut create_transport(seed), &mut host);
+            let connection = host.accept_connection(ADDRESS).unwrap();
+            host.attach_connection(connection, session);
+        }
+        for seed in 2..2 + waiter_count {
+            queue_dial(&mut host, seed, true);
+        }
+        host.set_time(Time::ZERO + Duration::from_millis(300));
+        assert_eq!(list_closed_connections(&mut host).len(), expected_count);
+    }
+}
