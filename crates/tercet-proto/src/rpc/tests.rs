@@ -344,6 +344,15 @@ fn charge_stream_bytes_before_the_next_poll() {
 
 #[test]
 fn keep_streams_that_resume_just_before_their_timeout_and_wait_for_a_connection() {
+    check_resumed_streams(Duration::from_millis(300), false);
+}
+
+#[test]
+fn retransmit_the_first_datagram_of_resumed_streams_that_wait_for_a_connection() {
+    check_resumed_streams(Duration::from_millis(500), true);
+}
+
+fn check_resumed_streams(remaining_time: Duration, has_loss: bool) {
     let config = Config { call_timeout: Duration::from_secs(8), ..Config::default() };
     let mut network = Network::new(&config);
     let target = network.obtain_reference(CALLER, CALLEE);
@@ -356,15 +365,14 @@ fn keep_streams_that_resume_just_before_their_timeout_and_wait_for_a_connection(
     for &stream in &request.message.streams {
         assert_eq!(network.endpoints[CALLEE].read_stream(stream), Poll::Pending);
     }
-    network.run_for(Duration::from_millis(1500));
+    network.run_for(Duration::from_secs(2) - remaining_time);
 
     // No dial completes in this network.
     for stream in streams {
         assert_eq!(network.endpoints[CALLER].write_stream(stream, &mut vec![0; 1 << 20].into()), Poll::Pending);
     }
-    // The first datagram of each stream is lost.
-    while network.endpoints[CALLER].poll_datagram(&mut Vec::new(), 1).is_some() {}
-    network.run_for(Duration::from_millis(600));
+    while has_loss && network.endpoints[CALLER].poll_datagram(&mut Vec::new(), 1).is_some() {}
+    network.run_for(remaining_time + Duration::from_millis(100));
     for stream in request.message.streams {
         let result = network.endpoints[CALLEE].read_stream(stream);
         assert!(matches!(result, Poll::Ready(Ok(Some(_)))), "{result:?}");

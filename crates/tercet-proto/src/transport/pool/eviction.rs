@@ -18,6 +18,7 @@ const TURN_DURATION_PER_CONNECTION: Duration = Duration::from_millis(4);
 const MAX_TURN_DURATION: Duration = Duration::from_secs(1);
 const TURN_BYTES: u64 = 2 * MIB as u64;
 pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
+const IDLE_EVICTION_INTERVAL: Duration = Duration::from_millis(20);
 /// The time, beyond a few round trips, after which an unanswered dial is assumed to be in an accept queue.
 const MIN_ACCEPT_WAIT: Duration = Duration::from_millis(20);
 /// A drain that exceeds two round trips by this much no longer delays evictions, since its peer may be unreachable.
@@ -42,16 +43,14 @@ impl Rank {
 }
 
 impl Transport {
-    /// Closes a connection for each waiter at once, from an eighth to half of the pool,
-    /// since a drain takes a round trip or longer.
+    /// Closes up to an eighth of the pool at once, since a drain takes a round trip or longer.
     pub(super) fn evict_connections(&mut self) {
         if let Some(id) = self.find_deadlocked_dial() {
             return self.abort_connection(id);
         }
-        let Pool { evicted, connections, drain_wait_end, waiters, .. } = &mut self.pool;
+        let Pool { evicted, connections, drain_wait_end, .. } = &mut self.pool;
         evicted.retain(|id| connections.contains_key(id) && self.context.now < *drain_wait_end);
-        let capacity = self.context.config.max_connections;
-        let batch_size = waiters.len().clamp(capacity.div_ceil(8), capacity.div_ceil(2));
+        let batch_size = self.context.config.max_connections.div_ceil(8);
         // Ranking is costly, so it waits until half of the previous batch has closed.
         if 2 * evicted.len() > batch_size {
             return;
@@ -78,6 +77,23 @@ impl Transport {
             self.pool.drain_wait_end = self.context.now + MAX_DRAIN_WAIT + 2 * self.context.round_trip.get_smoothed();
             if rank == Rank::Unauthenticated { self.abort_connection(id) } else { self.drain_connection(id) }
         }
+    }
+
+    /// Closes an idle connection for each waiter that no drain will serve. On a slow path, batches alone take too long.
+    pub(super) fn evict_idle_connections(&mut self) {
+        if self.context.now < self.pool.next_idle_eviction_at {
+            return;
+        }
+        self.pool.next_idle_eviction_at = self.context.now + IDLE_EVICTION_INTERVAL;
+        let open_connections = self.pool.connections.iter().filter(|(_, connection)| !connection.is_draining);
+        let demand = open_connections.clone().count() + self.pool.waiters.len();
+        let idle_connections: Vec<_> = open_connections
+            .take(MAX_EVICTION_CANDIDATES)
+            .filter_map(|(&id, connection)| (self.rank_for_eviction(connection)? == Rank::Idle).then_some(id))
+            .take(demand.saturating_sub(self.context.config.max_connections))
+            .collect();
+        self.context.counters.connections_evicted += idle_connections.len() as u64;
+        idle_connections.into_iter().for_each(|id| self.drain_connection(id));
     }
 
     /// Nodes deadlock if each fills its pool with dials that wait in the others' accept queues. Returns the newest

@@ -25,10 +25,11 @@ pub(super) struct Pool {
     pub connections: BTreeMap<ConnectionId, Connection>,
     next_id: u64,
     waiters: VecDeque<Waiter>,
-    /// Alternates with each slot.
-    may_skip_waiters: bool,
+    /// The free slots whose last dial timed out.
+    timed_out_slot_count: usize,
     timer: Timer,
     next_eviction_at: Time,
+    next_idle_eviction_at: Time,
     /// The connections of the last eviction, and when the next one stops waiting for them to close.
     evicted: Vec<ConnectionId>,
     drain_wait_end: Time,
@@ -58,12 +59,12 @@ enum Waiter {
     Dial(SessionId),
 }
 
-/// What is known about the peer of a waiter, best first.
+/// Whether a waiter's dial will be answered, best first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Reachability {
-    Reachable,
+    Likely,
     Unknown,
-    DialFailed,
+    Unlikely,
 }
 
 #[derive(PartialEq, Eq)]
@@ -128,10 +129,12 @@ impl Transport {
     /// Gives free slots to the waiters, and makes room for the rest.
     pub(super) fn serve_waiters(&mut self) {
         if self.pool.waiters.is_empty() {
+            self.pool.timed_out_slot_count = 0;
             return;
         }
         if !self.pool.has_free_slot(&self.context) && self.pool.next_eviction_at <= self.context.now {
             self.evict_connections();
+            self.evict_idle_connections();
         }
         while self.pool.has_free_slot(&self.context) {
             match self.pop_waiter() {
@@ -150,23 +153,26 @@ impl Transport {
         self.timers.disarm(&mut self.pool.timer, TimerKey::Pool);
     }
 
-    /// A dial to an unreachable peer holds its slot until it times out, so every second slot skips such dials.
+    /// Returns the oldest waiter. After a dial has timed out, returns the one whose dial is least likely to do so.
     fn pop_waiter(&mut self) -> Option<Waiter> {
-        self.pool.may_skip_waiters ^= true;
-        let is_oldest_next =
-            !self.pool.may_skip_waiters || self.get_reachability(self.pool.waiters.front()?) == Reachability::Reachable;
-        let candidates = self.pool.waiters.iter().take(if is_oldest_next { 1 } else { MAX_COMPARED_WAITERS });
+        let Some(count) = self.pool.timed_out_slot_count.checked_sub(1) else { return self.pool.waiters.pop_front() };
+        self.pool.timed_out_slot_count = count;
+        let candidates = self.pool.waiters.iter().take(MAX_COMPARED_WAITERS);
         let (_, index) = candidates.map(|waiter| self.get_reachability(waiter)).zip(0..).min()?;
         self.pool.waiters.remove(index)
     }
 
     fn get_reachability(&self, waiter: &Waiter) -> Reachability {
-        let Waiter::Dial(id) = waiter else { return Reachability::Reachable };
-        let failure_count = match self.sessions.get(id) {
-            Some(session) if session.datagram.is_working() => return Reachability::Reachable,
-            Some(session) => session.connection.dial_failure_count,
-            None => self.initiators.get(id).map_or(0, |initiator| initiator.connection.dial_failure_count),
+        // The accept queue already gets every second slot.
+        let Waiter::Dial(id) = waiter else { return Reachability::Unlikely };
+        let (failure_count, has_datagram_path) = match self.sessions.get(id) {
+            Some(session) => (session.connection.dial_failure_count, session.datagram.is_working()),
+            None => (self.initiators.get(id).map_or(1, |initiator| initiator.connection.dial_failure_count), false),
         };
-        if failure_count == 0 { Reachability::Unknown } else { Reachability::DialFailed }
+        match (failure_count, has_datagram_path) {
+            (0, true) => Reachability::Likely,
+            (0, false) => Reachability::Unknown,
+            _ => Reachability::Unlikely,
+        }
     }
 }

@@ -118,25 +118,31 @@ fn queue_dial(host: &mut Transport, seed: u8, is_reachable: bool) -> SessionId {
 }
 
 #[test]
-fn alternate_between_the_oldest_waiter_and_the_oldest_reachable_one() {
+fn give_only_the_slot_of_a_timed_out_dial_to_a_later_reachable_waiter() {
     let mut host = create_transport(1);
-    host.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
+    host.context.config = Arc::new(Config { max_connections: 1, ..Config::default() });
     let sessions = [2, 3, 4, 5, 6].map(|seed| queue_dial(&mut host, seed, seed >= 5));
-    host.context.config = Arc::default();
-    host.serve_waiters();
-    let dialled: Vec<_> = host.pool.connections.values().filter_map(|connection| connection.session).collect();
-    assert_eq!(dialled, [3, 0, 4, 1, 2].map(|index| sessions[index]));
+    for (expected_index, dial_duration_ms) in [(0, 1), (1, 1500), (3, 1), (2, 1), (4, 1)] {
+        host.serve_waiters();
+        let (&id, connection) = host.pool.connections.first_key_value().unwrap();
+        assert_eq!(connection.session, Some(sessions[expected_index]));
+        host.context.now = host.context.now + Duration::from_millis(dial_duration_ms);
+        host.handle_disconnected(id);
+    }
 }
 
 #[test]
-fn evict_a_connection_for_each_waiter_up_to_half_of_the_pool() {
-    for (waiter_count, expected_count) in [(1, 1), (3, 3), (20, 4)] {
+fn evict_more_than_an_eighth_of_the_pool_only_if_it_is_idle() {
+    for (waiter_count, is_busy, expected_count) in [(1, false, 1), (3, false, 3), (20, false, 8), (20, true, 1)] {
         let mut host = create_transport(1);
         host.context.config = Arc::new(Config { max_connections: 8, ..Config::default() });
         for seed in 100..108 {
-            let (_, session) = establish_session(&mut create_transport(seed), &mut host);
+            let (session, _) = establish_session(&mut host, &mut create_transport(seed));
             let connection = host.accept_connection(ADDRESS).unwrap();
             host.attach_connection(connection, session);
+            if is_busy {
+                host.open_receive_channel(session, ChannelId(1));
+            }
         }
         for seed in 2..2 + waiter_count {
             queue_dial(&mut host, seed, true);
@@ -144,4 +150,17 @@ fn evict_a_connection_for_each_waiter_up_to_half_of_the_pool() {
         host.set_time(Time::ZERO + Duration::from_millis(300));
         assert_eq!(list_closed_connections(&mut host).len(), expected_count);
     }
+}
+
+#[test]
+fn schedule_a_stream_that_lost_a_datagram_before_the_others() {
+    let mut sender = sender::Sender::default();
+    for channel in [1, 2].map(ChannelId) {
+        sender.open(channel, Duration::MAX);
+        sender.update(channel, |stream| stream.write(vec![0; MIB].into()));
+    }
+    let lost = sender.take_stream_segment(PathKind::Datagram, 1000).unwrap();
+    sender.rewind(PathKind::Datagram);
+    let next = sender.take_stream_segment(PathKind::Datagram, 1000).unwrap();
+    assert_eq!((next.channel, next.offset), (lost.channel, lost.offset));
 }
