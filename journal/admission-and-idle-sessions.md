@@ -59,3 +59,9 @@ generation. No function of the RPC or transport layers exceeded 1%. Two ways to 
 - Ephemeral keys generated ahead would move about 7% of the work out of the stampede, not remove it, and would cost each
   of 6,430 processes the time and memory for a pool that almost none needs.
 - Deferring the ephemeral agreement until after the first result would save a quarter, but that is a new handshake.
+
+## Rare collections on demand
+
+An idle session had empty maps and queues for streams and other rare state. Allocating them on first use (148939d) left the
+benchmark at 3,147 resident bytes a session, which looked like no gain. That figure is exactly 30 MiB over 10,000 sessions: the
+allocator's huge pages round it. Without them it is 2,765.

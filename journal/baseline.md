@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (c20b736) is the first commit at which the library ran the benchmarks, before any profiling. All
+The baseline, c20b736, is the first commit at which the library ran the benchmarks, before any profiling. All
 figures are from the machine of [performance.md](../docs/performance.md), with the host on one core unless stated.
 
 ## First figures
@@ -68,3 +68,18 @@ Three alternating 15 s runs of `peak` at full scale, on a contended machine. The
 | `all_ready` p99, ms | 112 (93–221) | 7.8 (7.0–11.5) |
 | Call p99, ms | 9.6 (8.5–11.9) | 2.8 (2.8–5.3) |
 | Cores of shards and workers | 23.4 | 17.4 |
+
+## Gain at 2d8cc8d
+
+Three alternating full runs on a contended machine (EPYC family 25). The gain includes the grid's own changes. In one baseline run,
+0.08% of handoffs failed.
+
+| | Baseline | 2d8cc8d |
+|---|---|---|
+| `peak`: `all_ready` p50, ms | 4.9, 5.4, 3.0 | 2.1, 2.4, 1.7 |
+| `peak`: `all_ready` p99, ms | 5,177, 7,078, 598 | 11.3, 12.3, 5.8 |
+| Cores of shards and workers | 25.4, 24.7, 24.4 | 18.7, 19.2, 16.5 |
+| `stampede`: first result p99, ms | 406, 145, 401 | 16.6, 15.0, 3.6 |
+
+The baseline overloads that machine in the bursts. In 15 s runs at 95ffc3e, the p99 went from 12.9, 9.2 and 34.8 ms to 5.4, 4.4
+and 9.0 ms.

@@ -74,3 +74,10 @@ Using their tag as the fingerprint (4548068) saves about 2% more.
 
 Not built: computing the static agreements of all known workers at start. It would take about 13% of a stampede out of the
 measurement, at a cost for each of 2.4 million pairs.
+
+## The wave of releases
+
+On a slow machine, the residents' p99 in `stampede-large` was 1,376 and 1,475 ms, but only 49 and 111 ms during the stampede.
+With the releases moved past the end of the run, it was 37 and 35 ms. A release costs an acknowledgement that wakes its worker,
+and 19,800 of them in a second overflow the shard's socket. Admission control cannot help, since those sessions are established.
+Not built: a deferred acknowledgement and a long retransmission timer for a packet that carries only releases.
