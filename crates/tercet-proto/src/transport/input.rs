@@ -87,12 +87,7 @@ impl Transport {
                 }
             }
             Header::Retry { session, delay, tag } => return self.handle_retry(session, delay, tag),
-            Header::VersionMismatch { version, session } => {
-                if version == PROTOCOL_VERSION || !self.initiators.contains_key(&session) {
-                    return Err(Malformed);
-                }
-                self.end_session(session, SessionError::VersionMismatch { local: PROTOCOL_VERSION, remote: version });
-            }
+            Header::VersionMismatch { version, session } => return self.handle_version_mismatch(session, version),
             Header::Reset { token } => {
                 let session = *self.reset_tokens.get(&token).ok_or(Malformed)?;
                 self.end_session(session, SessionError::Reset);

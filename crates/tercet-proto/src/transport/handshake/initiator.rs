@@ -10,7 +10,7 @@ use super::Credential;
 use crate::address::{self, MAX_ADDRESSES};
 use crate::crypto::{self, Tag};
 use crate::time::Timer;
-use crate::transport::packet::Source;
+use crate::transport::packet::{PROTOCOL_VERSION, Source};
 use crate::transport::path::{ConnectionPath, ConnectionState};
 use crate::transport::sender::Sender;
 
@@ -31,6 +31,8 @@ pub(in crate::transport) struct Initiator {
     pub sender: Sender,
     pub connection: ConnectionPath,
     pub stage: Stage,
+    /// The version in the last `VersionMismatch` packet.
+    reported_version: Option<u8>,
     transmission_count: u32,
     transmit_at: Time,
     dial_at: Time,
@@ -84,6 +86,7 @@ impl Transport {
             sender: Sender::default(),
             connection: ConnectionPath::default(),
             stage: Stage::AwaitingAddress,
+            reported_version: None,
             transmission_count: 0,
             transmit_at: Time::MAX,
             dial_at: Time::MAX,
@@ -204,6 +207,15 @@ impl Transport {
         let dial_delay = if context.config.paths == Paths::TcpOnly { Duration::ZERO } else { 4 * FALLBACK_DELAY };
         initiator.dial_at = initiator.transmit_at + dial_delay;
         self.schedule(id);
+        Ok(())
+    }
+
+    /// The packet has no tag and may be corrupt, so only its repetition ends the handshake.
+    pub(in crate::transport) fn handle_version_mismatch(&mut self, id: SessionId, remote: u8) -> Result<(), Malformed> {
+        let initiator = self.initiators.get_mut(&id).filter(|_| remote != PROTOCOL_VERSION).ok_or(Malformed)?;
+        if initiator.reported_version.replace(remote) == Some(remote) {
+            self.end_session(id, SessionError::VersionMismatch { local: PROTOCOL_VERSION, remote });
+        }
         Ok(())
     }
 

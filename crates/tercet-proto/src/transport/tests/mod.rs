@@ -167,7 +167,10 @@ fn answer_a_first_message_of_another_version_with_the_hosts_version() {
 fn end_a_handshake_with_an_error_that_names_both_versions() {
     let [host, mut initiator] = [1, 2].map(create_transport);
     let (session, version) = (start_handshake(&mut initiator, &host), PROTOCOL_VERSION + 1);
-    initiator.handle_datagram(ADDRESS, &mut Header::VersionMismatch { version, session }.encode_to_vec());
+    for version in [version + 1, version, version] {
+        assert!(initiator.poll_event().is_none());
+        initiator.handle_datagram(ADDRESS, &mut Header::VersionMismatch { version, session }.encode_to_vec());
+    }
     let Some(TransportEvent::Ended { error, .. }) = initiator.poll_event() else { panic!("the handshake continues") };
     assert_eq!(error, SessionError::VersionMismatch { local: PROTOCOL_VERSION, remote: version });
 }
