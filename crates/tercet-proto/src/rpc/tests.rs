@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::frame::{CallFrame, CallName, Frame, Message, Payload};
 use super::ids::ReferenceNumber;
 use super::*;
+use crate::transport::Credential;
 use crate::{Certificate, Gift, OutgoingCall, OutgoingMessage, Request, Uri};
 
 /// Endpoints that exchange datagrams without loss or delay. The port of each is its index plus one.
@@ -344,17 +345,24 @@ fn charge_stream_bytes_before_the_next_poll() {
 
 #[test]
 fn keep_streams_that_resume_just_before_their_timeout_and_wait_for_a_connection() {
-    check_resumed_streams(Duration::from_millis(300), false);
+    for has_read in [false, true] {
+        check_resumed_streams(Duration::from_millis(300), has_read, false);
+    }
 }
 
 #[test]
 fn retransmit_the_first_datagram_of_resumed_streams_that_wait_for_a_connection() {
-    check_resumed_streams(Duration::from_millis(500), true);
+    check_resumed_streams(Duration::from_millis(500), true, true);
 }
 
-fn check_resumed_streams(remaining_time: Duration, has_loss: bool) {
+fn check_resumed_streams(remaining_time: Duration, has_read: bool, has_loss: bool) {
     let config = Config { call_timeout: Duration::from_secs(8), ..Config::default() };
     let mut network = Network::new(&config);
+    // The streams of a node with this many sessions get the smallest quota.
+    for _ in 0..u8::MAX {
+        let credential = Credential { identifier: Vec::new(), key: [0; 32], backlog: Duration::ZERO };
+        network.endpoints[CALLER].transport.connect(crate::NodeId::from_bytes([9; 32]), &[], credential);
+    }
     let target = network.obtain_reference(CALLER, CALLEE);
     let (streams, mut call) = ([(); 3].map(|()| network.endpoints[CALLER].create_stream()), OutgoingCall::default());
     call.message.streams.extend(streams);
@@ -362,7 +370,7 @@ fn check_resumed_streams(remaining_time: Duration, has_loss: bool) {
     let request = network.take_request(CALLEE).unwrap();
     network.run_for(config.call_timeout - Duration::from_secs(2));
     // The first read sends credit, which is progress only for the sender.
-    for &stream in &request.message.streams {
+    for &stream in request.message.streams.iter().filter(|_| has_read) {
         assert_eq!(network.endpoints[CALLEE].read_stream(stream), Poll::Pending);
     }
     network.run_for(Duration::from_secs(2) - remaining_time);

@@ -74,6 +74,7 @@ impl Transport {
 
     pub(super) fn handle_session_timeout(&mut self, id: SessionId) {
         self.schedule(id);
+        let other_session_count = self.sessions.len().saturating_sub(1).try_into().unwrap_or(u8::MAX);
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let now = self.context.now;
         self.timers.disarm(&mut session.timer, TimerKey::Session(id));
@@ -82,7 +83,7 @@ impl Transport {
             let lease_duration = session.lease.duration;
             return self.end_session(id, SessionError::LeaseExpired { lease_duration });
         }
-        session.handle_timeout(&mut self.context);
+        session.handle_timeout(&mut self.context, other_session_count);
         if session.connection.stall_at.is_some_and(|deadline| deadline <= now)
             && let Some(connection) = session.connection.id()
         {

@@ -22,11 +22,8 @@ impl Transport {
     }
 
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
-        let is_unanswered = self.find_owner(id).is_some_and(|path| !path.is_validated());
         self.detach_connection(id);
         if let Some(mut connection) = self.pool.connections.remove(&id) {
-            let has_timed_out = is_unanswered && self.context.now - connection.changed_at >= DIAL_TIMEOUT;
-            self.pool.timed_out_slot_count += usize::from(has_timed_out);
             self.timers.disarm(&mut connection.timer, TimerKey::Connection(id));
         }
     }

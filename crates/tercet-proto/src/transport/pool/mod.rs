@@ -1,6 +1,6 @@
 //! The bounded pool of connections.
 //!
-//! Sessions that need a connection wait in a queue; incoming connections wait in the kernel's
+//! Sessions that need a connection wait in a FIFO queue; incoming connections wait in the kernel's
 //! accept queue. While either waits, idle connections and those that have had their turn are closed.
 
 mod connection;
@@ -17,16 +17,11 @@ use super::{Context, TimerKey, Transport};
 use crate::time::Timer;
 use crate::{ConnectionId, IoEvent, SessionId, Time};
 
-/// Only this many of the oldest waiters are compared for a slot.
-const MAX_COMPARED_WAITERS: usize = 512;
-
 #[derive(Default)]
 pub(super) struct Pool {
     pub connections: BTreeMap<ConnectionId, Connection>,
     next_id: u64,
     waiters: VecDeque<Waiter>,
-    /// The free slots whose last dial timed out.
-    timed_out_slot_count: usize,
     timer: Timer,
     next_eviction_at: Time,
     next_idle_eviction_at: Time,
@@ -57,14 +52,6 @@ pub(super) struct Connection {
 enum Waiter {
     Accept,
     Dial(SessionId),
-}
-
-/// Whether a waiter's dial will be answered, best first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Reachability {
-    Likely,
-    Unknown,
-    Unlikely,
 }
 
 #[derive(PartialEq, Eq)]
@@ -129,7 +116,6 @@ impl Transport {
     /// Gives free slots to the waiters, and makes room for the rest.
     pub(super) fn serve_waiters(&mut self) {
         if self.pool.waiters.is_empty() {
-            self.pool.timed_out_slot_count = 0;
             return;
         }
         if !self.pool.has_free_slot(&self.context) && self.pool.next_eviction_at <= self.context.now {
@@ -137,7 +123,7 @@ impl Transport {
             self.evict_idle_connections();
         }
         while self.pool.has_free_slot(&self.context) {
-            match self.pop_waiter() {
+            match self.pool.waiters.pop_front() {
                 Some(Waiter::Dial(session)) => self.dial_peer(session),
                 Some(Waiter::Accept) => {
                     self.context.accept_state = AcceptState::Reserved;
@@ -151,28 +137,5 @@ impl Transport {
 
     pub(super) fn handle_pool_timeout(&mut self) {
         self.timers.disarm(&mut self.pool.timer, TimerKey::Pool);
-    }
-
-    /// Returns the oldest waiter. After a dial has timed out, returns the one whose dial is least likely to do so.
-    fn pop_waiter(&mut self) -> Option<Waiter> {
-        let Some(count) = self.pool.timed_out_slot_count.checked_sub(1) else { return self.pool.waiters.pop_front() };
-        self.pool.timed_out_slot_count = count;
-        let candidates = self.pool.waiters.iter().take(MAX_COMPARED_WAITERS);
-        let (_, index) = candidates.map(|waiter| self.get_reachability(waiter)).zip(0..).min()?;
-        self.pool.waiters.remove(index)
-    }
-
-    fn get_reachability(&self, waiter: &Waiter) -> Reachability {
-        // The accept queue already gets every second slot.
-        let Waiter::Dial(id) = waiter else { return Reachability::Unlikely };
-        let (failure_count, has_datagram_path) = match self.sessions.get(id) {
-            Some(session) => (session.connection.dial_failure_count, session.datagram.is_working()),
-            None => (self.initiators.get(id).map_or(1, |initiator| initiator.connection.dial_failure_count), false),
-        };
-        match (failure_count, has_datagram_path) {
-            (0, true) => Reachability::Likely,
-            (0, false) => Reachability::Unknown,
-            _ => Reachability::Unlikely,
-        }
     }
 }

@@ -30,6 +30,10 @@ pub(crate) const BULK_BYTES: usize = 64 * KIB;
 /// Streams that wait for a connection send this much in datagrams in each interval, so that
 /// waiting for a turn causes no timeout. Thousands of sessions can wait, so it is one datagram.
 const STREAM_QUOTA_BYTES: u32 = 1024;
+/// If both nodes have fewer than 255 sessions, each session instead gets its share of this, every `SHARED_QUOTA_INTERVAL`.
+const SHARED_QUOTA_BYTES: u32 = 4096 * KIB as u32;
+const SHARED_QUOTA_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_QUOTA_SHARE_COUNT: u8 = 16;
 /// The datagram path counts as blocked after timeouts, or several unanswered pings, for this long.
 const BLOCKED_AFTER: Duration = Duration::from_millis(400);
 /// Added for each other session if this one must dial, so that the peers of an overloaded host do not all dial it.
@@ -61,7 +65,8 @@ pub(super) struct Session {
     pub lease: Lease,
     pub datagram: DatagramPath,
     pub connection: ConnectionPath,
-    /// The other sessions that the busier of the two nodes had at the handshake, up to 255.
+    /// The other sessions that the busier of the two nodes had at the handshake, or that this one had while a
+    /// stream waited, up to 255.
     pub other_session_count: u8,
     /// This node holds references to the peer's objects, so its unacknowledged bytes count against a wormhole's limit.
     pub may_give: bool,
@@ -209,7 +214,7 @@ impl Session {
         self.control.is_ping_due |= self.recovery.is_ack_deferred() && self.sender.messages.backlog().in_datagrams > 0;
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context, other_session_count: u8) {
         let dialer_count = if self.connection.is_validated() { 0 } else { self.other_session_count };
         let blocked_after = BLOCKED_AFTER + DIAL_DELAY_PER_SESSION * u32::from(dialer_count);
         let (now, blocked_after) = (context.now, blocked_after.min(self.lease.duration / 8));
@@ -234,7 +239,17 @@ impl Session {
             }
         }
         if self.stream_quota_refill_at <= now {
-            (self.stream_quota, self.stream_quota_refill_at) = (self.stream_quota.max(STREAM_QUOTA_BYTES), Time::MAX);
+            self.other_session_count = self.other_session_count.max(other_session_count);
+            let (quota, _) = self.compute_stream_quota();
+            (self.stream_quota, self.stream_quota_refill_at) = (self.stream_quota.max(quota), Time::MAX);
+        }
+    }
+
+    /// Returns how many bytes the streams that wait for a connection may send in datagrams, and how often.
+    fn compute_stream_quota(&self) -> (u32, Duration) {
+        match self.other_session_count {
+            u8::MAX => (STREAM_QUOTA_BYTES, self.sender.get_progress_interval()),
+            count => (SHARED_QUOTA_BYTES / u32::from(count.max(MIN_QUOTA_SHARE_COUNT)), SHARED_QUOTA_INTERVAL),
         }
     }
 
@@ -279,7 +294,7 @@ impl Session {
             self.lease.unacknowledged_since.get_or_insert(now);
         }
         if self.sender.has_stream_data() && !self.connection.is_validated() && !self.sends_streams_in_datagrams() {
-            self.stream_quota_refill_at = self.stream_quota_refill_at.min(now + self.sender.get_progress_interval());
+            self.stream_quota_refill_at = self.stream_quota_refill_at.min(now + self.compute_stream_quota().1);
         } else if self.connection.is_validated() {
             (self.stream_quota, self.stream_quota_refill_at) = (0, Time::MAX);
         }

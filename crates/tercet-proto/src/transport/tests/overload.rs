@@ -41,30 +41,42 @@ fn accept_a_first_message_after_an_altered_copy_with_its_tag() {
 #[test]
 fn give_a_waiting_stream_one_datagram_in_each_quarter_of_its_timeout() {
     for (timeout_seconds, expected_count) in [(2, 20), (20, 2)] {
-        let [mut host, mut client] = [1, 2].map(create_transport);
-        let ((client_id, id), channel) = (establish_session(&mut client, &mut host), ChannelId(1));
-        client.open_receive_channel(client_id, channel);
-        client.write_message(client_id, |output| output.extend(b"call"));
-        host.open_send_channel(id, channel, Duration::from_secs(timeout_seconds));
-        host.write_channel(id, channel, vec![0; MIB].into());
-        // The client's dial waits in its own full pool.
-        client.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
-        let mut delivery_count = 0;
-        for now in (0..1030).map(|step| Time::ZERO + Duration::from_millis(10 * step)) {
-            let deliver_datagrams = |sender: &mut Transport, receiver: &mut Transport| {
-                sender.set_time(now);
-                sender.handle_timeout();
-                let mut datagram = Vec::new();
-                while sender.poll_datagram(&mut datagram, 1).is_some() {
-                    receiver.handle_datagram(ADDRESS, &mut std::mem::take(&mut datagram));
-                }
-                list_deliveries(receiver).len()
-            };
-            deliver_datagrams(&mut client, &mut host);
-            delivery_count += deliver_datagrams(&mut host, &mut client);
-        }
-        assert_eq!(delivery_count, expected_count, "timeout_seconds={timeout_seconds}");
+        assert_eq!(count_waiting_stream_deliveries(timeout_seconds, u8::MAX), expected_count);
     }
+}
+
+#[test]
+fn send_a_waiting_stream_in_datagrams_between_nodes_with_few_sessions() {
+    let delivery_count = count_waiting_stream_deliveries(20, 100);
+    assert!(delivery_count >= MIB / Config::default().max_datagram_bytes, "delivery_count={delivery_count}");
+}
+
+/// Counts the datagrams of a 1 MiB stream that arrive while it waits 10 s for a connection.
+fn count_waiting_stream_deliveries(timeout_seconds: u64, other_session_count: u8) -> usize {
+    let [mut host, mut client] = [1, 2].map(create_transport);
+    let ((client_id, id), channel) = (establish_session(&mut client, &mut host), ChannelId(1));
+    host.sessions.get_mut(&id).unwrap().other_session_count = other_session_count;
+    client.open_receive_channel(client_id, channel);
+    client.write_message(client_id, |output| output.extend(b"call"));
+    host.open_send_channel(id, channel, Duration::from_secs(timeout_seconds));
+    host.write_channel(id, channel, vec![0; MIB].into());
+    // The client's dial waits in its own full pool.
+    client.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
+    let mut delivery_count = 0;
+    for now in (0..1030).map(|step| Time::ZERO + Duration::from_millis(10 * step)) {
+        let deliver_datagrams = |sender: &mut Transport, receiver: &mut Transport| {
+            sender.set_time(now);
+            sender.handle_timeout();
+            let mut datagram = Vec::new();
+            while sender.poll_datagram(&mut datagram, 1).is_some() {
+                receiver.handle_datagram(ADDRESS, &mut std::mem::take(&mut datagram));
+            }
+            list_deliveries(receiver).len()
+        };
+        deliver_datagrams(&mut client, &mut host);
+        delivery_count += deliver_datagrams(&mut host, &mut client);
+    }
+    delivery_count
 }
 
 fn create_host_with_full_pool() -> (Transport, [(SessionId, ConnectionId); 2]) {
@@ -108,27 +120,12 @@ fn evict_another_connection_when_a_drain_gets_no_answer() {
 }
 
 /// Makes a new session of `host` wait for a slot.
-fn queue_dial(host: &mut Transport, seed: u8, is_reachable: bool) -> SessionId {
+fn queue_dial(host: &mut Transport, seed: u8) {
     let (id, _) = establish_session(host, &mut create_transport(seed));
     let session = host.sessions.get_mut(&id).unwrap();
-    (session.datagram.is_blocked, session.connection.is_dial_requested) = (!is_reachable, true);
+    session.connection.is_dial_requested = true;
     host.pool.request_connection(id, &mut session.connection);
     count_datagrams(host);
-    id
-}
-
-#[test]
-fn give_only_the_slot_of_a_timed_out_dial_to_a_later_reachable_waiter() {
-    let mut host = create_transport(1);
-    host.context.config = Arc::new(Config { max_connections: 1, ..Config::default() });
-    let sessions = [2, 3, 4, 5, 6].map(|seed| queue_dial(&mut host, seed, seed >= 5));
-    for (expected_index, dial_duration_ms) in [(0, 1), (1, 1500), (3, 1), (2, 1), (4, 1)] {
-        host.serve_waiters();
-        let (&id, connection) = host.pool.connections.first_key_value().unwrap();
-        assert_eq!(connection.session, Some(sessions[expected_index]));
-        host.context.now = host.context.now + Duration::from_millis(dial_duration_ms);
-        host.handle_disconnected(id);
-    }
 }
 
 #[test]
@@ -145,7 +142,7 @@ fn evict_more_than_an_eighth_of_the_pool_only_if_it_is_idle() {
             }
         }
         for seed in 2..2 + waiter_count {
-            queue_dial(&mut host, seed, true);
+            queue_dial(&mut host, seed);
         }
         host.set_time(Time::ZERO + Duration::from_millis(300));
         assert_eq!(list_closed_connections(&mut host).len(), expected_count);
