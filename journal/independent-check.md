@@ -207,3 +207,18 @@ jumbo datagrams are covered mainly by unit tests and by the outside check.
 Seventy runs at 95ffc3e made 27.2 million calls and 3.5 million gifts under 2,012 faults, with no safety violation. The three
 fixes above held. Three runs lost sessions or handoffs of the `TcpOnly` node, and three regressions of that commit's pool
 change were reproduced, so most of it was removed ([pool-fairness.md](pool-fairness.md)). `leak` passed at a quarter of its scale.
+
+## Seventh to tenth checks
+
+Four other models used a new outside harness with 33 rules and 14 processes. Their 161 runs made 118 million calls, with no
+safety violation. Their liveness findings are in [pool-fairness.md](pool-fairness.md).
+
+At 008c617, 62 of 64 runs passed, with 47.6 million calls and 6,546 faults. In the other two, three references outlasted the lease
+bound of 7 s by more than 1 s. Each holder had UDP blocked and a full pool of 3, so the host's last packet probably waited in the accept
+queue. That is documented and not fixed; renewing the lease from a packet's send time might fix it.
+
+Simulator seed 7096274 failed at 0449a16, because one corrupt `VersionMismatch` packet ended a handshake. It now takes two.
+
+`faults` missed `recovery_s` once at 0449a16, with 12% steal: 9.1 s after `swap_addresses`, although every unaffected operation
+succeeded. Six swaps in a diagnostic run recovered in 0.9 to 1.2 s, so steal is the suspected cause. One run at 95ffc3e had
+missed it and the job p99 on a slow machine.

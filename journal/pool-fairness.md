@@ -61,3 +61,34 @@ A second check then found that 3 of 70 runs still failed, and that the first and
 timeouts. A healthy host that had refused one dial waited 9 s behind paused ones, or 10 s for a lost wake-up; and hosts that
 answer after 300 ms needed 150 dials instead of 60. Only the second change stays, and the limit is documented. A better
 design might rank waiters by their last authenticated packet.
+
+## Waiting behind unreachable peers
+
+Four more independent checks used pools of 3 to 6 and required success between healthy nodes. The upload is 200 KB to a healthy
+host, from a pool of 8 with 48 unreachable peers. Later checks chose more of the hard settings, so the rates are not comparable.
+
+| Design | Upload, s | Runs with a failure between healthy nodes | Regression |
+|---|---|---|---|
+| FIFO (e7662eb) | 8.3 | 2 of 29 | |
+| Every second slot goes to the most reachable waiter (2d8cc8d) | 0.8 | 3 of 32 | Bulk sessions starved handshakes: 92 of 400 timed out |
+| Only the slot of a timed-out dial does (0449a16) | 0.8 | 12 of 36 | The accept queue starved |
+| FIFO; a waiting stream gets a share of 4 MiB in datagrams every 100 ms (008c617) | 0.2 | 0 of 64 | `hosts_400` fell from 0.83 (0.76–0.86) to 0.69 (0.58–0.76) GB/s in nine alternating runs, with the other fixes here |
+
+The wrong guess was that the queue's order was the problem. Every order starves some waiter, and these transfers had a working
+datagram path all along. The last design stays despite its cost. It does not help a session that has seen over 254 others.
+
+## Idle connections on a slow path
+
+Without UDP and with a 300 ms round trip, 124 of 400 handoffs timed out, because only an eighth of the pool closed in each round
+trip. Batches of up to half of the pool (2d8cc8d) fixed that, but bulk transfers on an 80 ms path then took 69 s instead of 30 s,
+probably because turns ended in slow start. Only idle connections now exceed the batch (0449a16), and both cases pass.
+
+## Streams that resume late
+
+A stream that was idle for most of its timeout, and then waited for a connection, timed out before its first datagram of progress.
+
+| Change | Streams that timed out before | After |
+|---|---|---|
+| Send one datagram at once | 48 of 48 | 0 |
+| Measure idleness from the last write, since a credit is progress only for the sender | 48 of 48, with a late first read | 0 |
+| Refund the quota of a lost datagram | 13 of 192, with 5% loss | 0 |

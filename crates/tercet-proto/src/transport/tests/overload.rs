@@ -41,28 +41,30 @@ fn accept_a_first_message_after_an_altered_copy_with_its_tag() {
 #[test]
 fn give_a_waiting_stream_one_datagram_in_each_quarter_of_its_timeout() {
     for (timeout_seconds, expected_count) in [(2, 20), (20, 2)] {
-        assert_eq!(count_waiting_stream_deliveries(timeout_seconds, u8::MAX), expected_count);
+        let delivery_count = list_waiting_stream_deliveries(timeout_seconds, u8::MAX).len();
+        assert_eq!(delivery_count, expected_count, "timeout_seconds={timeout_seconds}");
     }
 }
 
 #[test]
 fn send_a_waiting_stream_in_datagrams_between_nodes_with_few_sessions() {
-    let delivery_count = count_waiting_stream_deliveries(20, 100);
-    assert!(delivery_count >= MIB / Config::default().max_datagram_bytes, "delivery_count={delivery_count}");
+    // 100 intervals, with a hundredth of 4 MiB in each.
+    let byte_count: usize = list_waiting_stream_deliveries(20, 100).iter().sum();
+    assert!((3 * MIB..5 * MIB).contains(&byte_count), "byte_count={byte_count}");
 }
 
-/// Counts the datagrams of a 1 MiB stream that arrive while it waits 10 s for a connection.
-fn count_waiting_stream_deliveries(timeout_seconds: u64, other_session_count: u8) -> usize {
+/// Lists the length of each delivery of an 8 MiB stream while it waits 10 s for a connection.
+fn list_waiting_stream_deliveries(timeout_seconds: u64, other_session_count: u8) -> Vec<usize> {
     let [mut host, mut client] = [1, 2].map(create_transport);
     let ((client_id, id), channel) = (establish_session(&mut client, &mut host), ChannelId(1));
     host.sessions.get_mut(&id).unwrap().other_session_count = other_session_count;
     client.open_receive_channel(client_id, channel);
     client.write_message(client_id, |output| output.extend(b"call"));
     host.open_send_channel(id, channel, Duration::from_secs(timeout_seconds));
-    host.write_channel(id, channel, vec![0; MIB].into());
+    host.write_channel(id, channel, vec![0; 8 * MIB].into());
     // The client's dial waits in its own full pool.
     client.context.config = Arc::new(Config { max_connections: 0, ..Config::default() });
-    let mut delivery_count = 0;
+    let mut lengths = Vec::new();
     for now in (0..1030).map(|step| Time::ZERO + Duration::from_millis(10 * step)) {
         let deliver_datagrams = |sender: &mut Transport, receiver: &mut Transport| {
             sender.set_time(now);
@@ -71,12 +73,16 @@ fn count_waiting_stream_deliveries(timeout_seconds: u64, other_session_count: u8
             while sender.poll_datagram(&mut datagram, 1).is_some() {
                 receiver.handle_datagram(ADDRESS, &mut std::mem::take(&mut datagram));
             }
-            list_deliveries(receiver).len()
+            std::iter::from_fn(|| receiver.poll_event())
+                .filter_map(
+                    |event| if let TransportEvent::Data { bytes, .. } = event { Some(bytes.len()) } else { None },
+                )
+                .collect::<Vec<_>>()
         };
         deliver_datagrams(&mut client, &mut host);
-        delivery_count += deliver_datagrams(&mut host, &mut client);
+        lengths.extend(deliver_datagrams(&mut host, &mut client));
     }
-    delivery_count
+    lengths
 }
 
 fn create_host_with_full_pool() -> (Transport, [(SessionId, ConnectionId); 2]) {
