@@ -221,4 +221,5 @@ Simulator seed 7096274 failed at 0449a16, because one corrupt `VersionMismatch` 
 
 `faults` missed `recovery_s` once at 0449a16, with 12% steal: 9.1 s after `swap_addresses`, although every unaffected operation
 succeeded. Six swaps in a diagnostic run recovered in 0.9 to 1.2 s, so steal is the suspected cause. One run at 95ffc3e had
-missed it and the job p99 on a slow machine.
+missed it and the job p99 on a slow machine, and so did one at 008c617 with 40% steal (14.3 ms). That code then passed
+on an uncontended machine, with a job p99 of 4.5 ms and a recovery of 0.93 s.
