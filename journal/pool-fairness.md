@@ -59,8 +59,7 @@ peers became unreachable. Cumulative changes (95ffc3e), with one run of each see
 
 A second check then found that 3 of 70 runs still failed, and that the first and third change hurt nodes with default
 timeouts. A healthy host that had refused one dial waited 9 s behind paused ones, or 10 s for a lost wake-up; and hosts that
-answer after 300 ms needed 150 dials instead of 60. Only the second change stays, and the limit is documented. A better
-design might rank waiters by their last authenticated packet.
+answer after 300 ms needed 150 dials instead of 60. Only the second change stays, and the limit is documented.
 
 ## Waiting behind unreachable peers
 
@@ -74,7 +73,7 @@ host, from a pool of 8 with 48 unreachable peers. Later checks chose more of the
 | Only the slot of a timed-out dial does (0449a16) | 0.8 | 12 of 36 | The accept queue starved |
 | FIFO; a waiting stream gets a share of 4 MiB in datagrams every 100 ms (008c617) | 0.2 | 0 of 64 | `hosts_400` fell from 0.83 (0.76–0.86) to 0.69 (0.58–0.76) GB/s in nine alternating runs, with the other fixes here |
 
-The wrong guess was that the queue's order was the problem. Every order starves some waiter, and these transfers had a working
+The wrong guess was that the queue's order was the problem. Both other orders starved some waiter, and these transfers had a working
 datagram path all along. The last design stays despite its cost. It does not help a session that has seen over 254 others.
 
 ## Idle connections on a slow path
