@@ -1,7 +1,7 @@
 //! Settings of a node.
 
 use std::fmt::Debug;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -96,7 +96,7 @@ pub struct Config {
     /// Network paths that sessions use. Default: [`Paths::Auto`].
     pub paths: Paths,
     /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
-    /// address that is not link-local, multicast, broadcast or unspecified.
+    /// address that is not link-local, multicast, broadcast, unspecified or that of a cloud's metadata service.
     pub allowed_networks: Vec<IpNet>,
 }
 
@@ -213,15 +213,7 @@ impl Config {
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {
-        let ip = address.ip().to_canonical();
-        if !self.allowed_networks.is_empty() {
-            return self.allowed_networks.iter().any(|network| network.contains(&ip));
-        }
-        let is_local_link = match ip {
-            IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
-            IpAddr::V6(ip) => ip.is_unicast_link_local(),
-        };
-        !(is_local_link || ip.is_multicast() || ip.is_unspecified() || address.port() == 0)
+        crate::dial_policy::is_allowed(&self.allowed_networks, address)
     }
 }
 
@@ -252,17 +244,5 @@ mod tests {
             let message = Config::from_toml(text).unwrap_err().to_string();
             assert!(message.contains(key), "{message}");
         }
-    }
-
-    #[test]
-    fn apply_the_dialing_policy() {
-        let allows = |config: &Config, address: &str| config.allows_dialing(address.parse().unwrap());
-        let config = Config::default();
-        for address in ["169.254.1.1:80", "[::ffff:169.254.1.1]:80", "[fe80::1]:1", "224.0.0.1:1", "0.0.0.0:1"] {
-            assert!(!allows(&config, address), "{address}");
-        }
-        assert!(allows(&config, "127.0.0.1:1"));
-        let config = Config::from_toml("allowed_networks = ['192.0.2.0/24']").unwrap();
-        assert!(allows(&config, "192.0.2.7:1") && !allows(&config, "127.0.0.1:1"));
     }
 }

@@ -12,6 +12,7 @@
 mod address;
 mod config;
 mod crypto;
+mod dial_policy;
 mod error;
 mod identity;
 mod lazy_box;
@@ -26,7 +27,10 @@ mod wire;
 
 pub use address::Address;
 pub use config::{Config, ConfigError, Paths};
-pub use error::{CallError, Limit, LimitError, ReferenceError, RejectReason, SessionError, StreamError, UnknownReason};
+pub use error::{
+    CallError, Limit, LimitError, PeerDescription, ReferenceError, RejectReason, SessionError, StreamError,
+    UnknownReason,
+};
 pub use identity::{NodeId, NodeKey, ObjectId};
 pub use rpc::Endpoint;
 pub use rpc::certificate::Certificate;
@@ -40,7 +44,7 @@ pub use rpc::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamI
 pub use statistics::{Counters, PeerStatistics, Statistics};
 pub use text::ParseError;
 pub use time::Time;
-pub use transport::io::{ConnectionId, IoEvent, SessionId, Transmit};
+pub use transport::io::*;
 pub use transport::record::{Record, RecordReader};
 pub use transport::{HandshakeJob, HandshakeOutput};
 pub use uri::Uri;

@@ -151,13 +151,25 @@ macro_rules! wire_via {
 }
 
 wire_via!(u16, u64, |value: &u16| u64::from(*value), |value| value.try_into().ok());
+wire_via!(u32, u64, |value: &u32| u64::from(*value), |value| value.try_into().ok());
 wire_via!(usize, u64, |value: &usize| *value as u64, |value| value.try_into().ok());
 wire_via!(Time, Duration, |time: &Time| *time - Time::ZERO, |elapsed| Some(Time::ZERO + elapsed));
 wire_via!(Duration, u64, |duration: &Duration| duration.as_micros().try_into().unwrap_or(u64::MAX), |micros| Some(
     Duration::from_micros(micros)
 ));
-wire_via!(String, &str, String::as_str, |text| Some(text.into()));
-wire_via!(CompactString, &str, CompactString::as_str, |text| Some(text.into()));
+wire_via!(String, &str, select_text_prefix, convert_text);
+wire_via!(CompactString, &str, select_text_prefix, convert_text);
+
+/// The most bytes of any text that a node copies from a peer's packet. Longer text is cut when it is encoded.
+pub(crate) const MAX_TEXT_BYTES: usize = 1024;
+
+fn select_text_prefix(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]
+}
+
+fn convert_text<'a, T: From<&'a str>>(text: &'a str) -> Option<T> {
+    (text.len() <= MAX_TEXT_BYTES).then(|| text.into())
+}
 
 impl<const N: usize> Wire<'_> for [u8; N] {
     #[inline]
@@ -234,11 +246,17 @@ impl<'a, T: Wire<'a>> Wire<'a> for Vec<T> {
 
     #[inline]
     fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
-        match usize::decode(input)? {
-            0 => Ok(Self::new()),
-            length @ ..=MAX_LIST_LENGTH => (0..length).map(|_| T::decode(input)).collect(),
-            _ => Err(Malformed),
-        }
+        decode_list(input, MAX_LIST_LENGTH)
+    }
+}
+
+/// Decodes a list, and refuses one of more than `max_length` elements before it allocates any.
+#[inline]
+pub(crate) fn decode_list<'a, T: Wire<'a>>(input: &mut &'a [u8], max_length: usize) -> Result<Vec<T>, Malformed> {
+    match usize::decode(input)? {
+        0 => Ok(Vec::new()),
+        length if length <= max_length => (0..length).map(|_| T::decode(input)).collect(),
+        _ => Err(Malformed),
     }
 }
 

@@ -1,0 +1,110 @@
+//! Errors of calls.
+
+use std::time::Duration;
+
+use super::{Escaped, LimitError, ReferenceError, wire_error};
+use crate::wire::wire_enum;
+
+/// Failure of a call, classified by whether the method executed.
+///
+/// ```
+/// # use tercet_proto::CallError;
+/// fn can_repeat(error: &CallError, is_idempotent: bool) -> bool {
+///     match error {
+///         CallError::NotExecuted(_) => true,
+///         CallError::OutcomeUnknown(_) => is_idempotent,
+///     }
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The method has not run and never will. Calling again is safe.
+    #[error("call was not executed: {0}")]
+    NotExecuted(#[source] RejectReason),
+    /// The method ran at most once, and may still run. The library never calls it again.
+    #[error("call outcome is unknown: {0}")]
+    OutcomeUnknown(#[source] UnknownReason),
+}
+
+/// Why a call was not executed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum RejectReason {
+    /// The reference broke before the call started.
+    #[error("the reference is broken: {0}")]
+    BrokenReference(#[source] ReferenceError),
+    /// The object has no method of this name.
+    #[error("the object has no method {method:?}")]
+    UnknownMethod {
+        /// The called method.
+        method: String,
+    },
+    /// The arguments could not be encoded or decoded.
+    #[error("invalid arguments: {}", Escaped(.0))]
+    InvalidArguments(String),
+    /// The reference's grant does not include the method.
+    #[error("method {method:?} is outside the grant, which allows {granted:?}")]
+    NotGranted {
+        /// The called method.
+        method: String,
+        /// The methods that the grant allows.
+        granted: Vec<String>,
+    },
+    /// The call exceeds a limit of the caller or the host.
+    #[error("{0}")]
+    Limit(#[from] LimitError),
+    /// The host is shutting down.
+    #[error("the host is shutting down")]
+    ShuttingDown,
+    /// The peer sent an error that only a later release defines.
+    #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
+    Unrecognized(u8),
+}
+
+wire_error!(RejectReason {
+    0 => BrokenReference(error),
+    1 => UnknownMethod { method },
+    2 => InvalidArguments(cause),
+    3 => NotGranted { method, granted },
+    4 => Limit(error),
+    5 => ShuttingDown,
+});
+
+/// Why the outcome of a call is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum UnknownReason {
+    /// The call made no progress for its timeout.
+    #[error(
+        "no progress within the call timeout of {timeout:?}; the call may still run, \
+         for example after a slow earlier call on the same reference"
+    )]
+    Timeout {
+        /// The call's timeout.
+        timeout: Duration,
+    },
+    /// The caller cancelled the call.
+    #[error("the caller cancelled the call; it may still run")]
+    Cancelled,
+    /// The handler panicked.
+    #[error("the handler panicked: {}", Escaped(.0))]
+    HandlerPanicked(String),
+    /// The result could not be encoded, delivered or decoded.
+    #[error("invalid result: {}", Escaped(.0))]
+    InvalidResult(String),
+    /// The reference broke after the call was transmitted.
+    #[error("the reference broke after the call was sent: {0}")]
+    BrokenReference(#[source] ReferenceError),
+    /// The peer sent an error that only a later release defines.
+    #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
+    Unrecognized(u8),
+}
+
+wire_error!(UnknownReason {
+    0 => Timeout { timeout },
+    1 => Cancelled,
+    2 => HandlerPanicked(message),
+    3 => InvalidResult(cause),
+    4 => BrokenReference(error),
+});
+wire_enum!(CallError { 0 => NotExecuted(reason), 1 => OutcomeUnknown(reason) });

@@ -1,0 +1,49 @@
+//! The peer that an error is about.
+
+use std::fmt;
+
+use crate::address::MAX_ADDRESSES;
+use crate::wire::{Malformed, Wire, decode_list};
+use crate::{Address, NodeId};
+
+/// A node, and the addresses at which it was tried.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct PeerDescription {
+    /// The node's identity.
+    pub node_id: NodeId,
+    /// The addresses that were tried.
+    pub addresses: Vec<Address>,
+}
+
+impl PeerDescription {
+    /// Describes `node_id` with the first eight of `addresses`.
+    pub fn new(node_id: NodeId, addresses: impl IntoIterator<Item = impl Into<Address>>) -> Self {
+        Self { node_id, addresses: addresses.into_iter().take(MAX_ADDRESSES).map(Into::into).collect() }
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        let count_name_bytes =
+            |address: &Address| if let Address::Name { host, .. } = address { host.len() } else { 0 };
+        size_of::<Self>() + size_of_val(&*self.addresses) + self.addresses.iter().map(count_name_bytes).sum::<usize>()
+    }
+}
+
+impl fmt::Display for PeerDescription {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "node {}", self.node_id)?;
+        let separators = std::iter::once(" at ").chain(std::iter::repeat(", "));
+        separators.zip(&self.addresses).try_for_each(|(separator, address)| write!(formatter, "{separator}{address}"))
+    }
+}
+
+impl Wire<'_> for PeerDescription {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.node_id.encode(output);
+        self.addresses.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Ok(Self { node_id: Wire::decode(input)?, addresses: decode_list(input, MAX_ADDRESSES)? })
+    }
+}

@@ -1,0 +1,98 @@
+//! Errors of sessions.
+
+use std::time::Duration;
+
+use super::{Escaped, LimitError, PeerDescription, wire_error};
+
+/// Why a session ended or could not be established.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum SessionError {
+    /// The host has no address that resolves and that the dialling policy allows.
+    #[error("the host has no address that resolves and is within allowed_networks")]
+    NoUsableAddress,
+    /// The handshake got no answer.
+    #[error(
+        "the host did not answer within handoff_timeout = {timeout:?}: \
+         it is unreachable, or another node has its address"
+    )]
+    HandshakeTimeout {
+        /// The initiator's `handoff_timeout`.
+        timeout: Duration,
+    },
+    /// The peers speak different protocol versions.
+    #[error("protocol version mismatch: this node speaks version {local}, the peer version {remote}")]
+    VersionMismatch {
+        /// This node's version.
+        local: u8,
+        /// The peer's version.
+        remote: u8,
+    },
+    /// The peer no longer knows the session.
+    #[error("the peer reset the session: it restarted, or ended the session earlier")]
+    Reset,
+    /// The peer was silent, or acknowledged nothing, for the lease.
+    #[error("the peer did not respond within lease_duration = {lease_duration:?}")]
+    LeaseExpired {
+        /// The session's lease.
+        lease_duration: Duration,
+    },
+    /// The session had no references and no calls.
+    #[error("the session was closed as idle")]
+    Idle,
+    /// The peer shut down.
+    #[error("the peer shut down")]
+    Shutdown,
+    /// An operator evicted the peer.
+    #[error("the session was evicted")]
+    Evicted,
+    /// One of the two nodes sent an invalid frame.
+    #[error("protocol violation: {}", Escaped(.0))]
+    ProtocolViolation(String),
+    /// The session exceeds a limit of one of the two nodes.
+    #[error("{0}")]
+    Limit(#[from] LimitError),
+    /// This node shut down.
+    #[error("this node has shut down")]
+    LocalShutdown,
+    /// The peer is shutting down, and grants no new references.
+    #[error("the peer is shutting down, and grants no new references")]
+    Draining,
+    /// The peer's machine reported that nothing listens on the peer's port.
+    #[error("nothing listens on the port of {0}: its process has stopped, or its `advertise` address is wrong")]
+    PortClosed(Box<PeerDescription>),
+    /// None of the host's addresses resolves and is allowed by the dialling policy.
+    #[error("no address of {0} resolves and is within allowed_networks")]
+    UnusableAddresses(Box<PeerDescription>),
+    /// The peer sent an error that only a later release defines.
+    #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
+    Unrecognized(u8),
+}
+
+wire_error!(SessionError {
+    0 => NoUsableAddress,
+    1 => HandshakeTimeout { timeout },
+    2 => VersionMismatch { local, remote },
+    3 => Reset,
+    4 => LeaseExpired { lease_duration },
+    5 => Idle,
+    6 => Shutdown,
+    7 => Evicted,
+    8 => ProtocolViolation(cause),
+    9 => Limit(error),
+    10 => LocalShutdown,
+    11 => Draining,
+    12 => PortClosed(peer),
+    13 => UnusableAddresses(peer),
+});
+
+#[allow(dead_code)]
+impl SessionError {
+    pub(crate) fn handshake_timeout(timeout: Duration, _peer: PeerDescription) -> Self {
+        Self::HandshakeTimeout { timeout }
+    }
+
+    pub(crate) fn lease_expired(lease_duration: Duration, _peer: PeerDescription) -> Self {
+        Self::LeaseExpired { lease_duration }
+    }
+}
