@@ -98,6 +98,12 @@ pub struct Config {
     /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
     /// address that is not link-local, multicast, broadcast, unspecified or that of a cloud's metadata service.
     pub allowed_networks: Vec<IpNet>,
+    /// Time after a full handshake for which two nodes resume sessions without public-key work; 0 disables resumption.
+    /// The lower of the two peers' values applies. Default: 24 h.
+    #[serde(with = "humantime_serde")]
+    pub ticket_lifetime: Duration,
+    /// Most resumption tickets kept for each role, at about 100 bytes each. Default: 65,536.
+    pub max_tickets: usize,
 }
 
 /// The network paths that a node uses.
@@ -166,6 +172,8 @@ impl Default for Config {
             max_datagram_bytes: MAX_DATAGRAM_BYTES,
             socket_buffer_bytes: 4 * MIB,
             max_offload_threads: 7,
+            ticket_lifetime: Duration::from_hours(24),
+            max_tickets: 65_536,
             paths: Paths::Auto,
             allowed_networks: Vec::new(),
         }
@@ -202,6 +210,8 @@ impl Config {
         check!(max_spin_duration in Duration::ZERO..=Duration::from_millis(10));
         check!(spare_key_count in 0..=MIB);
         check!(max_offload_threads in 0..=256);
+        check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
+        check!(max_tickets in 1..=max_size);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())

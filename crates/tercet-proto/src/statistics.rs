@@ -36,6 +36,8 @@ pub struct Statistics {
     pub buffered_bytes: usize,
     /// Totals since the node started.
     pub counters: Counters,
+    /// Sessions that wait for a connection slot of this node.
+    pub queued_connection_count: usize,
 }
 
 /// Totals since a node started.
@@ -75,6 +77,16 @@ pub struct Counters {
     pub certificates_accepted: u64,
     /// Certificates refused as a host.
     pub certificates_refused: u64,
+    /// Sessions that moved to TCP because their datagrams were lost.
+    pub path_fallbacks: u64,
+    /// Times that a peer became suspect.
+    pub peers_suspected: u64,
+    /// Sessions established with a resumption ticket.
+    pub handshakes_resumed: u64,
+    /// First messages with an unknown resumption ticket.
+    pub tickets_rejected: u64,
+    /// Handshakes that the peer filter refused.
+    pub peers_refused: u64,
 }
 
 /// What one session's peer holds.

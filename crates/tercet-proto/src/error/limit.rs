@@ -52,6 +52,7 @@ define_limits! {
     8 => MethodNameBytes: "the limit of bytes in a method name",
     9 => GrantBytes: "the limit of bytes in a grant's method names",
     10 => RevocationDepth: "the limit of nested revocable gifts",
+    11 => Connections: "max_connections",
 }
 
 impl Limit {

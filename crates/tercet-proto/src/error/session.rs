@@ -64,6 +64,12 @@ pub enum SessionError {
     /// None of the host's addresses resolves and is allowed by the dialling policy.
     #[error("no address of {0} resolves and is within allowed_networks")]
     UnusableAddresses(Box<PeerDescription>),
+    /// The peer's filter refused this node.
+    #[error("the peer_filter of {0} refused this node")]
+    PeerRefused(Box<PeerDescription>),
+    /// This node's filter refused the peer.
+    #[error("this node's peer_filter refused {0}")]
+    PeerNotAllowed(Box<PeerDescription>),
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -84,6 +90,8 @@ wire_error!(SessionError {
     11 => Draining,
     12 => PortClosed(peer),
     13 => UnusableAddresses(peer),
+    14 => PeerRefused(peer),
+    15 => PeerNotAllowed(peer),
 });
 
 #[allow(dead_code)]
