@@ -56,6 +56,12 @@ pub enum RejectReason {
     /// The host is shutting down.
     #[error("the host is shutting down")]
     ShuttingDown,
+    /// An interceptor of the caller or the host refused the call.
+    #[error("an interceptor refused the call: {}", Escaped(.0))]
+    Refused(String),
+    /// The call, or the handler on whose behalf it was made, was cancelled before it started.
+    #[error("the call was cancelled before it started")]
+    Cancelled,
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -68,6 +74,8 @@ wire_error!(RejectReason {
     3 => NotGranted { method, granted },
     4 => Limit(error),
     5 => ShuttingDown,
+    6 => Refused(cause),
+    7 => Cancelled,
 });
 
 /// Why the outcome of a call is unknown.

@@ -53,6 +53,7 @@ define_limits! {
     9 => GrantBytes: "the limit of bytes in a grant's method names",
     10 => RevocationDepth: "the limit of nested revocable gifts",
     11 => Connections: "max_connections",
+    12 => MetadataBytes: "the limit of bytes in a call's metadata",
 }
 
 impl Limit {

@@ -21,12 +21,6 @@ impl PeerDescription {
     pub fn new(node_id: NodeId, addresses: impl IntoIterator<Item = impl Into<Address>>) -> Self {
         Self { node_id, addresses: addresses.into_iter().take(MAX_ADDRESSES).map(Into::into).collect() }
     }
-
-    pub(super) fn heap_bytes(&self) -> usize {
-        let count_name_bytes =
-            |address: &Address| if let Address::Name { host, .. } = address { host.len() } else { 0 };
-        size_of::<Self>() + size_of_val(&*self.addresses) + self.addresses.iter().map(count_name_bytes).sum::<usize>()
-    }
 }
 
 impl fmt::Display for PeerDescription {

@@ -59,6 +59,22 @@ pub enum ReferenceError {
     /// The handoff exceeds a limit of the giver, the recipient or the host.
     #[error("{0}")]
     Limit(#[from] LimitError),
+    /// The object has none of the methods of the expected interface.
+    #[error("expected interface {expected:?}, but the object implements {actual:?}, which has none of its methods")]
+    InterfaceMismatch {
+        /// The interface of the reference type.
+        expected: String,
+        /// The interface of the object.
+        actual: String,
+    },
+    /// A grant names a method that the reference's interface lacks.
+    #[error("the grant names method {method:?}, which interface {interface:?} does not have")]
+    UnknownGrantMethod {
+        /// The interface of the reference.
+        interface: String,
+        /// The name in the grant.
+        method: String,
+    },
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -80,6 +96,8 @@ wire_error!(ReferenceError {
     12 => OnwardGiftForbidden,
     13 => PipelineFailed,
     14 => Limit(error),
+    15 => InterfaceMismatch { expected, actual },
+    16 => UnknownGrantMethod { interface, method },
 });
 
 impl ReferenceError {
@@ -90,13 +108,9 @@ impl ReferenceError {
 }
 
 impl ReferenceError {
-    /// Returns the memory that the error owns beyond its own size.
+    /// Estimates the memory that the error owns beyond its own size.
     #[allow(dead_code)]
     pub(crate) fn heap_bytes(&self) -> usize {
-        match self {
-            Self::Session(SessionError::ProtocolViolation(cause)) => cause.len(),
-            Self::Session(SessionError::PortClosed(peer) | SessionError::UnusableAddresses(peer)) => peer.heap_bytes(),
-            _ => 0,
-        }
+        crate::wire::Wire::encode_to_vec(self).len()
     }
 }
