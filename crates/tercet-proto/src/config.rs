@@ -104,6 +104,10 @@ pub struct Config {
     pub ticket_lifetime: Duration,
     /// Most resumption tickets kept for each role, at about 100 bytes each. Default: 65,536.
     pub max_tickets: usize,
+    /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
+    /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
+    #[serde(with = "humantime_serde")]
+    pub stream_queue_timeout: Duration,
 }
 
 /// The network paths that a node uses.
@@ -174,6 +178,7 @@ impl Default for Config {
             max_offload_threads: 7,
             ticket_lifetime: Duration::from_hours(24),
             max_tickets: 65_536,
+            stream_queue_timeout: Duration::from_hours(1),
             paths: Paths::Auto,
             allowed_networks: Vec::new(),
         }
@@ -212,6 +217,7 @@ impl Config {
         check!(max_offload_threads in 0..=256);
         check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
         check!(max_tickets in 1..=max_size);
+        check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())

@@ -27,10 +27,7 @@ mod wire;
 
 pub use address::Address;
 pub use config::{Config, ConfigError, Paths};
-pub use error::{
-    CallError, Limit, LimitError, PeerDescription, ReferenceError, RejectReason, SessionError, StreamError,
-    UnknownReason,
-};
+pub use error::*;
 pub use identity::{NodeId, NodeKey, ObjectId};
 pub use rpc::Endpoint;
 pub use rpc::certificate::Certificate;

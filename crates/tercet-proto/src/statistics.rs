@@ -87,6 +87,10 @@ pub struct Counters {
     pub tickets_rejected: u64,
     /// Handshakes that the peer filter refused.
     pub peers_refused: u64,
+    /// Incoming calls that were dropped at their deadline.
+    pub calls_expired: u64,
+    /// Results that were dropped because their caller stopped acknowledging.
+    pub replies_discarded: u64,
 }
 
 /// What one session's peer holds.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Escaped, LimitError, ReferenceError, wire_error};
+use super::{Escaped, LimitError, QueueTimeout, ReferenceError, wire_error};
 use crate::wire::wire_enum;
 
 /// Failure of a call, classified by whether the method executed.
@@ -62,6 +62,20 @@ pub enum RejectReason {
     /// The call, or the handler on whose behalf it was made, was cancelled before it started.
     #[error("the call was cancelled before it started")]
     Cancelled,
+    /// The call was dropped because it had not started at its deadline.
+    #[error("the call did not start within its timeout of {timeout:?}{}", describe_blocking_call(blocked_by.as_deref()))]
+    Expired {
+        /// The call's timeout.
+        timeout: Duration,
+        /// The method of the earlier call that it waited for.
+        blocked_by: Option<String>,
+    },
+    /// The host has more calls than CPU time, and this node is among its heaviest callers.
+    #[error("the host is overloaded: calls wait {delay:?} for its CPU")]
+    Overloaded {
+        /// The time for which calls were waiting at the host.
+        delay: Duration,
+    },
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -76,6 +90,8 @@ wire_error!(RejectReason {
     5 => ShuttingDown,
     6 => Refused(cause),
     7 => Cancelled,
+    8 => Expired { timeout, blocked_by },
+    9 => Overloaded { delay },
 });
 
 /// Why the outcome of a call is unknown.
@@ -103,6 +119,20 @@ pub enum UnknownReason {
     /// The reference broke after the call was transmitted.
     #[error("the reference broke after the call was sent: {0}")]
     BrokenReference(#[source] ReferenceError),
+    /// The call timed out behind an earlier call on the same reference.
+    #[error(
+        "no progress within the call timeout of {timeout:?}: \
+         the call waited for an earlier call of {method:?}, and may still run"
+    )]
+    Blocked {
+        /// The call's timeout.
+        timeout: Duration,
+        /// The method of the earlier call.
+        method: String,
+    },
+    /// The call's data was queued for too long.
+    #[error("the call's data was {0}")]
+    Queued(#[source] QueueTimeout),
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -114,5 +144,11 @@ wire_error!(UnknownReason {
     2 => HandlerPanicked(message),
     3 => InvalidResult(cause),
     4 => BrokenReference(error),
+    5 => Blocked { timeout, method },
+    6 => Queued(error),
 });
 wire_enum!(CallError { 0 => NotExecuted(reason), 1 => OutcomeUnknown(reason) });
+
+fn describe_blocking_call(method: Option<&str>) -> String {
+    method.map(|method| format!(", because it waited for an earlier call of {method:?}")).unwrap_or_default()
+}

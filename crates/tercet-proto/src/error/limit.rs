@@ -1,6 +1,7 @@
 //! Errors that name a limit.
 
 use std::fmt;
+use std::time::Duration;
 
 use super::wire_error;
 use crate::wire::wire_struct;
@@ -54,6 +55,7 @@ define_limits! {
     10 => RevocationDepth: "the limit of nested revocable gifts",
     11 => Connections: "max_connections",
     12 => MetadataBytes: "the limit of bytes in a call's metadata",
+    13 => FrameBytes: "the limit of bytes in an RPC frame",
 }
 
 impl Limit {
@@ -61,4 +63,21 @@ impl Limit {
     pub(crate) fn check(self, requested: usize, maximum: usize) -> Result<(), LimitError> {
         if requested <= maximum { Ok(()) } else { Err(LimitError { limit: self, requested, maximum }) }
     }
+}
+
+/// A transfer that was still queued after `stream_queue_timeout`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("still queued after stream_queue_timeout = {timeout:?}: {}", describe_queue(limit))]
+pub struct QueueTimeout {
+    /// The `stream_queue_timeout`.
+    pub timeout: Duration,
+    /// The limit that delayed it; `None` if it waited behind other streams of its reference.
+    #[source]
+    pub limit: Option<LimitError>,
+}
+
+wire_struct!(QueueTimeout { timeout, limit });
+
+fn describe_queue(limit: &Option<LimitError>) -> String {
+    limit.map_or_else(|| "earlier streams of the reference are in progress".to_owned(), |limit| limit.to_string())
 }

@@ -14,7 +14,7 @@ mod tests;
 use std::fmt;
 
 pub use self::call::{CallError, RejectReason, UnknownReason};
-pub use self::limit::{Limit, LimitError};
+pub use self::limit::{Limit, LimitError, QueueTimeout};
 pub use self::peer::PeerDescription;
 pub use self::reference::ReferenceError;
 pub use self::session::SessionError;

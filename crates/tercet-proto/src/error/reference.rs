@@ -75,6 +75,18 @@ pub enum ReferenceError {
         /// The name in the grant.
         method: String,
     },
+    /// A detached call, or a call before the gift, was dropped at its deadline.
+    #[error("an earlier call, detached or made before the gift, was dropped because it did not start in time")]
+    CallDropped,
+    /// The host did not confirm a revocation in time.
+    #[error("the host did not confirm the revocation within handoff_timeout = {timeout:?}; it is still under way")]
+    RevocationTimeout {
+        /// The giver's `handoff_timeout`.
+        timeout: Duration,
+    },
+    /// The large payload of an earlier call did not reach the host.
+    #[error("the large payload of an earlier call was not completed")]
+    IncompleteCall,
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
@@ -98,6 +110,9 @@ wire_error!(ReferenceError {
     14 => Limit(error),
     15 => InterfaceMismatch { expected, actual },
     16 => UnknownGrantMethod { interface, method },
+    17 => CallDropped,
+    18 => RevocationTimeout { timeout },
+    19 => IncompleteCall,
 });
 
 impl ReferenceError {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Escaped, ReferenceError, wire_error};
+use super::{Escaped, QueueTimeout, ReferenceError, wire_error};
 
 /// Why a byte stream ended before its last byte.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,9 +23,14 @@ pub enum StreamError {
     /// The session ended, a limit was reached, or the gift was revoked or has expired.
     #[error("the stream is broken: {0}")]
     Broken(#[source] ReferenceError),
+    /// The stream was queued for too long.
+    #[error("the stream was {0}")]
+    Queued(#[source] QueueTimeout),
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
 }
 
-wire_error!(StreamError { 0 => Aborted(cause), 1 => Stopped, 2 => Timeout { timeout }, 3 => Broken(error) });
+wire_error!(StreamError { 0 => Aborted(cause), 1 => Stopped, 2 => Timeout { timeout }, 3 => Broken(error),
+    4 => Queued(error),
+});
