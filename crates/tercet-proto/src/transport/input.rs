@@ -29,6 +29,22 @@ impl Transport {
         session.sender.messages.prefetch_tail();
     }
 
+    #[allow(dead_code)]
+    pub fn handle_datagram_at(&mut self, address: SocketAddr, _: Option<std::net::IpAddr>, datagram: &mut [u8]) {
+        self.handle_datagram(address, datagram);
+    }
+
+    #[allow(dead_code)]
+    pub fn handle_datagram_error(&mut self, _: SocketAddr, _: super::io::DatagramError) {}
+
+    #[allow(dead_code)]
+    pub fn handle_dial_refused(&mut self, id: ConnectionId) {
+        self.handle_disconnected(id);
+    }
+
+    #[allow(dead_code)]
+    pub fn handle_descriptor_shortage(&mut self) {}
+
     pub fn handle_datagram(&mut self, address: SocketAddr, datagram: &mut [u8]) {
         self.context.counters.bytes_received += datagram.len() as u64;
         let source = Source { address: crate::address::canonicalize(address), connection: None };

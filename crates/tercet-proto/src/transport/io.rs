@@ -38,6 +38,25 @@ pub struct Transmit {
     pub segment_size: usize,
 }
 
+impl Transmit {
+    /// Describes one datagram of `length` bytes.
+    pub fn new(destination: SocketAddr, length: usize) -> Self {
+        Self { destination, length, segment_size: length }
+    }
+}
+
+/// A report from the network or the kernel about a datagram that was sent. It is not authenticated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DatagramError {
+    /// No process receives at the destination, or a firewall rejects UDP.
+    PortClosed,
+    /// The datagram exceeds the path's MTU.
+    TooBig {
+        /// The largest UDP payload that fits, or 0 if the report does not say.
+        max_bytes: usize,
+    },
+}
+
 /// An operation that the driver must perform.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IoEvent {

@@ -10,6 +10,7 @@ mod context;
 mod datagram_size;
 #[cfg(feature = "fuzzing")]
 mod fuzzing;
+mod handle;
 mod handshake;
 mod input;
 pub(crate) mod io;
@@ -41,14 +42,16 @@ pub(crate) use self::handshake::admission::Authorization;
 pub use self::handshake::job::{HandshakeJob, HandshakeOutput};
 pub(crate) use self::handshake::{Credential, SessionInfo};
 pub(crate) use self::lease::PROBE_INTERVAL;
-pub(crate) use self::packet::{ChannelId, peek_session};
+pub(crate) use self::packet::{ChannelId, Source, peek_session};
 pub(crate) use self::session::BULK_BYTES;
+#[allow(unused_imports)]
+pub(crate) use self::{channels::BufferUsage, handle::LinkHandle, handle::SessionKey, send_channel::Backlog};
 
 use self::context::Context;
 use self::handshake::admission::Admission;
 use self::handshake::initiator::Initiator;
 use self::handshake::responder::Initiation;
-use self::packet::{Segment, Source};
+use self::packet::Segment;
 use self::pool::Pool;
 use self::session::Session;
 use crate::crypto::{Secret, Tag};
@@ -61,23 +64,37 @@ const MIN_STALL: Duration = Duration::from_secs(1);
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
 
-pub(crate) enum TransportEvent {
+/// Temporary: `StatusChanged` exists only in events that carry a `SessionKey`.
+pub(crate) trait EventKey {
+    type Status;
+}
+impl EventKey for SessionId {
+    type Status = std::convert::Infallible;
+}
+impl EventKey for SessionKey {
+    type Status = Self;
+}
+
+pub(crate) enum TransportEvent<S: EventKey = SessionId> {
     /// A first message whose credential the RPC layer must judge for `admit_initiation`.
     Initiation(Box<Initiation>),
-    Established(SessionId, NodeId, Box<SessionInfo>),
+    Established(S, NodeId, Box<SessionInfo>),
     /// The host, in this incarnation, did not accept the credential.
-    Refused(SessionId, Incarnation),
+    Refused(S, Incarnation),
     /// The next bytes of a channel.
     Data {
-        session: SessionId,
+        session: S,
         channel: ChannelId,
         bytes: Bytes,
     },
     /// Bytes were sent or acknowledged.
-    BacklogReduced(SessionId),
+    BacklogReduced(S),
+    /// `is_suspect`, `slot_wait_start` or `has_connection` changed.
+    #[allow(dead_code)]
+    StatusChanged(S::Status),
     /// The session ended for good. Its peer was last heard at `last_arrival`.
     Ended {
-        session: SessionId,
+        session: S,
         error: SessionError,
         last_arrival: Time,
     },
@@ -85,6 +102,8 @@ pub(crate) enum TransportEvent {
 
 pub(crate) struct Transport {
     pub context: Context,
+    ids: slotmap::SlotMap<SessionKey, SessionId>,
+    keys: FxHashMap<SessionId, SessionKey>,
     sessions: FxHashMap<SessionId, Box<Session>>,
     initiators: FxHashMap<SessionId, Box<Initiator>>,
     /// Initiators that wait for a job to seal their first message.
@@ -123,7 +142,11 @@ enum TimerKey {
 
 impl Transport {
     pub fn new(key: NodeKey, addresses: Vec<Address>, config: Arc<Config>, seed: Secret, now: Time) -> Self {
+        let mut ids = slotmap::SlotMap::default();
+        assert_eq!(SessionKey::LOOPBACK, ids.insert(SessionId::LOOPBACK));
         Self {
+            ids,
+            keys: [(SessionId::LOOPBACK, SessionKey::LOOPBACK)].into_iter().collect(),
             context: Context::new(key, addresses, config, seed, now),
             sessions: FxHashMap::default(),
             initiators: FxHashMap::default(),

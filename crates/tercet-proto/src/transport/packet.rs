@@ -9,7 +9,7 @@ use crate::crypto::Tag;
 use crate::wire::{Wire, wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
-pub(crate) const PROTOCOL_VERSION: u8 = 2;
+pub(crate) const PROTOCOL_VERSION: u8 = 3;
 
 /// The cleartext start of a packet. `Initiation` and `VersionMismatch` keep their layout in every version.
 pub(super) enum Header<'a> {
@@ -64,7 +64,7 @@ pub(crate) fn peek_session(mut packet: &[u8]) -> Option<SessionId> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum PathKind {
+pub(crate) enum PathKind {
     Datagram,
     Connection,
 }
@@ -73,12 +73,21 @@ wire_enum!(PathKind { 0 => Datagram, 1 => Connection });
 
 /// Where a packet came from, and so where a direct answer goes.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Source {
+pub(crate) struct Source {
     pub address: SocketAddr,
     pub connection: Option<ConnectionId>,
 }
 
+#[allow(dead_code)]
 impl Source {
+    pub fn datagram(address: SocketAddr) -> Self {
+        Self { address, connection: None }
+    }
+
+    pub fn connection(address: SocketAddr, id: ConnectionId) -> Self {
+        Self { address, connection: Some(id) }
+    }
+
     pub fn path(self) -> PathKind {
         if self.connection.is_some() { PathKind::Connection } else { PathKind::Datagram }
     }
