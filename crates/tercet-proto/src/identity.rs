@@ -1,15 +1,14 @@
 //! Node keys, node IDs and object IDs.
 
-use std::io::{self, Write};
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::{fmt, fs};
+use std::{fmt, io};
 
 use zeroize::Zeroizing;
 
-use crate::crypto::{self, KeyPair, Secret};
-use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
+use crate::crypto::{self, Entropy, KeyPair, Secret};
+use crate::text::{self, BASE32, FORMAT_VERSION, IfExists, ParseError, serde_as_text};
 use crate::wire::wire_struct;
 
 const KEY_SCHEME: &str = "tercet-key";
@@ -27,6 +26,12 @@ impl NodeId {
     /// Returns the X25519 public key.
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
+    }
+
+    /// Returns the partition of another node that holds its sessions with this one.
+    #[allow(dead_code)]
+    pub(crate) fn partition(&self, partition_count: usize) -> usize {
+        usize::from(self.0[0]) % partition_count
     }
 }
 
@@ -65,57 +70,64 @@ serde_as_text!(NodeId, ToString::to_string);
 /// # Ok::<_, Box<dyn std::error::Error>>(())
 /// ```
 #[derive(Clone)]
-pub struct NodeKey {
+pub struct NodeKey(Arc<PrivateKey>);
+
+/// Shared by all clones, so that there is one copy to erase.
+struct PrivateKey {
     secret: Zeroizing<Secret>,
-    key_pair: Arc<KeyPair>,
+    key_pair: KeyPair,
 }
 
 impl NodeKey {
-    /// Generates a random key.
+    /// Generates a key from the operating system's random source.
     pub fn generate() -> Self {
-        Self::from_bytes(rand::random())
+        Self::from_bytes(Entropy::system().generate_bytes())
     }
 
     /// Uses `bytes`, which must be secret and uniformly random, as the private key.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self { key_pair: Arc::new(KeyPair::new(&bytes)), secret: Zeroizing::new(bytes) }
+        Self(Arc::new(PrivateKey { key_pair: KeyPair::new(&bytes), secret: Zeroizing::new(bytes) }))
     }
 
     /// Returns the public identity of this key.
     pub fn id(&self) -> NodeId {
-        NodeId(self.key_pair.public_key)
+        NodeId(self.0.key_pair.public_key)
     }
 
     /// Returns the secret text form, which [`FromStr`] parses.
     pub fn expose(&self) -> String {
-        format!("{KEY_SCHEME}{FORMAT_VERSION}:{}", BASE32.encode(&*self.secret))
+        format!("{KEY_SCHEME}{FORMAT_VERSION}:{}", *Zeroizing::new(BASE32.encode(&*self.0.secret)))
     }
 
     /// Reads a key file.
     pub fn load(path: impl AsRef<Path>) -> io::Result<Self> {
-        let text = Zeroizing::new(fs::read_to_string(path)?);
-        text.parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        text::read_secret_file(path.as_ref())
+    }
+
+    /// Reads a key file, after creating it with a new key if it does not exist. Processes that race get the same key.
+    pub fn load_or_generate(path: impl AsRef<Path>) -> io::Result<Self> {
+        if !path.as_ref().try_exists()?
+            && let Err(error) = Self::generate().save(&path)
+            && error.kind() != io::ErrorKind::AlreadyExists
+        {
+            return Err(error);
+        }
+        Self::load(path)
     }
 
     /// Atomically and durably creates a key file with mode 0600. Fails if `path` exists.
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().unwrap_or(&path);
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(file, "{}", *Zeroizing::new(self.expose()))?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
-        if cfg!(unix) { fs::File::open(directory)?.sync_all() } else { Ok(()) }
+        text::write_secret_file(path.as_ref(), self.expose(), IfExists::Fail)
     }
 
     /// Derives a secret that is the same in every incarnation of this node.
     pub(crate) fn derive_secret(&self, label: &str, input: &[u8]) -> Secret {
-        crypto::derive_secret(&self.secret, label, input)
+        crypto::derive_secret(&self.0.secret, label, input)
     }
 
     /// Derives the handshake's pre-shared key, or `None` if `peer` is a low-order point.
     pub(crate) fn derive_pre_shared_key(&self, peer: NodeId) -> Option<Secret> {
-        self.key_pair.agree(&peer.0).map(|agreement| crypto::derive_secret(&agreement, "psk", &[]))
+        self.0.key_pair.agree(&peer.0).map(|agreement| crypto::derive_secret(&agreement, "psk", &[]))
     }
 }
 

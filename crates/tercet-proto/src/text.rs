@@ -1,9 +1,16 @@
 //! Shared parts of the text forms of keys, node IDs, URIs and certificates.
 
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::str::FromStr;
 use std::sync::LazyLock;
 
 use data_encoding::{BASE32_NOPAD, Encoding};
+use zeroize::Zeroizing;
 
+/// The most bytes in a key file or a URI file.
+const MAX_FILE_BYTES: usize = 65_536;
 /// The version in the prefix of every stored text form.
 pub(crate) const FORMAT_VERSION: u8 = 1;
 
@@ -51,6 +58,40 @@ pub(crate) fn decode_array<const N: usize>(subject: &'static str, text: &str) ->
         let (expected, actual) = (BASE32.encode_len(N), text.chars().count());
         ParseError::new(subject, format!("expected {expected} characters of base32 (a-z, 2-7); the text has {actual}"))
     })
+}
+
+/// What [`write_secret_file`] does with a file that is already at its path.
+pub(crate) enum IfExists {
+    Fail,
+    Replace,
+}
+
+/// Atomically and durably writes one line to a file with mode 0600.
+pub(crate) fn write_secret_file(path: &Path, text: String, if_exists: IfExists) -> io::Result<()> {
+    let (text, path) = (Zeroizing::new(text), std::path::absolute(path)?);
+    let directory = path.parent().unwrap_or(&path);
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{}", *text)?;
+    file.as_file().sync_all()?;
+    match if_exists {
+        IfExists::Fail => file.persist_noclobber(&path)?,
+        // Renaming would also replace a device or a pipe.
+        IfExists::Replace if path.metadata().is_ok_and(|metadata| !metadata.is_file()) => {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{path:?} is not a regular file")));
+        }
+        IfExists::Replace => file.persist(&path)?,
+    };
+    if cfg!(unix) { File::open(directory)?.sync_all() } else { Ok(()) }
+}
+
+pub(crate) fn read_secret_file<T: FromStr<Err = ParseError>>(path: &Path) -> io::Result<T> {
+    // A buffer that grew would leave copies behind.
+    let mut text = Zeroizing::new(String::with_capacity(MAX_FILE_BYTES + 1));
+    if File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_string(&mut text)? > MAX_FILE_BYTES {
+        let cause = format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes for a key or a URI");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    text.parse().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 /// Implements serde through `Display` (or `$to_text`) and `FromStr`.

@@ -1,11 +1,12 @@
 //! URIs of published objects.
 
-use std::fmt;
+use std::path::Path;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use crate::address::MAX_ADDRESSES;
 use crate::crypto::Secret;
-use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
+use crate::text::{self, BASE32, FORMAT_VERSION, IfExists, ParseError, serde_as_text};
 use crate::{Address, NodeId, NodeKey};
 
 const SCHEME: &str = "tercet";
@@ -55,6 +56,16 @@ impl Uri {
     pub fn expose(&self) -> String {
         let addresses = self.addresses.iter().map(Address::to_string).collect::<Vec<_>>().join(",");
         format!("{SCHEME}{FORMAT_VERSION}://{}@{addresses}/{}", BASE32.encode(&self.secret), self.node_id)
+    }
+
+    /// Reads a file that holds the text form.
+    pub fn load(path: impl AsRef<Path>) -> io::Result<Self> {
+        text::read_secret_file(path.as_ref())
+    }
+
+    /// Atomically and durably writes the text form to a file with mode 0600. It replaces a file at `path`.
+    pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        text::write_secret_file(path.as_ref(), self.expose(), IfExists::Replace)
     }
 }
 

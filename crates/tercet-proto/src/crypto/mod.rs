@@ -1,15 +1,28 @@
 //! Thin wrappers of the primitives: X25519 and AES-GCM from aws-lc-rs, and keyed BLAKE3.
 
+#![allow(dead_code)]
+
+mod entropy;
+pub(crate) mod keys;
 pub(crate) mod noise;
 
 use aws_lc_rs::aead::{Algorithm, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+pub use self::entropy::Entropy;
 
 pub(crate) const TAG_BYTES: usize = 16;
 
 pub(crate) type Secret = [u8; 32];
 pub(crate) type Tag = [u8; TAG_BYTES];
+/// A secret that opens recorded traffic. Moving its owner leaves no copy behind, and dropping it erases it.
+pub(crate) type BoxedSecret = Box<Zeroizing<Secret>>;
+
+pub(crate) fn box_secret(secret: &Secret) -> BoxedSecret {
+    Box::new(Zeroizing::new(*secret))
+}
 
 /// The protocol's one pseudorandom function, for key derivation and MACs. `label` separates the uses.
 pub(crate) fn derive_secret(key: &Secret, label: &str, input: &[u8]) -> Secret {

@@ -1,0 +1,44 @@
+//! The source of every secret.
+
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+
+/// Where an [`Endpoint`](crate::Endpoint) gets its secrets.
+pub struct Entropy(Source);
+
+enum Source {
+    System,
+    Seeded(Box<StdRng>),
+}
+
+impl Entropy {
+    /// Asks the operating system for each secret. The process holds no generator state that a fork could copy or a
+    /// core dump could reveal.
+    pub fn system() -> Self {
+        Self(Source::System)
+    }
+
+    /// Derives every secret from `seed`, so that a simulation can be repeated. **It is not secure**: an endpoint whose
+    /// seed repeats runs replayed calls again.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(Source::Seeded(Box::new(StdRng::from_seed(seed))))
+    }
+
+    pub(crate) fn fill(&mut self, output: &mut [u8]) {
+        match &mut self.0 {
+            Source::System => getrandom::fill(output).expect("the operating system provides random bytes"),
+            Source::Seeded(rng) => rng.fill_bytes(output),
+        }
+    }
+
+    pub(crate) fn generate_bytes<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.fill(&mut bytes);
+        bytes
+    }
+
+    /// Creates a fast generator for values that protect no data, such as jitter.
+    pub(crate) fn create_rng(&mut self) -> StdRng {
+        StdRng::from_seed(self.generate_bytes())
+    }
+}
