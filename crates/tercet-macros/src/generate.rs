@@ -144,6 +144,10 @@ fn generate_dispatcher(interface: &Interface) -> TokenStream {
                 }
             }
 
+            fn interface_name(&self) -> &str {
+                #wire_name
+            }
+
             fn describe(&self) -> ::tercet::InterfaceDescription {
                 ::tercet::InterfaceDescription {
                     name: #wire_name.into(),

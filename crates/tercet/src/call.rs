@@ -8,15 +8,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slab::Slab;
-use slotmap::SecondaryMap;
-use tercet_proto::{CallId, Endpoint, IncomingMessage, MethodName, OutgoingCall};
+use tercet_proto::{CallId, Endpoint, MethodName, OutgoingCall};
 
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
-
-type Outcome = Result<IncomingMessage, CallError>;
 
 /// A call in progress. Await it for the result.
 ///
@@ -148,9 +144,9 @@ impl UntypedCall {
             node.shared().update(|state| {
                 let message;
                 (message, attachments) = arguments.into_message(&mut state.endpoint);
-                let call = OutgoingCall { method, message, timeout: None, returns_reference, trace };
+                let call = OutgoingCall { method, message, returns_reference, trace, ..OutgoingCall::default() };
                 let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
-                Ok((id, state.calls.insert(id), pipelined))
+                Ok((id, state.waiters.calls.insert(id), pipelined))
             })
         });
         if let Some(attachments) = attachments {
@@ -174,7 +170,7 @@ impl UntypedCall {
             let reason = self.refusal.take().expect("`Call` polled after completion");
             return Poll::Ready(Err(CallError::NotExecuted(*reason)));
         };
-        let outcome = ready!(self.node.shared().lock().calls.poll_outcome(slot_index, waker));
+        let outcome = ready!(self.node.shared().lock().waiters.calls.poll_outcome(slot_index, waker));
         self.slot_index = None;
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
     }
@@ -189,58 +185,9 @@ impl UntypedCall {
 impl Drop for UntypedCall {
     fn drop(&mut self) {
         let Some(slot_index) = self.slot_index else { return };
-        let outcome = self.node.shared().lock().calls.remove(slot_index);
+        let outcome = self.node.shared().lock().waiters.calls.remove(slot_index);
         if let Some(Ok(message)) = outcome {
             drop(Received::new(&self.node, message));
-        }
-    }
-}
-
-/// Holds the waker, and then the outcome, of each call that has a [`Call`].
-///
-/// An outcome can outlive its `CallId`, which the endpoint reuses, so slots have indexes of their own.
-#[derive(Default)]
-pub(crate) struct CallTable {
-    slots: Slab<Slot>,
-    slot_indexes: SecondaryMap<CallId, usize>,
-}
-
-enum Slot {
-    Pending { id: CallId, waker: Waker },
-    Ended(Outcome),
-}
-
-impl CallTable {
-    /// Stores the outcome of call `id` and returns its waker, or returns the outcome if the `Call` was dropped.
-    pub(crate) fn complete(&mut self, id: CallId, outcome: Outcome) -> Result<Waker, Outcome> {
-        let Some(slot_index) = self.slot_indexes.remove(id) else { return Err(outcome) };
-        match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome)) {
-            Slot::Pending { waker, .. } => Ok(waker),
-            Slot::Ended(_) => unreachable!("`slot_indexes` contains only pending calls"),
-        }
-    }
-
-    fn insert(&mut self, id: CallId) -> usize {
-        let slot_index = self.slots.insert(Slot::Pending { id, waker: Waker::noop().clone() });
-        self.slot_indexes.insert(id, slot_index);
-        slot_index
-    }
-
-    fn poll_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Poll<Outcome> {
-        if let Slot::Pending { waker, .. } = &mut self.slots[slot_index] {
-            waker.clone_from(new_waker);
-            return Poll::Pending;
-        }
-        self.remove(slot_index).map_or(Poll::Pending, Poll::Ready)
-    }
-
-    fn remove(&mut self, slot_index: usize) -> Option<Outcome> {
-        match self.slots.remove(slot_index) {
-            Slot::Ended(outcome) => Some(outcome),
-            Slot::Pending { id, .. } => {
-                self.slot_indexes.remove(id);
-                None
-            }
         }
     }
 }

@@ -140,6 +140,10 @@ impl<T: DynamicObject> Object for DynamicDispatcher<T> {
     fn describe(&self) -> InterfaceDescription {
         self.description.clone()
     }
+
+    fn interface_name(&self) -> &str {
+        &self.description.name
+    }
 }
 
 /// The dynamic counterpart of [`Pipeline::has_target`](crate::Pipeline::has_target).

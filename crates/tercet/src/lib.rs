@@ -45,8 +45,13 @@ mod driver;
 mod dynamic;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+#[allow(dead_code)]
+mod interceptor;
+#[allow(dead_code)]
+mod metadata;
 mod node;
 mod object;
+mod options;
 mod payload;
 mod reference;
 mod remote;
@@ -55,6 +60,7 @@ mod shared;
 mod stream;
 mod telemetry;
 mod value;
+mod waiters;
 
 pub use administration::{Administration, AdministrationRef, Health};
 pub use builder::{NodeBuilder, StartError};
@@ -63,7 +69,9 @@ pub use bytes::Bytes;
 pub use call::Call;
 pub use context::Context;
 pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription};
-pub use node::Node;
+pub use interceptor::{CallInfo, Interceptor};
+pub use metadata::Metadata;
+pub use node::*;
 pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
 pub use revoker::Revoker;

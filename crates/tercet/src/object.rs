@@ -6,11 +6,12 @@ use std::sync::atomic::AtomicU32;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_proto::Time;
+use tercet_proto::{Request, Time};
 use tokio_util::sync::CancellationToken;
 
 use crate::dynamic::DESCRIBE_METHOD;
 use crate::payload::{Encoded, Received};
+use crate::telemetry::Observation;
 use crate::{Context, InterfaceDescription, Node, NodeId, Reference, RequestError};
 
 pub(crate) type HandlerResult = Result<Encoded, RequestError>;
@@ -23,6 +24,9 @@ pub trait Object: Send + Sync + 'static {
 
     /// Returns the object's interface.
     fn describe(&self) -> InterfaceDescription;
+
+    /// Returns the name of the interface.
+    fn interface_name(&self) -> &str;
 }
 
 pub(crate) struct HostedObject {
@@ -32,8 +36,31 @@ pub(crate) struct HostedObject {
 }
 
 impl HostedObject {
+    /// Prepares the handler of `request`, which runs user code. Fills `cancellation` if the handler can observe it.
     #[inline]
-    pub(crate) fn dispatch(&self, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
+    pub(crate) fn start(
+        &self,
+        node: &Node,
+        request: Request,
+        cancellation: &mut Option<CancellationToken>,
+    ) -> Result<Handler, RequestError> {
+        let Request { caller, method, message, deadline, trace, .. } = request;
+        let arguments = Received::new(node, message);
+        let mut handler =
+            self.dispatch(&mut IncomingCall { node, method: &method, arguments, caller, deadline, cancellation })?;
+        if let Some(observation) = Observation::start_handler(node, &method, caller, trace.as_deref()) {
+            handler.future = observation.instrument_handler(handler.future);
+        }
+        Ok(handler)
+    }
+
+    #[allow(dead_code)]
+    pub(crate) fn interface_name(&self) -> &str {
+        self.object.interface_name()
+    }
+
+    #[inline]
+    fn dispatch(&self, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
         if call.method != DESCRIBE_METHOD {
             return self.object.clone().dispatch(call);
         }
@@ -60,7 +87,7 @@ pub struct IncomingCall<'a> {
     pub(crate) caller: NodeId,
     pub(crate) deadline: Option<Time>,
     /// Allocated only for handlers that can observe it.
-    pub(crate) cancellation: Option<CancellationToken>,
+    pub(crate) cancellation: &'a mut Option<CancellationToken>,
 }
 
 impl<'a> IncomingCall<'a> {

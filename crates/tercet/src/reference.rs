@@ -75,12 +75,23 @@ impl Reference {
         Self { handle: self.handle.clone(), restrictions: Some(Arc::new(restrictions)) }
     }
 
+    /// Returns the gift that `node` publishes for this reference.
+    pub(crate) fn to_publication(&self, node: &Node) -> Result<Gift, ReferenceError> {
+        if self.is_held_by(node) { Ok(self.to_gift()) } else { Err(ReferenceError::NotLocal) }
+    }
+
+    /// Waits until the host has confirmed a lookup.
+    pub(crate) async fn finish_lookup<R: Remote>(self) -> Result<R, ReferenceError> {
+        self.ready().await?;
+        Ok(R::from_reference(self))
+    }
+
     pub(crate) fn to_gift(&self) -> Gift {
         let Some(restrictions) = &self.restrictions else { return self.id().into() };
         Gift {
-            reference: self.id(),
             grant: restrictions.grant.clone(),
             revokers: restrictions.revokers.iter().map(|revoker| revoker.id).collect(),
+            ..self.id().into()
         }
     }
 
@@ -92,7 +103,7 @@ impl Reference {
                 if let Poll::Ready(output) = poll(&mut state.endpoint, self.id()) {
                     return output;
                 }
-                state.reference_waiters.entry(self.id()).or_default().clone().notified_owned()
+                state.waiters.references.entry(self.id()).or_default().clone().notified_owned()
             };
             changed.await;
         }
@@ -119,7 +130,7 @@ impl Drop for Handle {
     fn drop(&mut self) {
         let waiters = self.node.shared().update(|state| {
             state.endpoint.release_reference(self.id);
-            state.reference_waiters.remove(&self.id)
+            state.waiters.references.remove(&self.id)
         });
         // A pipelined reference shares its ID with the call's result, whose waiters must register again.
         if let Some(waiters) = waiters {

@@ -48,7 +48,7 @@ impl Revoker {
         let RevokerHandle { node, id } = &*self.handle;
         let (sender, receiver) = oneshot::channel();
         node.shared().update(|state| {
-            state.revocations.entry(*id).or_default().push(sender);
+            state.waiters.revocations.entry(*id).or_default().push(sender);
             state.endpoint.revoke(*id);
         });
         // The endpoint reports no confirmation for a released revoker.

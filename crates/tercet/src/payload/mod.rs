@@ -21,7 +21,7 @@ const INITIAL_PAYLOAD_CAPACITY: usize = 128;
 
 /// An encoded value.
 pub struct Encoded {
-    payload: Vec<u8>,
+    pub(crate) payload: Vec<u8>,
     /// Most messages have none, and then move and drop only their payload.
     pub(crate) attachments: Option<Box<Attachments>>,
 }

@@ -10,10 +10,27 @@ use tracing::field::{Empty, display};
 use tracing::level_filters::LevelFilter;
 use tracing::{Instrument, Span, debug_span};
 
-pub(crate) use self::recording::{Histograms, spawn_metrics_task};
+use self::recording::Histograms;
+pub(crate) use self::recording::spawn_metrics_task;
 pub use self::trace_context::{ParseTraceContextError, TraceContext};
 use crate::object::HandlerFuture;
+use crate::options::Options;
 use crate::{CallError, Node, NodeId};
+
+/// A node's name and metrics.
+pub(crate) struct Telemetry {
+    pub name: String,
+    metrics_interval: Option<std::time::Duration>,
+    histograms: Option<Histograms>,
+}
+
+impl Telemetry {
+    pub(crate) fn new(node_id: NodeId, options: Options) -> Self {
+        let Options { name, metrics_interval, .. } = options;
+        let histograms = metrics_interval.map(|_| Histograms::register(node_id));
+        Self { name: name.unwrap_or_else(|| node_id.to_string()), metrics_interval, histograms }
+    }
+}
 
 /// The telemetry of one call or handler.
 pub(crate) struct Observation {
@@ -33,7 +50,8 @@ macro_rules! create_span {
 
 impl Observation {
     pub(crate) fn start_call(node: &Node, method: &str) -> Option<Box<Self>> {
-        let histogram = node.shared().settings.histograms.as_ref().map(|histograms| &histograms.call_duration);
+        let histogram =
+            node.shared().settings.telemetry.histograms.as_ref().map(|histograms| &histograms.call_duration);
         Self::start(|| create_span!("call", method), TraceContext::current(), histogram)
     }
 
@@ -43,7 +61,8 @@ impl Observation {
         caller: NodeId,
         parent: Option<&tercet_proto::TraceContext>,
     ) -> Option<Box<Self>> {
-        let histogram = node.shared().settings.histograms.as_ref().map(|histograms| &histograms.handler_duration);
+        let histogram =
+            node.shared().settings.telemetry.histograms.as_ref().map(|histograms| &histograms.handler_duration);
         Self::start(|| create_span!("handler", method, %caller), parent.and_then(TraceContext::decode), histogram)
     }
 

@@ -1,7 +1,5 @@
 //! Exports a node's statistics through the `metrics` facade. No label holds a peer's text, so cardinality is fixed.
 
-use std::time::Duration;
-
 use metrics::{Histogram, Label, counter, gauge, histogram};
 
 use crate::{Node, NodeId};
@@ -49,7 +47,9 @@ impl Node {
     }
 }
 
-pub(crate) fn spawn_metrics_task(node: &Node, interval: Duration) {
+/// Starts the periodic recording, if the node has a `metrics_interval`.
+pub(crate) fn spawn_metrics_task(node: &Node) {
+    let Some(interval) = node.shared().settings.telemetry.metrics_interval else { return };
     let stopped = node.shared().stopped.clone();
     let node = node.downgrade();
     tokio::spawn(async move {
