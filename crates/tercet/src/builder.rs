@@ -8,9 +8,10 @@ use std::time::Duration;
 use tercet_proto::{Endpoint, Time};
 
 use crate::driver::{Sockets, spawn_driver};
+use crate::options::Options;
 use crate::shared::{Settings, Shared};
-use crate::telemetry::{Histograms, spawn_metrics_task};
-use crate::{Address, Config, ConfigError, Node, NodeKey};
+use crate::telemetry::{Telemetry, spawn_metrics_task};
+use crate::{Address, Config, ConfigError, Interceptor, Node, NodeKey};
 
 /// Every certificate carries its host's addresses, so a node with many interfaces advertises only the first few.
 const MAX_INTERFACE_ADDRESSES: usize = 4;
@@ -37,7 +38,7 @@ pub struct NodeBuilder {
     listen_address: Option<SocketAddr>,
     advertised_addresses: Vec<Address>,
     config: Config,
-    metrics_interval: Option<Duration>,
+    options: Options,
 }
 
 /// Why a node could not start.
@@ -95,8 +96,21 @@ impl NodeBuilder {
     /// `interval`. Install the recorder before the node starts.
     ///
     /// It is off by default, because it reads the clock twice for each call and wakes an idle node.
-    pub fn metrics_interval(self, interval: Duration) -> Self {
-        Self { metrics_interval: Some(interval), ..self }
+    pub fn metrics_interval(mut self, interval: Duration) -> Self {
+        self.options.metrics_interval = Some(interval);
+        self
+    }
+
+    /// Sets the node's name in metric labels, logs and `tercet top`. The default is its ID. Peers do not trust it.
+    pub fn name(mut self, name: impl Into<String>) -> Self {
+        self.options.name = Some(name.into());
+        self
+    }
+
+    /// Adds an interceptor of the calls that the node makes and handles.
+    pub fn interceptor(mut self, interceptor: impl Interceptor) -> Self {
+        self.options.interceptors.push(Arc::new(interceptor));
+        self
     }
 
     /// Validates the options, binds the sockets and starts the node on the current tokio runtime.
@@ -108,7 +122,7 @@ impl NodeBuilder {
         self.validate()?;
         let sockets = self.bind_sockets()?;
         let local_address = sockets.local_address;
-        let Self { key, advertised_addresses, config, metrics_interval, .. } = self;
+        let Self { key, advertised_addresses, config, options, .. } = self;
         let addresses = match local_address {
             Some(local_address) => select_addresses(advertised_addresses, local_address)?,
             None => Vec::new(),
@@ -116,13 +130,10 @@ impl NodeBuilder {
         let key = key.unwrap_or_else(NodeKey::generate);
         let id = key.id();
         let endpoint = Endpoint::new(key, addresses.clone(), config.clone(), rand::random(), Time::ZERO)?;
-        let histograms = metrics_interval.map(|_| Histograms::register(id));
-        let settings = Settings { id, addresses, local_address, config, histograms };
+        let settings = Settings { id, addresses, local_address, config, telemetry: Telemetry::new(id, options) };
         let node = Node::new(Arc::new(Shared::new(endpoint, settings)));
         spawn_driver(&node, sockets);
-        if let Some(interval) = metrics_interval {
-            spawn_metrics_task(&node, interval);
-        }
+        spawn_metrics_task(&node);
         Ok(node)
     }
 
@@ -151,9 +162,7 @@ impl NodeBuilder {
         if let (None, Some(address)) = (self.listen_address, self.advertised_addresses.first()) {
             return reject("advertise", address.to_string(), "reachable without `listen`");
         }
-        if self.metrics_interval == Some(Duration::ZERO) {
-            return reject("metrics_interval", "0s".into(), "positive");
-        }
+        self.options.validate()?;
         self.config.validate()
     }
 

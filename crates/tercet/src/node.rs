@@ -56,6 +56,11 @@ impl Node {
         self.shared().settings.id
     }
 
+    /// Returns the [name](NodeBuilder::name) of the node, or else its ID as text.
+    pub fn name(&self) -> &str {
+        &self.shared().settings.telemetry.name
+    }
+
     /// Returns the addresses in this node's URIs and certificates.
     pub fn addresses(&self) -> &[Address] {
         &self.shared().settings.addresses
@@ -79,11 +84,8 @@ impl Node {
     ///
     /// Returns [`ReferenceError::NotLocal`] if another node hosts the object or holds `reference`.
     pub fn publish(&self, name: &str, reference: &impl Remote) -> Result<Uri, ReferenceError> {
-        let reference = reference.as_reference();
-        if !reference.is_held_by(self) {
-            return Err(ReferenceError::NotLocal);
-        }
-        self.shared().update(|state| state.endpoint.publish(name, reference.to_gift()))
+        let gift = reference.as_reference().to_publication(self)?;
+        self.shared().update(|state| state.endpoint.publish(name, gift))
     }
 
     /// Refuses further connections through the URI of `name`, and returns whether it was published.
@@ -93,9 +95,7 @@ impl Node {
 
     /// Obtains a reference to a published object, and waits for the host to confirm it.
     pub async fn connect<R: Remote>(&self, uri: &Uri) -> Result<R, ReferenceError> {
-        let reference = Reference::new(self, self.shared().update(|state| state.endpoint.connect(uri)));
-        reference.ready().await?;
-        Ok(R::from_reference(reference))
+        Reference::new(self, self.shared().update(|state| state.endpoint.connect(uri))).finish_lookup().await
     }
 
     /// Starts the handoff of a certificate from [`Remote::issue_certificate`].
@@ -162,6 +162,11 @@ pub(crate) struct WeakNode {
 }
 
 impl WeakNode {
+    /// Returns a handle to a node that has stopped.
+    pub(crate) fn from_stopped(shared: Arc<Shared>) -> Self {
+        Self { guard: Weak::new(), shared }
+    }
+
     /// Always succeeds, because a node that is shutting down still runs the calls that it has received.
     pub(crate) fn upgrade(&self) -> Node {
         self.guard.upgrade().map_or_else(|| Node::new(self.shared.clone()), Node)

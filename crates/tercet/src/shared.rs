@@ -11,17 +11,17 @@ use std::task::{Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
-use tercet_proto::{ConnectionId, Endpoint, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId, Time};
+use tercet_proto::{ConnectionId, Endpoint, ObjectKey, RequestId, StreamId, Time};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::call::CallTable;
 use crate::driver::{ConnectionState, deliver_final_events};
 use crate::object::HostedObject;
-use crate::telemetry::Histograms;
-use crate::{Address, Config, NodeId, ReferenceError};
+use crate::telemetry::Telemetry;
+use crate::waiters::Waiters;
+use crate::{Address, Config, NodeId};
 
 /// Peers choose the host names, and each lookup occupies a thread of the runtime's blocking pool.
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
@@ -49,7 +49,7 @@ pub(crate) struct Settings {
     pub addresses: Vec<Address>,
     pub local_address: Option<SocketAddr>,
     pub config: Config,
-    pub histograms: Option<Histograms>,
+    pub telemetry: Telemetry,
 }
 
 pub(crate) struct State {
@@ -57,15 +57,13 @@ pub(crate) struct State {
     /// The endpoint's current time.
     pub time: Time,
     pub phase: Phase,
-    pub calls: CallTable,
+    pub waiters: Waiters,
     pub objects: SecondaryMap<ObjectKey, Arc<HostedObject>>,
     /// The running requests whose handlers can observe cancellation.
     pub cancellations: FxHashMap<RequestId, CancellationToken>,
     /// The requests that were moved to a task whose handler has not started.
     pub offloaded_request_count: usize,
-    pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
-    pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
     pub connections: FxHashMap<ConnectionId, ConnectionState>,
     /// Whether the endpoint has changed since the driver last polled its events.
     pub is_dirty: bool,
@@ -91,13 +89,11 @@ impl Shared {
             endpoint,
             time: Time::ZERO,
             phase: Phase::Running,
-            calls: CallTable::default(),
+            waiters: Waiters::default(),
             objects: SecondaryMap::new(),
             cancellations: FxHashMap::default(),
             offloaded_request_count: 0,
-            reference_waiters: FxHashMap::default(),
             stream_wakers: FxHashMap::default(),
-            revocations: FxHashMap::default(),
             connections: FxHashMap::default(),
             is_dirty: false,
             driver_waker: None,
@@ -132,7 +128,7 @@ impl Shared {
     }
 
     /// Applies a change to the endpoint, and wakes the driver to act on it.
-    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+    pub(crate) fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, _) = self.lock_and_set_time();
         let output = change(&mut state);
         if state.phase == Phase::Stopped {
@@ -150,7 +146,7 @@ impl Shared {
 
     /// Runs an operation on stream `id`, and registers `waker` for the stream's next event.
     pub(crate) fn poll_stream<T>(
-        &self,
+        self: &Arc<Self>,
         id: StreamId,
         waker: &Waker,
         operation: impl FnOnce(&mut Endpoint) -> Poll<T>,
@@ -164,20 +160,25 @@ impl Shared {
         })
     }
 
-    pub(crate) fn close_stream(&self, id: StreamId) {
+    pub(crate) fn close_stream(self: &Arc<Self>, id: StreamId) {
         self.update(|state| {
             state.endpoint.close_stream(id);
             state.stream_wakers.remove(&id)
         });
     }
 
-    pub(crate) fn start_shutdown(&self) {
+    pub(crate) fn start_shutdown(self: &Arc<Self>) {
         self.update(|state| {
             if state.phase == Phase::Running {
                 state.phase = Phase::Draining { deadline: self.now() + self.settings.config.shutdown_timeout };
                 state.endpoint.start_shutdown();
             }
         });
+    }
+
+    /// Starts a task of the node.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> tokio::task::JoinHandle<()> {
+        self.runtime.spawn(task)
     }
 
     pub(crate) fn now(&self) -> Time {

@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::MutexGuard;
-use tercet_proto::{Event, IncomingMessage, Request, RequestId};
-use tokio::sync::{Notify, oneshot};
+use tercet_proto::{Event, Request, RequestId};
 
-use crate::ReferenceError;
+use crate::node::WeakNode;
 use crate::object::HostedObject;
 use crate::shared::{Shared, State};
+use crate::waiters;
 
 pub(super) enum Action {
     Start(Request, Arc<HostedObject>),
-    DiscardReply(IncomingMessage),
     Notify(Notification),
 }
 
@@ -22,13 +21,12 @@ pub(super) enum Action {
 pub(super) enum Notification {
     RequestCancelled(RequestId),
     TaskReady(Waker),
-    ReferenceChanged(Arc<Notify>),
-    Revoked(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
+    Waiter(waiters::Notification),
     ObjectReleased(Arc<HostedObject>),
 }
 
 impl Notification {
-    pub(super) fn deliver(self, shared: &Shared) {
+    pub(super) fn deliver(self, shared: &Shared, node: &WeakNode) {
         match self {
             Self::RequestCancelled(id) => {
                 let token = shared.lock().cancellations.remove(&id);
@@ -37,8 +35,7 @@ impl Notification {
                 }
             }
             Self::TaskReady(waker) => waker.wake(),
-            Self::ReferenceChanged(waiters) => waiters.notify_waiters(),
-            Self::Revoked(senders, result) => senders.into_iter().for_each(|sender| _ = sender.send(result.clone())),
+            Self::Waiter(notification) => notification.deliver(node),
             Self::ObjectReleased(object) => _ = catch_unwind(AssertUnwindSafe(|| drop(object))),
         }
     }
@@ -52,21 +49,16 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Action> {
             return Some(Action::Start(request, object));
         }
         Event::RequestCancelled(id) => Notification::RequestCancelled(id),
-        Event::CallEnded { call, result } => match state.calls.complete(call, result) {
-            Ok(waker) => Notification::TaskReady(waker),
-            Err(outcome) => return outcome.ok().map(Action::DiscardReply),
-        },
-        Event::ReferenceChanged(id) => Notification::ReferenceChanged(state.reference_waiters.remove(&id)?),
         Event::ObjectReleased(key) => Notification::ObjectReleased(state.objects.remove(key)?),
         Event::StreamReady(id) => Notification::TaskReady(state.stream_wakers.remove(&id)?),
-        Event::Revoked { revoker, result } => Notification::Revoked(state.revocations.remove(&revoker)?, result),
+        event => Notification::Waiter(state.waiters.handle_event(event)?),
     };
     Some(Action::Notify(notification))
 }
 
 /// Does the driver's work for a stopped node, so that each operation ends in its error and no object is retained.
 #[cold]
-pub(crate) fn deliver_final_events(shared: &Shared, mut state: MutexGuard<'_, State>) {
+pub(crate) fn deliver_final_events(shared: &Arc<Shared>, mut state: MutexGuard<'_, State>) {
     let mut notifications = Vec::new();
     while let Some(event) = state.endpoint.poll_event() {
         if let Some(Action::Notify(notification)) = convert_event(&mut state, event) {
@@ -76,5 +68,6 @@ pub(crate) fn deliver_final_events(shared: &Shared, mut state: MutexGuard<'_, St
     notifications.extend(state.cancellations.keys().copied().map(Notification::RequestCancelled));
     notifications.extend(state.objects.drain().map(|(_, object)| Notification::ObjectReleased(object)));
     drop(state);
-    notifications.into_iter().for_each(|notification| notification.deliver(shared));
+    let node = WeakNode::from_stopped(shared.clone());
+    notifications.into_iter().for_each(|notification| notification.deliver(shared, &node));
 }

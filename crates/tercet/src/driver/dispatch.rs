@@ -9,7 +9,7 @@ use super::action::{Action, convert_event};
 use super::request::{Reply, start_request};
 use crate::Node;
 use crate::node::WeakNode;
-use crate::payload::{Attachments, Received};
+use crate::payload::Attachments;
 use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
@@ -94,8 +94,7 @@ impl Dispatcher {
                         self.replies.push(reply);
                     }
                 }
-                Action::DiscardReply(message) => drop(Received::new(node, message)),
-                Action::Notify(notification) => notification.deliver(&self.shared),
+                Action::Notify(notification) => notification.deliver(&self.shared, &self.node),
             }
         }
     }

@@ -14,10 +14,9 @@ use std::time::{Duration, Instant};
 use tercet_proto::{Request, RequestId};
 use tokio_util::sync::CancellationToken;
 
-use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, IncomingCall};
-use crate::payload::{Attachments, Received};
+use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject};
+use crate::payload::Attachments;
 use crate::shared::State;
-use crate::telemetry::Observation;
 use crate::{Node, RequestError};
 
 /// On a multi-threaded runtime, an object whose handlers compute for longer on average runs them on other tasks.
@@ -110,24 +109,20 @@ fn start_handler(
     node: &Node,
     request: Request,
     object: &HostedObject,
-    cancellation: Option<CancellationToken>,
+    mut cancellation: Option<CancellationToken>,
 ) -> Option<Reply> {
-    let Request { id, caller, method, message, deadline, trace, .. } = request;
-    let arguments = Received::new(node, message);
-    let mut call = IncomingCall { node, method: &method, arguments, caller, deadline, cancellation };
-    let Handler { is_concurrent, mut future } = match catch_panic(|| object.dispatch(&mut call)).flatten() {
-        Ok(handler) => handler,
-        Err(error) => return Some(Reply { id, result: Err(error) }),
-    };
-    if let Some(observation) = Observation::start_handler(node, &method, caller, trace.as_deref()) {
-        future = observation.instrument_handler(future);
-    }
+    let id = request.id;
+    let Handler { is_concurrent, mut future } =
+        match catch_panic(|| object.start(node, request, &mut cancellation)).flatten() {
+            Ok(handler) => handler,
+            Err(error) => return Some(Reply { id, result: Err(error) }),
+        };
     if let Poll::Ready(result) = poll_handler(node, &mut future, &mut Context::from_waker(Waker::noop())) {
         return Some(Reply { id, result });
     }
 
     node.shared().update(|state| {
-        state.cancellations.extend(call.cancellation.take().map(|token| (id, token)));
+        state.cancellations.extend(cancellation.map(|token| (id, token)));
         if is_concurrent {
             state.endpoint.unblock_queue(id);
         }
