@@ -17,7 +17,7 @@ use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary};
 use crate::{Error, History, Options, Report};
 
 const SEAL_FILE_NAME: &str = "sealed";
-const COMPACT_FORMAT: &str = "tercet compact history 1";
+const COMPACT_FORMAT: &str = "tercet compact history 2";
 
 /// Marks the logs in `directory` as complete: their processes have ended, and the machine has stayed up.
 ///

@@ -75,6 +75,9 @@ pub enum Outcome {
     NotExecuted,
     /// The library reported that the call may have run, or may still run.
     Unknown,
+    /// Like `NotExecuted`, because the call had not started at its deadline. Unlike a refusal, this must fail the gifts
+    /// that were made while the call was pending.
+    Expired,
 }
 
 /// Something that one node did or learned.
@@ -94,7 +97,8 @@ pub enum Event {
     Give { gift: GiftId, reference: ReferenceId, recipient: NodeName },
     /// This node began to redeem `gift` as `reference`. The handoff timeout starts here.
     Receive { gift: GiftId, reference: ReferenceId },
-    /// The handoff of a gift that this node received was confirmed, or failed.
+    /// The handoff of a gift that this node received was confirmed, or failed. A reference that broke after its
+    /// confirmation counts as confirmed.
     Settle { gift: GiftId, confirmed: bool },
     /// This node presented the certificate of `gift` again or improperly. `accepted`: it got a new reference.
     Present { gift: GiftId, accepted: bool },
@@ -125,6 +129,9 @@ pub enum Event {
     Pipeline { gift: GiftId, reference: ReferenceId, call: CallId },
     /// This node did not execute during the last `duration_us`. Time bounds are extended by it.
     Pause { duration_us: u64 },
+    /// The pending `call` may be dropped if it has not started within `remaining_us`, although its `Send` has a later
+    /// deadline.
+    Shorten { call: CallId, remaining_us: u64 },
 }
 
 /// An event and its time.

@@ -37,7 +37,7 @@ pub use directory::{check_compacted, check_directory, compact_directory, list_lo
 pub use error::Error;
 pub use event::{CallId, Digest, Event, GiftId, History, NodeName, ObjectId, Outcome, Record, ReferenceId};
 pub use json::{export_directory, export_history, import_histories};
-pub use options::Options;
+pub use options::{Options, Outage};
 pub use recorder::{HEARTBEAT_INTERVAL, Recorder, write_log};
 pub use report::{Counts, Report, Verdict, Violation, ViolationKind};
 

@@ -58,6 +58,9 @@ struct TimeBounds {
     /// Added to every time bound
     #[arg(long, default_value_t = Options::default().slack.as_millis() as u64)]
     slack_ms: u64,
+    /// The longest wait of a confirmed gift for its giver's calls, in a run without network faults
+    #[arg(long)]
+    max_gift_delay_ms: Option<u64>,
 }
 
 #[derive(Args)]
@@ -81,7 +84,8 @@ struct CheckArguments {
 impl TimeBounds {
     fn to_options(&self) -> Options {
         let handoff_timeout = Duration::from_millis(self.handoff_timeout_ms);
-        Options { handoff_timeout, slack: Duration::from_millis(self.slack_ms), ..Options::default() }
+        let max_gift_delay = self.max_gift_delay_ms.map(Duration::from_millis);
+        Options { handoff_timeout, slack: Duration::from_millis(self.slack_ms), max_gift_delay, ..Options::default() }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the checker may assume about a run.
 
+use std::ops::Range;
 use std::time::Duration;
 
 /// What the checker may assume about a run. The defaults assume the least.
@@ -9,12 +10,27 @@ pub struct Options {
     pub handoff_timeout: Duration,
     /// Added to every time bound, for scheduling delays too short to be recorded as a pause. Default: 3 s.
     pub slack: Duration,
-    /// All histories use one clock, as on one machine. This tightens the checks of revocations and drops.
+    /// All histories use one clock, as on one machine. This tightens the checks of revocations, drops and expired
+    /// calls, and enables the check that no call starts after a failed handoff.
     pub shared_clock: bool,
     /// No fault broke a reference, so an object must outlive every reference to it.
     pub fault_free: bool,
     /// Some histories are known to be absent, so the verdict is at best inconclusive.
     pub missing_histories: bool,
+    /// The longest that a giver's earlier calls can occupy a host. If no call through a confirmed gift starts for that
+    /// long while its holder and its host work, the gift depended on its giver. Needs `shared_clock`. Default: unchecked.
+    pub max_gift_delay: Option<Duration>,
+    /// The network faults and overloads, which the histories do not show. Only `max_gift_delay` uses them.
+    pub outages: Vec<Outage>,
+}
+
+/// A period in which a node that was running could not serve or reach some of its peers.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    /// The [`NodeName::identity`](crate::NodeName::identity) of the node.
+    pub identity: u32,
+    /// The period, on the shared clock.
+    pub interval_us: Range<u64>,
 }
 
 impl Default for Options {
@@ -25,6 +41,8 @@ impl Default for Options {
             shared_clock: false,
             fault_free: false,
             missing_histories: false,
+            max_gift_delay: None,
+            outages: Vec::new(),
         }
     }
 }

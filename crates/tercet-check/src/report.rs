@@ -62,7 +62,7 @@ pub enum ViolationKind {
     WrongReply,
     /// A call did not end within its deadline.
     UnboundedCall,
-    /// A call ran although an earlier call on its reference had neither run nor been refused.
+    /// A call ran although an earlier call on its reference had not run, been refused or expired.
     ReferenceOrder,
     /// A call ran although a call made before a gift in its reference's chain had neither run nor been refused.
     GiftOrder,
@@ -86,6 +86,12 @@ pub enum ViolationKind {
     PipelineWithoutResult,
     /// The application broke the recording rules, for example by reusing an ID.
     MalformedHistory,
+    /// A call started after its holder was told that the handoff had failed.
+    RunAfterFailedHandoff,
+    /// No call started through a confirmed gift, although its holder and its host worked.
+    StalledGift,
+    /// A call was dropped as expired before its deadline.
+    EarlyExpiry,
 }
 
 macro_rules! define_counts {
@@ -124,6 +130,8 @@ define_counts! {
     results,
     /// Calls that ended as not executed.
     not_executed_calls,
+    /// Of those, the calls that were dropped at their deadline.
+    expired_calls,
     /// Calls that ended with an unknown outcome.
     unknown_calls,
     /// Calls whose caller's history stops before their end.

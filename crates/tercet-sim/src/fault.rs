@@ -56,6 +56,12 @@ impl Simulation {
         let world = &mut self.world;
         world.timeline.write_trace(node, format_args!("FAULT {fault:?}"));
         world.timeline.count_variant("fault", &fault);
+        world.ledger.faulted_nodes.push(node);
+        if let Fault::Isolation { duration } | Fault::OneWayPartition { duration, .. } = fault {
+            let [start_us, end_us] =
+                [world.timeline.now, world.timeline.now + duration].map(|time| time.as_micros() as u64);
+            world.ledger.outages.push(tercet_check::Outage { identity: node as u32, interval_us: start_us..end_us });
+        }
         // Any fault can also change the routes of its node.
         world.network.links[node].iter_mut().for_each(|link| link.is_mtu_reduced ^= true);
         match fault {
@@ -124,7 +130,7 @@ impl Simulation {
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
             Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
-            Profile::SingleFault => {
+            Profile::SingleFault | Profile::LargeReplies => {
                 let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
                 let pause = Fault::Pause { duration };
                 random.choose_item([

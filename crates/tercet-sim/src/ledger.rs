@@ -68,6 +68,10 @@ pub struct Ledger {
     /// The number of those refusals that reached a caller which was still waiting.
     pub observed_refusal_count: u64,
     pub terminated_nodes: Vec<usize>,
+    pub faulted_nodes: Vec<usize>,
+    pub outages: Vec<tercet_check::Outage>,
+    /// The caller and the host of each call that was made on a confirmed reference.
+    pub confirmed_calls: FxHashMap<CallId, [usize; 2]>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
@@ -143,11 +147,16 @@ impl Ledger {
         if let Some((operation, cause)) = self.final_failure_count.and_then(|count| self.failures.get(count)) {
             return Err(format!("no recovery after the faults ended: {cause} in {operation:?}"));
         }
-        let is_explained = |operation| match (profile, operation) {
-            (Profile::FaultFree | Profile::MaskedFaults, _) | (Profile::SingleFault, Operation::Hold(_)) => {
-                self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
-            }
-            _ => true,
+        let is_spared = |nodes: &[usize; 2]| !nodes.iter().any(|node| self.faulted_nodes.contains(node));
+        let must_succeed = |operation| match operation {
+            _ if !profile.has_single_fault() => !profile.has_all_faults(),
+            Operation::Hold(_) => true,
+            Operation::Call(call) | Operation::Streams(call) => self.confirmed_calls.get(&call).is_some_and(is_spared),
+            Operation::Handoff(_) | Operation::Revocation(_) => false,
+        };
+        let is_explained = |operation| {
+            !must_succeed(operation)
+                || self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
         };
         match self.failures.iter().find(|(operation, _)| !is_explained(*operation)) {
             Some((operation, cause)) => {
@@ -193,6 +202,7 @@ impl Ledger {
         for history in &mut self.histories {
             for Record { time_us, event } in std::mem::take(&mut history.records) {
                 match event {
+                    Event::Shorten { call, .. } if !executed_calls.contains(&call) && !ended_calls.contains(&call) => {}
                     Event::Send { call, .. } if !executed_calls.contains(&call) && !ended_calls.contains(&call) => {
                         history.push(time_us, event);
                         history.push(time_us, create_refusal(call));

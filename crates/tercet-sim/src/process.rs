@@ -213,7 +213,7 @@ impl Process {
 
     fn handle_io_event(&mut self, world: &mut World, event: IoEvent) {
         match event {
-            IoEvent::Connect { connection, address } => {
+            IoEvent::Connect { connection, address, .. } => {
                 let socket = world.network.dial_address(&mut world.timeline, self.node, address);
                 self.connections.insert(connection, Connection::new(socket, false));
             }
@@ -228,14 +228,15 @@ impl Process {
                     world.network.close_socket(&mut world.timeline, connection.socket);
                 }
             }
-            IoEvent::AcceptReady => {
-                self.is_accepting = true;
-                world.timeline.schedule_event(world.timeline.now, Event::WakeNode(self.node));
-            }
             IoEvent::Resolve { session, host, .. } => {
                 let interfaces = world.network.interfaces.iter().enumerate();
                 let matches = interfaces.filter(|(node, _)| host == format_host_name(*node));
                 self.endpoint().handle_resolved(session, matches.map(|(_, interface)| interface.address).collect());
+            }
+            #[allow(unreachable_patterns)]
+            _ => {
+                self.is_accepting = true;
+                world.timeline.schedule_event(world.timeline.now, Event::WakeNode(self.node));
             }
         }
     }

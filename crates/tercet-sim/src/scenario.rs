@@ -17,8 +17,10 @@ pub enum Profile {
     /// The outcomes are as in `FaultFree`.
     MaskedFaults,
     /// One crash, or one pause or partition that is shorter than the lease. No confirmed reference may break,
-    /// unless its host crashed.
+    /// unless its host crashed, and calls on confirmed references between the other nodes must succeed.
     SingleFault,
+    /// Like `SingleFault`, with queues of slow calls whose replies exceed `max_buffered_bytes_per_peer`.
+    LargeReplies,
     /// Every fault. Any operation may fail, with an honest outcome.
     AllFaults,
     /// Every fault, and limits that the program exceeds.
@@ -28,6 +30,10 @@ pub enum Profile {
 impl Profile {
     pub fn has_all_faults(self) -> bool {
         matches!(self, Self::AllFaults | Self::TinyLimits)
+    }
+
+    pub fn has_single_fault(self) -> bool {
+        matches!(self, Self::SingleFault | Self::LargeReplies)
     }
 
     pub fn has_masked_faults(self) -> bool {
@@ -49,8 +55,16 @@ pub struct Scenario {
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         use Profile::*;
-        let profile =
-            random.choose_item([FaultFree, MaskedFaults, SingleFault, AllFaults, AllFaults, AllFaults, TinyLimits]);
+        let profile = random.choose_item([
+            FaultFree,
+            MaskedFaults,
+            SingleFault,
+            LargeReplies,
+            AllFaults,
+            AllFaults,
+            AllFaults,
+            TinyLimits,
+        ]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
             config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));
@@ -67,13 +81,19 @@ impl Scenario {
             program: ProgramSettings::generate(random, profile, &config),
             max_faults: match profile {
                 FaultFree => 0,
-                SingleFault => 1,
+                SingleFault | LargeReplies => 1,
                 _ => random.draw_integer(1..=8),
             },
             fault_probability: random.choose_item([0.005, 0.015, 0.04]),
         };
         if profile == MaskedFaults {
             scenario.prevent_pool_overload();
+        }
+        if profile == LargeReplies {
+            scenario.nodes.iter_mut().for_each(|node| node.config.max_buffered_bytes_per_peer = 128 * KIB);
+            let program = &mut scenario.program;
+            (program.large_reply, program.slow_handler, program.concurrent_handler) = (0.8, 0.75, 0.0);
+            (program.large_message, program.stream, program.flood) = (0.0, 0.0, 0.0);
         }
         scenario.shorten_handoff_timeout();
         scenario
@@ -91,6 +111,11 @@ impl Scenario {
     /// Returns the true time in which every clock advances by at least `duration`.
     pub fn scale_to_slowest_clock(&self, duration: Duration) -> Duration {
         duration * 100 / self.nodes.iter().fold(100, |slowest, node| node.clock_percent.min(slowest))
+    }
+
+    /// Returns the true time in which no clock advances by more than `duration`.
+    pub fn scale_to_fastest_clock(&self, duration: Duration) -> Duration {
+        duration * 100 / self.nodes.iter().fold(100, |fastest, node| node.clock_percent.max(fastest))
     }
 
     /// Converts a duration on any node's clock to an upper bound in milliseconds of true time.
@@ -237,6 +262,7 @@ pub struct ProgramSettings {
     pub grant: f64,
     pub revocation: f64,
     pub large_message: f64,
+    pub large_reply: f64,
     pub stream: f64,
     pub slow_handler: f64,
     pub concurrent_handler: f64,
@@ -260,6 +286,7 @@ impl ProgramSettings {
             grant: random.draw_probability(0.1),
             revocation: random.draw_probability(0.15),
             large_message: random.draw_probability(0.03),
+            large_reply: 0.0,
             stream: random.draw_probability(0.05),
             slow_handler: random.draw_probability(0.25),
             concurrent_handler: random.draw_probability(0.3),

@@ -16,6 +16,8 @@ use crate::timeline::{Event, Timeline};
 /// A run that exceeds this is a livelock. A typical run has a few thousand steps.
 const MAX_STEPS: usize = 3_000_000;
 const PHASE_TIMEOUT: Duration = Duration::from_hours(2);
+/// Covers a flood of slow calls, and a handler that reads a stream of a silent giver.
+const MAX_GIFT_DELAY: Duration = Duration::from_secs(15);
 
 /// Everything outside the processes.
 pub struct World {
@@ -143,6 +145,8 @@ impl Simulation {
             slack: Duration::from_secs(1),
             shared_clock: true,
             fault_free: !scenario.profile.has_all_faults() && !has_crash,
+            max_gift_delay: (!scenario.profile.has_all_faults()).then_some(MAX_GIFT_DELAY),
+            outages: self.world.ledger.outages.clone(),
             ..Options::default()
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);

@@ -1,21 +1,24 @@
 //! Derives what each reference inherits from its chain of gifts, in time linear in the number of references.
 
 use super::index::{Index, JoinedReference};
+use super::missing::MissingCalls;
 use crate::report::add_violation;
 use crate::summary::{ExecutedCall, GivenGift, Grant, Origin};
 use crate::{CallId, GiftId, ObjectId, Report};
 
 /// The constraints on a reference. Lost events leave constraints out and never add one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Lineage {
     /// The object that the reference names.
     pub object: Option<ObjectId>,
     /// Of the calls made before a gift in the chain, the one that ran last.
     pub last_predecessor: Option<ExecutedCall>,
-    /// A call made before a gift in the chain that neither ran nor was refused.
+    /// A call made before a gift in the chain that was pending then, and neither ran nor was refused.
     pub missing_predecessor: Option<CallId>,
-    /// The first call on this reference that neither ran nor was refused.
-    pub first_missing_call: Option<CallId>,
+    /// Of the calls made before a gift in the chain that neither ran nor were refused, the last to expire.
+    pub last_expiring_predecessor: Option<(u64, CallId)>,
+    /// The calls on this reference that neither ran nor were refused.
+    pub missing_calls: MissingCalls,
     /// The intersection of the grants in the chain.
     pub grant: Grant,
     /// A time on the host's clock at which the lifetime of a grant has certainly ended.
@@ -38,7 +41,7 @@ pub(super) enum Defect {
 
 /// Returns the lineage of each of `index.references`.
 pub(super) fn trace_lineages(index: &Index<'_>, report: &mut Report) -> Vec<Lineage> {
-    let mut lineages = vec![None; index.references.len()];
+    let mut lineages: Vec<Option<Lineage>> = vec![None; index.references.len()];
     let mut is_visited = vec![false; index.references.len()];
     // Chains can be a million gifts long, so the depth-first search has an explicit stack.
     let mut stack: Vec<usize> = (0..index.references.len()).collect();
@@ -54,7 +57,7 @@ pub(super) fn trace_lineages(index: &Index<'_>, report: &mut Report) -> Vec<Line
         if untraced_parent.is_some() {
             add_violation!(report, MalformedHistory, "{} derives from itself", reference.held.id);
         }
-        let [given, callee] = parents.map(|parent| Some((&index.references[parent?], lineages[parent?]?)));
+        let [given, callee] = parents.map(|parent| Some((&index.references[parent?], lineages[parent?].clone()?)));
         lineages[current].get_or_insert_with(|| derive_lineage(index, reference, given, callee.unzip().1));
         stack.pop();
     }
@@ -78,7 +81,7 @@ fn derive_lineage(
     given: Option<(&JoinedReference<'_>, Lineage)>,
     callee: Option<Lineage>,
 ) -> Lineage {
-    let origin = reference.held.origin;
+    let (origin, is_given) = (reference.held.origin, given.is_some());
     let mut lineage = match (origin, given) {
         (Origin::Acquired(object), _) => Lineage { object: Some(object), ..Lineage::default() },
         (Origin::Gift(gift) | Origin::Pipelined(gift, _), Some((parent, parent_lineage))) => {
@@ -88,7 +91,7 @@ fn derive_lineage(
     };
     if let (Origin::Pipelined(_, call), Some(callee)) = (origin, callee) {
         let callee_host = index.get_host(callee.object);
-        if given.is_none() {
+        if !is_given {
             let is_conclusive = callee_host.is_some_and(|host| !host.truncated);
             lineage.defect = callee.defect.or(is_conclusive.then_some(Defect::NoResult(call)));
         } else if callee_host.zip(index.get_host(lineage.object)).is_some_and(|(left, right)| left.node == right.node) {
@@ -104,8 +107,13 @@ impl Lineage {
     fn apply_gift(mut self, gift: &GivenGift, parent: &JoinedReference<'_>, index: &Index<'_>) -> Self {
         let predecessor = parent.execution.and_then(|execution| execution.find_call_up_to(gift.fence.checked_sub(1)?));
         self.last_predecessor = self.last_predecessor.max(predecessor);
-        let missing_call = self.first_missing_call.filter(|call| call.position < gift.fence);
-        self.missing_predecessor = self.missing_predecessor.or(missing_call);
+        if let Some(missing) = self.missing_calls.find_before(gift.fence) {
+            if missing.last_ended.gift_count > gift.index {
+                self.missing_predecessor.get_or_insert(parent.get_call(missing.last_ended.position));
+            }
+            let last_expiring = (missing.last_expiring.expiry_us, parent.get_call(missing.last_expiring.position));
+            self.last_expiring_predecessor = self.last_expiring_predecessor.max(Some(last_expiring));
+        }
         let (giver, recipient) = (parent.holder.node.identity, gift.recipient_identity);
         let is_for_host = index.get_host(self.object).is_none_or(|host| host.node.identity == recipient);
         if !self.grant.onward_gifts && giver != recipient && !is_for_host {
@@ -132,13 +140,13 @@ impl Lineage {
     }
 
     fn apply_own_calls(&mut self, reference: &JoinedReference<'_>) {
-        // A call outside the grant is refused, even if its caller never learns that.
-        let mut granted_calls =
-            reference.held.listed_calls.iter().filter(|call| self.grant.methods & (1 << call.method) != 0);
-        let missing_call = granted_calls.find(|call| !reference.has_run(call.position));
         // Lost events could hold the refusal, or the grant that explains it.
         let is_conclusive = !reference.holder.truncated && self.object.is_some();
-        self.first_missing_call = missing_call.filter(|_| is_conclusive).map(|call| reference.get_call(call.position));
+        // A call outside the grant is refused, even if its caller never learns that.
+        let missing_calls = reference.held.unanswered_calls.iter().filter(|call| {
+            is_conclusive && self.grant.methods & (1 << call.method) != 0 && !reference.has_run(call.position)
+        });
+        self.missing_calls = MissingCalls::new(missing_calls.copied());
 
         // A lifetime starts no later than the first call under it.
         if let (Some(execution), Some(lifetime_ms)) = (reference.execution, self.grant.lifetime_ms) {

@@ -1,8 +1,10 @@
 //! The second stage of a check: joins the summaries of all nodes.
 
 mod calls;
+mod handoff;
 mod index;
 mod lineage;
+mod missing;
 
 use std::time::Duration;
 
@@ -25,6 +27,9 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
     let lineages = lineage::trace_lineages(&index, &mut report);
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);
+        if options.shared_clock {
+            handoff::check_progress(reference, index.get_host(lineage.object), options, &mut report);
+        }
         if options.fault_free {
             check_retention(reference, lineage, &index, options, &mut report);
         }
@@ -34,10 +39,10 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
                 add_violation!(report, WrongObject, "{id} names {expected}, but its calls ran on {actual}");
                 continue;
             }
-            check_gift_order(execution, lineage, &mut report);
+            check_gift_order(execution, lineage, options, &mut report);
             check_termination(execution, lineage, options, &mut report);
         }
-        calls::check_calls(reference, lineage, index.get_host(lineage.object), &mut report);
+        calls::check_calls(reference, lineage, index.get_host(lineage.object), options, &mut report);
     }
     check_certificates(summaries, &index, &mut report);
     report.set_verdict(options.missing_histories);
@@ -58,10 +63,13 @@ fn check_validity(reference: &JoinedReference<'_>, lineage: &Lineage, report: &m
     }
 }
 
-fn check_gift_order(execution: &Execution, lineage: &Lineage, report: &mut Report) {
+fn check_gift_order(execution: &Execution, lineage: &Lineage, options: &Options, report: &mut Report) {
     let Some(first) = execution.find_call_from(0) else { return };
     let overtaken = lineage.last_predecessor.filter(|predecessor| predecessor.epoch >= first.epoch);
-    if let Some(predecessor) = lineage.missing_predecessor.or(overtaken.map(|call| call.id)) {
+    let unexpired = lineage
+        .last_expiring_predecessor
+        .filter(|&(expiry_us, _)| options.shared_clock && execution.first_run_us < expiry_us);
+    if let Some(predecessor) = lineage.missing_predecessor.or(unexpired.unzip().1).or(overtaken.map(|call| call.id)) {
         add_violation!(report, GiftOrder, "call {} ran before {predecessor}, which preceded the gift", first.id);
     }
 }

@@ -65,12 +65,13 @@ fn convert_event(event: Event) -> JsonEvent {
             reply_digest: reply_digest.map(format_digest),
         },
         Event::End { call, outcome } => {
+            let expired = outcome == Outcome::Expired;
             let (outcome, reply_digest) = match outcome {
                 Outcome::Result(digest) => (CallOutcome::Result, Some(format_digest(digest))),
-                Outcome::NotExecuted => (CallOutcome::NotExecuted, None),
+                Outcome::NotExecuted | Outcome::Expired => (CallOutcome::NotExecuted, None),
                 Outcome::Unknown => (CallOutcome::Unknown, None),
             };
-            JsonEvent::End { call: call.to_string(), outcome, reply_digest }
+            JsonEvent::End { call: call.to_string(), outcome, reply_digest, expired }
         }
         Event::Exit => JsonEvent::Exit,
         Event::Restrict { gift, methods, lifetime_ms, onward_gifts } => {
@@ -81,6 +82,9 @@ fn convert_event(event: Event) -> JsonEvent {
             JsonEvent::Pipeline { gift: gift.to_string(), reference: reference.to_string(), call: call.to_string() }
         }
         Event::Pause { duration_us } => JsonEvent::Pause { duration_ms: duration_us as f64 / 1000.0 },
+        Event::Shorten { call, remaining_us } => {
+            JsonEvent::Shorten { call: call.to_string(), remaining_ms: remaining_us as f64 / 1000.0 }
+        }
     }
 }
 

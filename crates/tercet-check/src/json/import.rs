@@ -114,7 +114,10 @@ impl<'a> Importer<'a> {
                 digest: self.get_digest(digest),
                 reply_digest: reply_digest.as_ref().map(|digest| self.get_digest(digest)),
             },
-            JsonEvent::End { call, outcome, reply_digest } => {
+            JsonEvent::End { call, outcome: CallOutcome::NotExecuted, expired: true, .. } => {
+                Event::End { call: self.get_call(call), outcome: Outcome::Expired }
+            }
+            JsonEvent::End { call, outcome, reply_digest, .. } => {
                 Event::End { call: self.get_call(call), outcome: self.get_outcome(outcome, reply_digest.as_ref()) }
             }
             JsonEvent::Exit => Event::Exit,
@@ -128,6 +131,9 @@ impl<'a> Importer<'a> {
                 call: self.get_call(call),
             },
             JsonEvent::Pause { duration_ms } => Event::Pause { duration_us: convert_to_us(*duration_ms) },
+            JsonEvent::Shorten { call, remaining_ms } => {
+                Event::Shorten { call: self.get_call(call), remaining_us: convert_to_us(*remaining_ms) }
+            }
             JsonEvent::Truncated => return None,
         })
     }

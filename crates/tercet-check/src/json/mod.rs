@@ -73,6 +73,8 @@ enum JsonEvent {
         outcome: CallOutcome,
         #[serde(skip_serializing_if = "Option::is_none")]
         reply_digest: Option<Value>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        expired: bool,
     },
     Exit,
     Restrict {
@@ -91,6 +93,10 @@ enum JsonEvent {
     },
     Pause {
         duration_ms: f64,
+    },
+    Shorten {
+        call: String,
+        remaining_ms: f64,
     },
     /// The last line of a node whose later events may have been lost.
     Truncated,

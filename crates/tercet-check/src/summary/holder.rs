@@ -24,6 +24,10 @@ pub(crate) struct HeldReference {
     pub working_since_us: Option<u64>,
     /// The time of the release, or of the end of the history.
     pub held_until_us: u64,
+    /// When the holder learned that the handoff had failed, unless it had released the reference.
+    pub failed_us: Option<u64>,
+    /// The start of the first wait of a call, after the confirmation, that exceeded `max_gift_delay`.
+    pub stalled_since_us: Option<u64>,
     pub call_count: u32,
     /// The bit set of the methods of the ordinary calls.
     pub methods: u64,
@@ -33,6 +37,8 @@ pub(crate) struct HeldReference {
     pub not_executed: Vec<Range<u32>>,
     /// Sorted by position.
     pub listed_calls: Vec<ListedCall>,
+    /// Sorted by position.
+    pub unanswered_calls: Vec<UnansweredCall>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,9 +59,24 @@ pub(crate) struct ListedCall {
     pub reply_digest: Option<Digest>,
 }
 
+/// A call that neither returned a result nor was refused. If it never ran, it restricts what may run behind it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UnansweredCall {
+    pub position: u32,
+    pub method: u8,
+    /// The earliest time at which the call may be dropped.
+    pub expiry_us: u64,
+    /// Whether a later call on the reference returned a result before `expiry_us`.
+    pub precedes_early_result: bool,
+    /// The number of gifts that the node had made when the call ended.
+    pub gift_count: u32,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct GivenGift {
     pub id: GiftId,
+    /// The number of earlier gifts of the node.
+    pub index: u32,
     pub reference: ReferenceId,
     /// The number of calls that had been made on `reference`.
     pub fence: u32,
@@ -88,7 +109,8 @@ struct ReferenceState {
     held: HeldReference,
     pending_count: u32,
     is_released: bool,
-    has_result: bool,
+    /// The position and the time of each result that had the highest position so far.
+    results: Vec<(u32, u64)>,
 }
 
 struct PendingCall {
@@ -97,6 +119,14 @@ struct PendingCall {
     digest: Digest,
     /// `None` for a streaming call.
     deadline: Option<Duration>,
+    expiry_us: u64,
+}
+
+impl PendingCall {
+    fn to_unanswered(&self, position: u32, gift_count: usize) -> UnansweredCall {
+        let Self { method, expiry_us, .. } = *self;
+        UnansweredCall { position, method, expiry_us, precedes_early_result: false, gift_count: gift_count as u32 }
+    }
 }
 
 struct Handoff {
@@ -111,6 +141,7 @@ type RuleResult<T = ()> = Result<T, &'static str>;
 
 pub(super) struct HolderSummarizer<'a> {
     block_size: u32,
+    options: &'a Options,
     timing: TimingChecker<'a>,
     references: FxHashMap<ReferenceId, ReferenceState>,
     pending_calls: FxHashMap<CallId, PendingCall>,
@@ -123,6 +154,7 @@ impl<'a> HolderSummarizer<'a> {
     pub fn new(block_size: u32, options: &'a Options) -> Self {
         Self {
             block_size,
+            options,
             timing: TimingChecker::new(options),
             references: FxHashMap::default(),
             pending_calls: FxHashMap::default(),
@@ -134,19 +166,27 @@ impl<'a> HolderSummarizer<'a> {
 
     pub fn add_record(&mut self, record: Record, report: &mut Report) {
         self.timing.add_record(record);
-        if let Err(rule) = self.apply_record(record, &mut report.counts) {
+        if let Err(rule) = self.apply_record(record, report) {
             add_violation!(report, MalformedHistory, "{rule}: {:?}", record.event);
         }
     }
 
-    fn apply_record(&mut self, Record { time_us, event }: Record, counts: &mut Counts) -> RuleResult {
+    fn apply_record(&mut self, Record { time_us, event }: Record, report: &mut Report) -> RuleResult {
+        let counts = &mut report.counts;
         match event {
             Event::Send { call, method, digest, deadline_ms, streaming } => {
                 counts.calls += 1;
                 let deadline = (!streaming).then(|| Duration::from_millis(deadline_ms.into()));
-                self.send_call(call, PendingCall { start: self.timing.start_operation(), method, digest, deadline })
+                let (start, expiry_us) =
+                    (self.timing.start_operation(), time_us.saturating_add(u64::from(deadline_ms) * 1000));
+                self.send_call(call, PendingCall { start, method, digest, deadline, expiry_us })
             }
-            Event::End { call, outcome } => self.end_call(call, outcome, time_us, counts),
+            Event::Shorten { call, remaining_us } => {
+                let pending = self.pending_calls.get_mut(&call).ok_or("the call is not pending")?;
+                pending.expiry_us = pending.expiry_us.min(time_us.saturating_add(remaining_us));
+                Ok(())
+            }
+            Event::End { call, outcome } => self.end_call(call, outcome, time_us, report),
             Event::Acquire { reference, object } => self.add_reference(reference, Origin::Acquired(object)),
             Event::Receive { gift, reference } => {
                 self.add_reference(reference, Origin::Gift(gift))?;
@@ -185,13 +225,16 @@ impl<'a> HolderSummarizer<'a> {
             origin,
             working_since_us: None,
             held_until_us: 0,
+            failed_us: None,
+            stalled_since_us: None,
             call_count: 0,
             methods: 0,
             blocks: Vec::new(),
             not_executed: Vec::new(),
             listed_calls: Vec::new(),
+            unanswered_calls: Vec::new(),
         };
-        let state = ReferenceState { held, pending_count: 0, is_released: false, has_result: false };
+        let state = ReferenceState { held, pending_count: 0, is_released: false, results: Vec::new() };
         insert_new(&mut self.references, id, state)
     }
 
@@ -215,17 +258,31 @@ impl<'a> HolderSummarizer<'a> {
         Ok(())
     }
 
-    fn end_call(&mut self, call: CallId, outcome: Outcome, time_us: u64, counts: &mut Counts) -> RuleResult {
-        let PendingCall { start, method, digest, deadline } =
-            self.pending_calls.remove(&call).ok_or("the call is not pending")?;
+    fn end_call(&mut self, call: CallId, outcome: Outcome, time_us: u64, report: &mut Report) -> RuleResult {
+        let pending = self.pending_calls.remove(&call).ok_or("the call is not pending")?;
+        let PendingCall { start, method, digest, deadline, expiry_us } = pending;
+        if outcome == Outcome::Expired && time_us < expiry_us {
+            add_violation!(report, EarlyExpiry, "call {call} expired {} us before its deadline", expiry_us - time_us);
+        }
         self.timing.end_operation(Operation::Call { call, deadline }, start);
         let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
         state.pending_count -= 1;
-        let (held, position) = (&mut state.held, call.position);
+        let (held, position, counts) = (&mut state.held, call.position, &mut report.counts);
+        if let (Some(confirmed_us), Some(bound)) = (held.working_since_us, self.options.max_gift_delay) {
+            let since_us = confirmed_us.max(start.time_us);
+            if self.options.exceeds_bound(time_us.saturating_sub(since_us), bound) {
+                held.stalled_since_us = Some(since_us.min(held.stalled_since_us.unwrap_or(u64::MAX)));
+            }
+        }
+        if matches!(outcome, Outcome::Unknown | Outcome::Expired) {
+            held.unanswered_calls.push(pending.to_unanswered(position, self.gifts.len()));
+        }
         match outcome {
             Outcome::Result(reply_digest) => {
                 counts.results += 1;
-                state.has_result = true;
+                if state.results.last().is_none_or(|&(highest, _)| highest < position) {
+                    state.results.push((position, time_us));
+                }
                 held.working_since_us.get_or_insert(time_us);
                 if deadline.is_some() {
                     held.methods |= 1 << method;
@@ -234,7 +291,8 @@ impl<'a> HolderSummarizer<'a> {
                     held.listed_calls.push(ListedCall { position, method, digest, reply_digest: Some(reply_digest) });
                 }
             }
-            Outcome::NotExecuted => {
+            Outcome::NotExecuted | Outcome::Expired => {
+                counts.expired_calls += u64::from(outcome == Outcome::Expired);
                 counts.not_executed_calls += 1;
                 held.not_executed.push(position..position + 1);
             }
@@ -257,7 +315,8 @@ impl<'a> HolderSummarizer<'a> {
         counts.gifts += 1;
         counts.order_races += u64::from(state.pending_count > 0);
         let fence = state.held.call_count;
-        let gift = GivenGift { id, reference, fence, recipient_identity, grant: None, revocation: None };
+        let index = self.gifts.len() as u32;
+        let gift = GivenGift { id, index, reference, fence, recipient_identity, grant: None, revocation: None };
         insert_new(&mut self.gifts, id, gift)
     }
 
@@ -268,23 +327,29 @@ impl<'a> HolderSummarizer<'a> {
         if let Some(start) = handoff.start.take() {
             self.timing.end_operation(Operation::Handoff(gift), start);
         }
+        let state = self.references.get_mut(&handoff.reference).expect("a handoff has a reference");
         if confirmed {
             counts.confirmed_gifts += 1;
-            let state = self.references.get_mut(&handoff.reference).expect("a handoff has a reference");
             state.held.working_since_us.get_or_insert(time_us);
         } else {
             counts.failed_gifts += 1;
+            state.held.failed_us = (!state.is_released).then_some(time_us);
         }
         Ok(())
     }
 
     pub fn finish(mut self, summary: &mut Summary) {
         self.abandon_operations(&mut summary.report);
-        for ReferenceState { mut held, is_released, .. } in self.references.into_values() {
+        for ReferenceState { mut held, is_released, results, .. } in self.references.into_values() {
             if !is_released {
                 held.held_until_us = self.timing.get_last_active_us();
             }
             held.listed_calls.sort_unstable_by_key(|call| call.position);
+            held.unanswered_calls.sort_unstable_by_key(|call| call.position);
+            for call in &mut held.unanswered_calls {
+                let next_result = results.get(results.partition_point(|&(position, _)| position < call.position));
+                call.precedes_early_result = next_result.is_some_and(|&(_, time_us)| time_us < call.expiry_us);
+            }
             merge_ranges(&mut held.not_executed);
             summary.references.push(held);
         }
@@ -292,21 +357,23 @@ impl<'a> HolderSummarizer<'a> {
         let attach_grant = |gift: GivenGift| GivenGift { grant: self.grants.get(&gift.id).copied(), ..gift };
         summary.gifts = self.gifts.into_values().map(attach_grant).collect();
         summary.gifts.sort_unstable_by_key(|gift| gift.id);
-        self.timing.finish(&mut summary.report);
+        self.timing.finish(summary);
     }
 
     fn abandon_operations(&mut self, report: &mut Report) {
-        for (call, PendingCall { start, method, digest, deadline }) in self.pending_calls.drain() {
+        for (call, pending) in self.pending_calls.drain() {
+            let PendingCall { start, method, digest, deadline, .. } = pending;
             report.counts.unfinished_calls += 1;
             self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
             let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
+            state.held.unanswered_calls.push(pending.to_unanswered(call.position, self.gifts.len()));
             state.held.listed_calls.push(ListedCall { position: call.position, method, digest, reply_digest: None });
         }
         for (gift, Handoff { reference, start, confirmed }) in self.handoffs.drain() {
             if let Some(start) = start {
                 self.timing.abandon_operation(Operation::Handoff(gift), start, report);
             }
-            if confirmed == Some(false) && self.references[&reference].has_result {
+            if confirmed == Some(false) && !self.references[&reference].results.is_empty() {
                 add_violation!(report, ResultAfterFailedHandoff, "{gift} failed, but {reference} returned a result");
             }
         }

@@ -35,6 +35,8 @@ pub(crate) struct Execution {
     pub blocks: Vec<BlockHash>,
     /// The sorted positions of the calls with no reply digest.
     pub omitted_replies: Vec<u32>,
+    /// The position and the time of each call whose predecessor did not run.
+    pub runs_after_gaps: Vec<(u32, u64)>,
 }
 
 /// Calls with consecutive positions that ran in one epoch.
@@ -81,6 +83,9 @@ impl Execution {
     /// Appends a run whose position is above all earlier ones.
     fn append_run(&mut self, run: &Run, epoch: u32, block_size: u32) {
         let previous_position = self.segments.last().map(|segment| *segment.positions.end());
+        if previous_position != run.position.checked_sub(1) {
+            self.runs_after_gaps.push((run.position, run.time_us));
+        }
         match self.segments.last_mut() {
             Some(segment) if segment.epoch == epoch && segment.positions.end() + 1 == run.position => {
                 segment.positions = *segment.positions.start()..=run.position;
@@ -128,6 +133,7 @@ mod delta_encoding {
 struct Run {
     /// The number of earlier runs on this node.
     index: u64,
+    time_us: u64,
     position: u32,
     digest: Digest,
     reply_digest: Option<Digest>,
@@ -153,8 +159,8 @@ impl HostSummarizer {
         match event {
             Event::Run { call, object, digest, reply_digest } => {
                 self.check_object(call, object, report);
-                let run = Run { index: self.run_count, position: call.position, digest, reply_digest };
-                self.add_run(call.reference, object, run, time_us);
+                let run = Run { index: self.run_count, time_us, position: call.position, digest, reply_digest };
+                self.add_run(call.reference, object, run);
             }
             Event::Create { object } => {
                 let hosted = HostedObject { id: object, lifetime_us: None };
@@ -183,7 +189,8 @@ impl HostSummarizer {
         }
     }
 
-    fn add_run(&mut self, reference: ReferenceId, object: ObjectId, run: Run, time_us: u64) {
+    fn add_run(&mut self, reference: ReferenceId, object: ObjectId, run: Run) {
+        let time_us = run.time_us;
         let create_execution = || Execution {
             reference,
             object,
@@ -192,6 +199,7 @@ impl HostSummarizer {
             segments: Vec::new(),
             blocks: Vec::new(),
             omitted_replies: Vec::new(),
+            runs_after_gaps: Vec::new(),
         };
         let (execution, runs) =
             self.executions.entry((object, reference)).or_insert_with(|| (create_execution(), Vec::new()));

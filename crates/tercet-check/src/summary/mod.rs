@@ -5,9 +5,11 @@ mod holder;
 mod host;
 mod timing;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-pub(crate) use holder::{GivenGift, Grant, HeldReference, ListedCall, Origin};
+pub(crate) use holder::{GivenGift, Grant, HeldReference, ListedCall, Origin, UnansweredCall};
 pub(crate) use host::{ExecutedCall, Execution, HostedObject};
 
 use crate::{Digest, Event, GiftId, NodeName, Options, Record, Report};
@@ -28,6 +30,9 @@ pub(crate) struct Summary {
     pub block_size: u32,
     /// The counts and violations of this history alone.
     pub report: Report,
+    /// The latest time at which the node is known to have been in service.
+    pub last_active_us: u64,
+    pub pauses: Vec<Range<u64>>,
     pub references: Vec<HeldReference>,
     pub gifts: Vec<GivenGift>,
     pub accepted_presentations: Vec<GiftId>,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Summary;
 use crate::report::add_violation;
 use crate::{CallId, Event, GiftId, Options, Record, Report};
 
@@ -16,7 +17,7 @@ pub(super) enum Operation {
 /// When an operation began.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Start {
-    time_us: u64,
+    pub time_us: u64,
     is_before_exit: bool,
 }
 
@@ -73,7 +74,9 @@ impl<'a> TimingChecker<'a> {
         }
     }
 
-    pub fn finish(self, report: &mut Report) {
+    pub fn finish(self, summary: &mut Summary) {
+        summary.last_active_us = self.get_last_active_us();
+        let report = &mut summary.report;
         for (operation, bound, interval) in self.overdue {
             let get_overlap =
                 |pause: &Range<u64>| pause.end.min(interval.end).saturating_sub(pause.start.max(interval.start));
@@ -83,6 +86,7 @@ impl<'a> TimingChecker<'a> {
                 report_operation(operation, &format!("was pending for {active:?}; its bound is {bound:?}"), report);
             }
         }
+        summary.pauses = self.pauses;
     }
 }
 

@@ -1,8 +1,11 @@
 //! Plants one violation of each guarantee, beside the most similar correct history.
 
+use std::time::Duration;
+
 use tercet_check::ViolationKind::{self, *};
 use tercet_check::{
-    CallId, Event, GiftId, History, NodeName, ObjectId, Options, Outcome, ReferenceId, Report, Verdict, check_histories,
+    CallId, Event, GiftId, History, NodeName, ObjectId, Options, Outage, Outcome, ReferenceId, Report, Verdict,
+    check_histories,
 };
 
 use crate::{check_as_fleet, get_kinds};
@@ -191,6 +194,56 @@ fn calls_before_a_gift_must_run_first_along_a_chain() {
         overtaken.end_call(GIVER, 0, Outcome::Unknown).assert_violations([GiftOrder]);
         overtaken.end_call(GIVER, 0, Outcome::NotExecuted).assert_violations([]);
     }
+}
+
+#[test]
+fn call_may_be_dropped_only_after_its_deadline() {
+    for shared_clock in [false, true] {
+        let sent = Scenario::new().with_options(Options { shared_clock, ..Options::default() }).send_call(GIVER);
+        let call = CallId { reference: get_reference(GIVER), position: 0 };
+        let shortened = sent.add_event(GIVER, Event::Shorten { call, remaining_us: 0 });
+        sent.end_call(GIVER, 0, Outcome::Expired).assert_violations([EarlyExpiry]);
+        for outcome in [Outcome::Unknown, Outcome::Expired] {
+            let overtaken = sent.complete_call(GIVER).advance_seconds(1);
+            overtaken.end_call(GIVER, 0, outcome).assert_violations([ReferenceOrder]);
+            sent.advance_seconds(1).end_call(GIVER, 0, outcome).complete_call(GIVER).assert_violations([]);
+            shortened.end_call(GIVER, 0, outcome).complete_call(GIVER).assert_violations([]);
+        }
+        shortened.end_call(GIVER, 0, Outcome::Expired).run_call(GIVER, 0).assert_violations([NotExecutedRan]);
+    }
+}
+
+#[test]
+fn gift_must_fail_if_a_call_that_was_pending_is_dropped() {
+    let sent = Scenario::new().with_options(Options { shared_clock: true, ..Options::default() }).send_call(GIVER);
+    for outcome in [Outcome::Unknown, Outcome::Expired] {
+        let given_before = sent.complete_handoff(GIVER, RECIPIENT).advance_seconds(1).end_call(GIVER, 0, outcome);
+        given_before.complete_call(RECIPIENT).assert_violations([GiftOrder]);
+        let given_after = sent.advance_seconds(1).end_call(GIVER, 0, outcome).complete_handoff(GIVER, RECIPIENT);
+        given_after.complete_call(RECIPIENT).assert_violations([]);
+    }
+    let cancelled = sent.end_call(GIVER, 0, Outcome::Unknown).complete_handoff(GIVER, RECIPIENT);
+    cancelled.complete_call(RECIPIENT).assert_violations([GiftOrder]);
+}
+
+#[test]
+fn confirmed_gift_must_not_wait_for_its_giver() {
+    let options = Options { shared_clock: true, max_gift_delay: Some(Duration::from_secs(5)), ..Options::default() };
+    let confirmed = Scenario::new().with_options(options.clone()).complete_handoff(GIVER, RECIPIENT);
+    let sent = confirmed.send_method(RECIPIENT, 0, true);
+    let finish_call = |scenario: &Scenario| scenario.run_call(RECIPIENT, 0).end_call(RECIPIENT, 0, RESULT);
+    finish_call(&sent.advance_seconds(5)).assert_violations([]);
+    sent.run_call(RECIPIENT, 0).advance_seconds(20).end_call(RECIPIENT, 0, RESULT).assert_violations([]);
+
+    let stalled = sent.advance_seconds(20);
+    stalled.end_call(RECIPIENT, 0, Outcome::Expired).assert_violations([StalledGift]);
+    let list_interruptions = |node: usize| {
+        let outages = vec![Outage { identity: node as u32, interval_us: 0..10_000_000 }];
+        let paused = stalled.add_event(node, Event::Pause { duration_us: 19_000_000 });
+        [paused, stalled.with_options(Options { outages, ..options.clone() })].each_ref().map(finish_call)
+    };
+    list_interruptions(GIVER).iter().for_each(|scenario| scenario.assert_violations([StalledGift]));
+    [HOST, RECIPIENT].into_iter().flat_map(list_interruptions).for_each(|scenario| scenario.assert_violations([]));
 }
 
 #[test]

@@ -63,6 +63,13 @@ impl Application {
         }
     }
 
+    pub(super) fn shorten_timeout(&mut self, world: &mut World, id: CallId) {
+        if let Some(&call) = self.calls.get(&id) {
+            world.record_event(self.node, Event::Shorten { call, remaining_us: 0 });
+        }
+        self.endpoint.set_call_timeout(id, world.random.draw_delay(Duration::from_millis(500)));
+    }
+
     fn start_call(&mut self, world: &mut World, index: usize) {
         let (target, program) = (self.references[index], world.scenario.program);
         let name = tercet_check::CallId { reference: target.name, position: target.call_count };
@@ -71,6 +78,9 @@ impl Application {
             world.random.draw_bool(program.pipelining).then(|| ReferenceId(world.ledger.allocate_id()));
         let call = self.create_call(world, name, pipelined_name);
         self.recent_reference = Some(target.name);
+        if let Some(host) = self.find_host(world, target.id).filter(|_| target.is_confirmed()) {
+            world.ledger.confirmed_calls.insert(name, [self.node, host]);
+        }
 
         let streams = call.message.streams.clone();
         let (id, pipelined_id) = match self.endpoint.start_call(target.id, call) {
@@ -101,7 +111,7 @@ impl Application {
         call: tercet_check::CallId,
         pipelined: Option<ReferenceId>,
     ) -> OutgoingCall {
-        let mut message = create_message(world, call, pipelined);
+        let mut message = create_message(world, call, pipelined, false);
         self.add_attachments(world, &mut message, world.scenario.program.gift);
         let method_index = world.random.draw_integer(0..=METHODS.len() - 1);
         let timeout = world.random.draw_bool(world.scenario.program.deliberate_failure).then(|| {
@@ -109,16 +119,19 @@ impl Application {
             world.random.draw_delay(Duration::from_millis(500))
         });
         world.timeline.write_trace(self.node, format_args!("{call} has {} bytes", message.payload.len()));
+        let effective_timeout = timeout.unwrap_or(world.scenario.timeouts().call_timeout);
         let event = Event::Send {
             call,
             method: method_index as u8,
             digest: compute_digest(&message.payload),
-            deadline_ms: world.scenario.to_bound_ms(timeout.unwrap_or(world.scenario.timeouts().call_timeout)),
+            deadline_ms: world.scenario.to_bound_ms(effective_timeout),
             streaming: !message.streams.is_empty(),
         };
         world.record_event(self.node, event);
         world.ledger.mark_incomplete(self.node, Detail::LargePayload(call));
         record_large_payload(world, call, &message.payload);
+        let remaining_us = world.scenario.scale_to_fastest_clock(effective_timeout).as_micros() as u64;
+        world.record_event(self.node, Event::Shorten { call, remaining_us });
         let method = METHODS[method_index].into();
         OutgoingCall { method, message, timeout, returns_reference: pipelined.is_some(), ..OutgoingCall::default() }
     }

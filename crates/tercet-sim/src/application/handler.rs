@@ -30,7 +30,7 @@ impl Application {
             world.ledger.permit_failure(Operation::Handoff(name));
             self.endpoint.fail_pipeline(request.id);
         }
-        let reply = create_message(world, call, pipelined_reference);
+        let reply = create_message(world, call, pipelined_reference, true);
         bind_uri_reference(world, call.reference, object);
         let (digest, reply_digest) = (compute_digest(&request.message.payload), Some(compute_digest(&reply.payload)));
         world.record_event(self.node, Event::Run { call, object, digest, reply_digest });

@@ -77,8 +77,14 @@ impl Application {
 }
 
 /// Creates the arguments or the result of `call`, without attachments.
-pub fn create_message(world: &mut World, call: CallId, pipelined_reference: Option<ReferenceId>) -> OutgoingMessage {
+pub fn create_message(
+    world: &mut World,
+    call: CallId,
+    pipelined_reference: Option<ReferenceId>,
+    is_reply: bool,
+) -> OutgoingMessage {
     let max_length = match world.random.draw_bool(world.scenario.program.large_message) {
+        _ if is_reply && world.random.draw_bool(world.scenario.program.large_reply) => 100 * KIB,
         true => world.random.choose_item([3 * KIB, 3 * KIB, 20 * KIB, 70 * KIB, 160 * KIB]),
         false => world.random.choose_item([0, 40, 40, 600]),
     };

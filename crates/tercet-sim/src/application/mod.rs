@@ -120,9 +120,7 @@ impl Application {
             match self.tasks.remove(index).1 {
                 Task::RunBurst => self.run_burst(world),
                 Task::CancelCall(call) => self.endpoint.cancel_call(call),
-                Task::ShortenTimeout(call) => {
-                    self.endpoint.set_call_timeout(call, world.random.draw_delay(Duration::from_millis(500)))
-                }
+                Task::ShortenTimeout(call) => self.shorten_timeout(world, call),
                 Task::ResumeHandler(request) => self.resume_handler(world, request),
                 Task::ResumeStream(stream) => self.resume_stream(world, stream),
                 Task::RevokeGifts(revoker) => self.revoke_gifts(world, revoker),
@@ -134,8 +132,7 @@ impl Application {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 Event::Request(request) => self.start_handler(world, request),
-                Event::RequestCancelled(_) => world.timeline.count_variant("event", &event),
-                Event::CallEnded { call, result } => self.end_call(world, call, result),
+                Event::CallEnded { call, result, .. } => self.end_call(world, call, result),
                 Event::ReferenceChanged(reference) => {
                     self.update_reference(world, reference);
                     self.update_presentations(world);
@@ -147,6 +144,7 @@ impl Application {
                 }
                 Event::StreamReady(stream) => self.poll_stream(world, stream),
                 Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
+                _ => world.timeline.count_variant("event", &event),
             }
         }
     }

@@ -25,6 +25,10 @@ impl HeldReference {
     pub fn is_pending(&self) -> bool {
         self.state == State::Pending
     }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.state == State::Confirmed
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -114,6 +118,10 @@ impl Application {
         self.endpoint.release_reference(reference.id);
     }
 
+    pub(super) fn find_host(&self, world: &World, id: ReferenceId) -> Option<usize> {
+        world.scenario.find_node(self.endpoint.object_id(id)?.host())
+    }
+
     /// Records the confirmation or the failure of the reference `id`.
     pub(super) fn update_reference(&mut self, world: &mut World, id: ReferenceId) {
         let Some(reference) = self.references.iter_mut().find(|reference| reference.id == id) else { return };
@@ -136,8 +144,7 @@ impl Application {
                 self.record_outcome(world, Operation::Handoff(name), result);
             }
             (State::Confirmed, State::Broken) => {
-                let host = self.endpoint.object_id(id).and_then(|object| world.scenario.find_node(object.host()));
-                if host.is_some_and(|host| world.ledger.terminated_nodes.contains(&host)) {
+                if self.find_host(world, id).is_some_and(|host| world.ledger.terminated_nodes.contains(&host)) {
                     world.ledger.permit_failure(Operation::Hold(name));
                 }
                 self.record_outcome(world, Operation::Hold(name), result);

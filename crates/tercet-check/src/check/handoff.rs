@@ -1,0 +1,35 @@
+//! What the outcome of a handoff promises about later calls. These checks compare the times of different nodes.
+
+use std::ops::Range;
+
+use super::index::JoinedReference;
+use crate::report::add_violation;
+use crate::summary::{Origin, Summary};
+use crate::{Options, Report};
+
+/// Checks that a confirmed gift needed only its holder and its host.
+pub(super) fn check_progress(
+    reference: &JoinedReference<'_>,
+    host: Option<&Summary>,
+    options: &Options,
+    report: &mut Report,
+) {
+    let (Origin::Gift(gift) | Origin::Pipelined(gift, _)) = reference.held.origin else { return };
+    let (Some(since_us), Some(bound), Some(host)) = (reference.held.stalled_since_us, options.max_gift_delay, host)
+    else {
+        return;
+    };
+    let wait = since_us..since_us.saturating_add(bound.saturating_add(options.slack).as_micros() as u64);
+    if reference.execution.is_none_or(|execution| execution.first_run_us > wait.end)
+        && [reference.holder, host].into_iter().all(|node| was_in_service(node, &wait, options))
+    {
+        add_violation!(report, StalledGift, "no call through the confirmed gift {gift} started within {bound:?}");
+    }
+}
+
+fn was_in_service(summary: &Summary, interval: &Range<u64>, options: &Options) -> bool {
+    let outages = options.outages.iter().filter(|outage| outage.identity == summary.node.identity);
+    let mut interruptions = outages.map(|outage| &outage.interval_us).chain(&summary.pauses);
+    summary.last_active_us >= interval.end
+        && !interruptions.any(|other| other.start < interval.end && interval.start < other.end)
+}
