@@ -125,7 +125,7 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 pub use tercet_macros::interface;
 pub use tercet_proto::{
     Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, ParseError, Paths, PeerStatistics, ReferenceError, RejectReason, RequestError, SessionError, Statistics,
-    StreamError, UnknownReason, Uri,
+    ObjectId, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError, RejectReason,
+    RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
 };
 pub use value::Value;

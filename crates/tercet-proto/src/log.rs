@@ -1,0 +1,70 @@
+//! Rate-limited log lines, for events that peers can cause at any rate.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+const WINDOW: Duration = Duration::from_secs(10);
+const MAX_LINES_PER_WINDOW: u32 = 20;
+
+/// Logs an event of the target `tercet`, as in `log_limited!(WARN, %peer, "lease expired")`.
+///
+/// Each call site writes at most `MAX_LINES_PER_WINDOW` lines in a `WINDOW`. The field `suppressed_count` has the
+/// number of lines that were omitted before this one. A peer's text must be logged with `?`, which escapes it.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! log_limited {
+    ($level:ident, $($fields:tt)+) => {{
+        static LIMITER: $crate::LogLimiter = $crate::LogLimiter::new();
+        if ::tracing::event_enabled!(target: "tercet", ::tracing::Level::$level)
+            && let Some(count) = LIMITER.admit_line(::std::time::Instant::now())
+        {
+            let suppressed_count = (count > 0).then_some(count);
+            ::tracing::event!(target: "tercet", ::tracing::Level::$level, suppressed_count, $($fields)+);
+        }
+    }};
+}
+
+/// The state of one call site of [`log_limited`]. It uses the system's clock, and has no effect on the protocol.
+#[doc(hidden)]
+#[derive(Default)]
+pub struct LogLimiter(Mutex<Option<Window>>);
+
+struct Window {
+    end: Instant,
+    line_count: u32,
+    suppressed_count: u64,
+}
+
+impl LogLimiter {
+    pub const fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    /// Returns the number of lines that were suppressed since the previous one, or `None` to suppress this one.
+    pub fn admit_line(&self, now: Instant) -> Option<u64> {
+        let mut window = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let window = window.get_or_insert(Window { end: now, line_count: 0, suppressed_count: 0 });
+        if now >= window.end {
+            (window.end, window.line_count) = (now + WINDOW, 0);
+        }
+        if window.line_count == MAX_LINES_PER_WINDOW {
+            window.suppressed_count += 1;
+            return None;
+        }
+        window.line_count += 1;
+        Some(std::mem::take(&mut window.suppressed_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_line_of_a_window_counts_the_suppressed_ones() {
+        let (limiter, start) = (LogLimiter::new(), Instant::now());
+        let admitted: Vec<_> = (0..100).filter_map(|_| limiter.admit_line(start)).collect();
+        assert_eq!(admitted, [0; 20]);
+        assert_eq!([limiter.admit_line(start + WINDOW), limiter.admit_line(start + WINDOW)], [Some(80), Some(0)]);
+    }
+}
