@@ -16,6 +16,7 @@ mod dial_policy;
 mod error;
 mod identity;
 mod lazy_box;
+mod log;
 mod prefetch;
 mod rpc;
 mod statistics;
@@ -29,6 +30,7 @@ pub use address::Address;
 pub use config::{Config, ConfigError, Paths};
 pub use error::*;
 pub use identity::{NodeId, NodeKey, ObjectId};
+pub use log::LogLimiter;
 pub use rpc::Endpoint;
 pub use rpc::certificate::Certificate;
 pub use rpc::event::{
