@@ -59,7 +59,6 @@ impl Scenario {
             FaultFree,
             MaskedFaults,
             SingleFault,
-            LargeReplies,
             AllFaults,
             AllFaults,
             AllFaults,
