@@ -14,6 +14,7 @@ mod config;
 mod crypto;
 mod dial_policy;
 mod error;
+mod handshake;
 mod identity;
 mod lazy_box;
 mod log;
@@ -28,7 +29,9 @@ mod wire;
 
 pub use address::Address;
 pub use config::{Config, ConfigError, Paths};
+pub use crypto::Entropy;
 pub use error::*;
+pub use handshake::PeerFilter;
 pub use identity::{NodeId, NodeKey, ObjectId};
 pub use log::LogLimiter;
 pub use rpc::Endpoint;
