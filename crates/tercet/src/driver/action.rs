@@ -52,6 +52,8 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Action> {
         Event::ObjectReleased(key) => Notification::ObjectReleased(state.objects.remove(key)?),
         Event::StreamReady(id) => Notification::TaskReady(state.stream_wakers.remove(&id)?),
         event => Notification::Waiter(state.waiters.handle_event(event)?),
+        #[allow(unreachable_patterns)]
+        _ => return None,
     };
     Some(Action::Notify(notification))
 }
