@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use super::{runtime::count_offload_threads, timer::Timer};
+use super::timer::Timer;
 use crate::{
     launch::{NodeProcess, RunClock},
     layout::HISTORY_DIRECTORY,
@@ -30,10 +30,6 @@ use crate::{
     workload::{Trigger, Workload},
 };
 
-/// `Config::max_connections` of shards and schedulers.
-const SERVER_MAX_CONNECTIONS: usize = 4096;
-/// `Config::spare_key_count` of shards, any of which can be stampeded.
-const SHARD_SPARE_KEY_COUNT: usize = 4096;
 /// The time that the node gets to transmit a gift before `kill_giver` ends the process.
 const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 
@@ -56,14 +52,7 @@ impl Driver {
     /// Starts the history and the node.
     pub async fn start(process: NodeProcess) -> Result<&'static Self> {
         let (plan, address) = (&process.plan, process.address);
-        let defaults = Config { max_offload_threads: count_offload_threads(plan), ..Config::default() };
-        let config = plan.workload.override_config(match plan.get_role(process.index) {
-            Role::Worker => defaults,
-            Role::Shard => {
-                Config { max_connections: SERVER_MAX_CONNECTIONS, spare_key_count: SHARD_SPARE_KEY_COUNT, ..defaults }
-            }
-            Role::Scheduler => Config { max_connections: SERVER_MAX_CONNECTIONS, ..defaults },
-        })?;
+        let config = plan.workload.override_config(Config::default())?;
         let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
         let name = NodeName { identity: process.index, incarnation: process.generation };
         let driver: &Self = Box::leak(Box::new(Self {

@@ -34,10 +34,7 @@ pub trait Service {
 
     /// On a worker: starts `job`, and returns when its first calls have ended. Returns `None` if one failed.
     #[concurrent]
-    async fn assign(&self, job: Job, gifts: Vec<Gift>, parts: usize) -> Option<JobTiming>;
-
-    /// Passes one of the further `parts` that `assign` announced.
-    async fn add_gifts(&self, id: u64, gifts: Vec<Gift>);
+    async fn assign(&self, job: Job, gifts: Vec<Gift>) -> Option<JobTiming>;
 
     /// On a worker: waits until the job has ended or failed, and has no call in progress. Returns whether it succeeded.
     #[concurrent]

@@ -3,8 +3,9 @@
 //! A [`scheduler`] follows its [`schedule`] and gives references to the objects of a [`shard`] to a [`worker`]. Every
 //! operation on such a reference goes through [`reference`], which records the history and checks the replies.
 //!
-//! A process's tasks share one thread. An event and the action that it records are therefore in the same order
-//! whenever no `await` separates them.
+//! The tasks of a scheduler or a worker share one thread. An event and the action that it records are therefore in the
+//! same order whenever no `await` separates them. A shard can have several threads, but only one task at a time uses
+//! a reference that it holds.
 
 mod artifact;
 mod behavior;
@@ -41,7 +42,7 @@ pub fn save_work_rates(plan: &Plan, directory: &Path) -> Result<()> {
 
 /// Runs the node of `process` until the run ends.
 pub fn run_node(process: NodeProcess) -> Result<()> {
-    runtime::start_runtime(&process.plan)?.block_on(serve_role(process))
+    runtime::start_runtime(&process.plan, process.index)?.block_on(serve_role(process))
 }
 
 async fn serve_role(process: NodeProcess) -> Result<()> {

@@ -46,14 +46,8 @@ impl Service for NodeService {
         host_object(self.driver, ObjectDescriptor { id, host: self.driver.index(), is_fresh: true })
     }
 
-    async fn assign(&self, job: Job, gifts: Vec<Gift>, parts: usize) -> Option<JobTiming> {
-        self.worker?.accept_job(job, gifts, parts).await
-    }
-
-    async fn add_gifts(&self, id: u64, gifts: Vec<Gift>) {
-        if let Some(worker) = self.worker {
-            worker.add_gifts(id, gifts);
-        }
+    async fn assign(&self, job: Job, gifts: Vec<Gift>) -> Option<JobTiming> {
+        self.worker?.accept_job(job, gifts).await
     }
 
     async fn wait_for_job(&self, id: u64) -> bool {

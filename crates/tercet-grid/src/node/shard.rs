@@ -1,9 +1,6 @@
 //! The objects that a shard hosts.
 
-use std::{
-    collections::HashMap,
-    sync::atomic::{AtomicU64, Ordering},
-};
+use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use tercet::ByteStream;
@@ -39,13 +36,14 @@ pub fn host_object(driver: &'static Driver, descriptor: ObjectDescriptor) -> Obj
     driver.record(Event::Create { object: descriptor.id });
     record_object_event(driver, descriptor, ObjectEvent::Created);
     let _drain_token = descriptor.is_fresh.then(|| driver.fresh_objects.token());
-    ObjectRef::new(&driver.node, HostedObject { driver, descriptor, execution_count: AtomicU64::new(0), _drain_token })
+    ObjectRef::new(&driver.node, HostedObject { driver, descriptor, execution_count: Mutex::new(0), _drain_token })
 }
 
 struct HostedObject {
     driver: &'static Driver,
     descriptor: ObjectDescriptor,
-    execution_count: AtomicU64,
+    /// Locked until the run is recorded, so that the history has the order of the indexes.
+    execution_count: Mutex<u64>,
     _drain_token: Option<TaskTrackerToken>,
 }
 
@@ -53,15 +51,17 @@ impl HostedObject {
     /// Records that `request` runs, and returns its reply with `reply_bytes` of data.
     fn execute_request(&self, request: &Request, reply_bytes: usize) -> Reply {
         let (object, digest) = (self.descriptor.id, request.compute_digest());
+        let mut execution_count = self.execution_count.lock();
         let reply = Reply {
             reference: request.reference,
             position: request.position,
             object,
-            execution_index: self.execution_count.fetch_add(1, Ordering::Relaxed),
+            execution_index: *execution_count,
             data: generate_bytes(digest.into(), reply_bytes).into(),
         };
         let reply_digest = Some(reply.compute_digest());
         self.driver.record(Event::Run { call: request.call(), object, digest, reply_digest });
+        *execution_count += 1;
         reply
     }
 }

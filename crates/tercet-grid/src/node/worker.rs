@@ -10,10 +10,7 @@ use futures_util::{
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use tercet::{ReferenceError, Remote};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::timeout,
-};
+use tokio::sync::oneshot;
 
 use super::{
     behavior::Misbehavior,
@@ -31,86 +28,32 @@ pub struct Worker {
     rates: WorkRates,
     misbehavior: Option<&'static Misbehavior>,
     jobs: Mutex<HashMap<u64, Arc<OperationGroup>>>,
-    /// The jobs whose assignments have further parts.
-    incomplete_jobs: Mutex<HashMap<u64, mpsc::UnboundedSender<Vec<Gift>>>>,
 }
 
 impl Worker {
     pub fn start(driver: &'static Driver) -> Result<&'static Self> {
         let (rates, misbehavior) = (WorkRates::load(&driver.process.directory)?, Misbehavior::start(driver));
-        Ok(Box::leak(Box::new(Self {
-            driver,
-            rates,
-            misbehavior,
-            jobs: Mutex::default(),
-            incomplete_jobs: Mutex::default(),
-        })))
+        Ok(Box::leak(Box::new(Self { driver, rates, misbehavior, jobs: Mutex::default() })))
     }
 
-    /// Starts `job`, whose other gifts follow in `part_count` calls, and waits for its first calls. Returns `None` if
-    /// one failed.
+    /// Starts `job`, and waits for its first calls. Returns `None` if one failed.
     ///
-    /// A well-behaved worker makes these calls as soon as it has a gift, so they travel with the redemptions.
-    pub async fn accept_job(&'static self, job: Job, mut gifts: Vec<Gift>, part_count: usize) -> Option<JobTiming> {
-        let mut parts = (part_count > 0).then(|| Parts::register(self, job.id));
-        let mut remaining_parts = 0..part_count;
+    /// A well-behaved worker makes these calls before it yields, so they travel with the redemptions.
+    pub async fn accept_job(&'static self, job: Job, mut gifts: Vec<Gift>) -> Option<JobTiming> {
         self.driver.wait_for_start().await;
         if let Some(misbehavior) = &self.misbehavior {
-            for _ in remaining_parts.by_ref() {
-                gifts.extend(parts.as_mut()?.receive_gifts().await?);
-            }
             gifts = Box::pin(misbehavior.intercept_job(job, gifts)).await?;
         }
         let mut running_job = RunningJob::new(self, job);
         self.jobs.lock().insert(job.id, running_job.group.clone());
-        let mut first_calls = vec![running_job.receive_gifts(gifts)];
-        for _ in remaining_parts {
-            let Some(gifts) = parts.as_mut()?.receive_gifts().await else {
-                self.driver.spawn(running_job.finish());
-                return None;
-            };
-            first_calls.push(running_job.receive_gifts(gifts));
-        }
+        let first_calls = running_job.receive_gifts(gifts);
         self.driver.spawn(running_job.run(self.driver.now()));
-        summarize_first_calls(try_join_all(first_calls).await.ok()?.concat(), self.driver.now())
-    }
-
-    /// Passes `gifts` to job `id`, or releases them if it has stopped waiting.
-    pub fn add_gifts(&self, id: u64, gifts: Vec<Gift>) {
-        if let Some(sender) = self.incomplete_jobs.lock().get(&id) {
-            _ = sender.send(gifts);
-        }
+        summarize_first_calls(first_calls.await.ok()?, self.driver.now())
     }
 
     /// Returns the operations of a job that is running or has recently ended.
     pub fn find_job(&self, id: u64) -> Option<Arc<OperationGroup>> {
         self.jobs.lock().get(&id).cloned()
-    }
-}
-
-/// The further parts of an assignment.
-struct Parts {
-    worker: &'static Worker,
-    job_id: u64,
-    receiver: mpsc::UnboundedReceiver<Vec<Gift>>,
-}
-
-impl Parts {
-    fn register(worker: &'static Worker, job_id: u64) -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        worker.incomplete_jobs.lock().insert(job_id, sender);
-        Self { worker, job_id, receiver }
-    }
-
-    /// Returns `None` if the scheduler has stopped in the middle of the assignment.
-    async fn receive_gifts(&mut self) -> Option<Vec<Gift>> {
-        timeout(self.worker.driver.config.handoff_timeout, self.receiver.recv()).await.ok()?
-    }
-}
-
-impl Drop for Parts {
-    fn drop(&mut self) {
-        self.worker.incomplete_jobs.lock().remove(&self.job_id);
     }
 }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use futures_util::future::select_all;
 use rand::{rngs::SmallRng, seq::IndexedRandom};
 use tercet::{CallError, Config, Paths, ReferenceError, UnknownReason};
+use tercet_check::Event;
 use tercet_proto::{ConnectionId, Endpoint, IoEvent, OutgoingCall, OutgoingMessage, RecordReader, ReferenceId, Time};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -75,10 +76,13 @@ impl WriteOnlyPeer {
         let history = ReferenceHistory::receive(self.driver, gift);
         let (reference, handoff_timeout) =
             (self.endpoint.redeem(*certificate.clone()), self.driver.config.handoff_timeout);
-        self.references.push((reference, history.clone()));
-        let result = timeout(handoff_timeout, self.wait_for_confirmation(reference)).await;
-        let result = result.ok().flatten().unwrap_or(Err(ReferenceError::HandoffTimeout { timeout: handoff_timeout }));
-        history.record_settle(gift.id, result).await;
+        let is_confirmed =
+            matches!(timeout(handoff_timeout, self.wait_for_confirmation(reference)).await, Ok(Some(Ok(()))));
+        self.driver.record(Event::Settle { gift: gift.id, confirmed: is_confirmed });
+        match is_confirmed {
+            true => self.references.push((reference, history)),
+            false => history.record_release(),
+        }
     }
 
     /// Returns `None` if no connection is left on which the host could answer.
@@ -103,14 +107,14 @@ impl WriteOnlyPeer {
     }
 
     fn start_call(&mut self, rng: &mut SmallRng) -> Result<()> {
-        let (reference, history) = self.references.choose(rng).context("the job has no certificate")?;
+        let (reference, history) = self.references.choose(rng).context("the job has no confirmed reference")?;
         let shape = CallShape::draw(&self.driver.workload().calls, rng);
         let (sent, request) = history.record_send(Method::Query, shape, self.driver.call_timeout());
         history.record_end(sent, Err(&CallError::OutcomeUnknown(UnknownReason::Cancelled)));
         let payload = rmp_serde::to_vec_named(&BTreeMap::from([("request", request)]))?;
         let (method, message) =
             (Method::Query.name().into(), OutgoingMessage { payload, ..OutgoingMessage::default() });
-        let call = OutgoingCall { method, message, timeout: None, returns_reference: false, trace: None };
+        let call = OutgoingCall { method, message, ..OutgoingCall::default() };
         // A refusal is ignored like any other outcome.
         let _ = self.endpoint.start_call(*reference, call);
         Ok(())

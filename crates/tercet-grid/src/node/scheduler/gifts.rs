@@ -3,7 +3,6 @@
 use std::sync::{Arc, Weak};
 
 use futures_util::future::join_all;
-use itertools::Itertools;
 use rand::rngs::SmallRng;
 use tercet::{Grant, Remote, Revoker};
 use tercet_check::{Event, GiftId, ObjectId};
@@ -29,7 +28,7 @@ pub(super) struct PlannedGift<'a> {
 }
 
 impl Scheduler {
-    /// Lists the gifts of `assignment`, grouped by shard. Fails with the index of an unreachable shard.
+    /// Lists the gifts of `assignment`. Fails with the index of an unreachable shard.
     pub(super) fn plan_gifts<'a>(&self, assignment: &'a Assignment) -> Result<Vec<PlannedGift<'a>>, NodeIndex> {
         let used_count = assignment.count_used_references();
         let mut outputs = self.rates.find_outputs(self.driver.workload(), assignment.job, used_count).into_iter();
@@ -37,21 +36,21 @@ impl Scheduler {
             let connection = self.links[&handoff.shard].get_connection().ok_or(handoff.shard)?;
             Ok(PlannedGift { handoff, connection, is_output: handoff.is_used && outputs.next() == Some(true) })
         };
-        assignment.handoffs.iter().sorted_by_key(|handoff| handoff.shard).map(plan_gift).collect()
+        assignment.handoffs.iter().map(plan_gift).collect()
     }
 
-    /// Makes the giver's calls and the gifts of `part`. With `revocations`, the gifts are revocable.
+    /// Makes the giver's calls and the `planned_gifts`. With `revocations`, the gifts are revocable.
     pub(super) fn prepare_gifts(
         &self,
         assignment: &Assignment,
-        part: &[PlannedGift],
+        planned_gifts: &[PlannedGift],
         worker: &Peer,
         rng: &mut SmallRng,
         mut revocations: Option<&mut Vec<Revocation>>,
     ) -> Vec<Gift> {
-        let (driver, mut gifts) = (self.driver, Vec::with_capacity(part.len()));
+        let (driver, mut gifts) = (self.driver, Vec::with_capacity(planned_gifts.len()));
         let mut giver_calls = Vec::new();
-        for &PlannedGift { handoff, ref connection, is_output } in part {
+        for &PlannedGift { handoff, ref connection, is_output } in planned_gifts {
             let reference = match handoff.object_index {
                 Some(index) => connection.objects[&index].clone(),
                 None => create_fresh_object(driver, connection),

@@ -34,9 +34,6 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout of `wait_for_job`. A transfer can take any time, and the session's lease detects a dead worker.
 const JOB_TIMEOUT: Duration = Duration::from_hours(24);
 
-/// A wider job is assigned in parts (`journal/wide-jobs.md`).
-const MAX_GIFTS_PER_CALL: usize = 16;
-
 /// The links and the schedule of a scheduler process.
 pub struct Scheduler {
     pub driver: &'static Driver,
@@ -137,25 +134,12 @@ impl Scheduler {
         let worker = self.find_peer(assignment.worker).ok_or(assignment.worker)?;
         let is_revocable = awaits_completion && driver.workload().reissue.is_some();
         let planned_gifts = self.plan_gifts(assignment)?;
-        let mut parts = planned_gifts.chunks(MAX_GIFTS_PER_CALL);
         let (mut rng, mut revocations) = (job.create_rng("scheduler"), Vec::new());
-        let mut prepare_part = |part| {
-            let gifts =
-                self.prepare_gifts(assignment, part, &worker, &mut rng, is_revocable.then_some(&mut revocations));
-            gifts::adapt_to_recipient(driver, gifts, assignment.worker)
-        };
-        let gifts = prepare_part(parts.next().unwrap_or_default()).await?;
-        let call = worker.service.assign(job, gifts, parts.len()).timeout(driver.call_timeout());
+        let gifts =
+            self.prepare_gifts(assignment, &planned_gifts, &worker, &mut rng, is_revocable.then_some(&mut revocations));
+        let gifts = gifts::adapt_to_recipient(driver, gifts, assignment.worker).await?;
+        let call = worker.service.assign(job, gifts).timeout(driver.call_timeout());
         driver.trigger_kill_after_send().await;
-        for part in parts {
-            // The node sends each part now, so the worker redeems it while the next one is prepared.
-            tokio::task::yield_now().await;
-            // After a missing part, the worker fails the job.
-            let Ok(gifts) = prepare_part(part).await else { break };
-            if worker.service.add_gifts(job.id, gifts).detach().is_err() {
-                break;
-            }
-        }
         let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
         let outcome = match call.await {
             Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
