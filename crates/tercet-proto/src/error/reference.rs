@@ -116,8 +116,8 @@ wire_error!(ReferenceError {
 });
 
 impl ReferenceError {
-    #[allow(dead_code)]
-    pub(crate) fn handoff_timeout(timeout: Duration, _peer: PeerDescription) -> Self {
+    #[doc(hidden)]
+    pub fn handoff_timeout(timeout: Duration, _peer: PeerDescription) -> Self {
         Self::HandoffTimeout { timeout }
     }
 }
