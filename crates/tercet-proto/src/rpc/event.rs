@@ -1,5 +1,6 @@
 //! The values that the RPC layer exchanges with its driver.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use super::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId};
@@ -20,12 +21,41 @@ pub struct Gift {
     pub grant: Grant,
     /// The revokers that can end the gift.
     pub revokers: Vec<RevokerId>,
+    /// Whether the recipient redeems a certificate only at its first use, or after half of its TTL.
+    pub is_lazy: bool,
 }
 
 impl From<ReferenceId> for Gift {
     fn from(reference: ReferenceId) -> Self {
-        Self { reference, grant: Grant::new(), revokers: Vec::new() }
+        Self { reference, grant: Grant::new(), revokers: Vec::new(), is_lazy: false }
     }
+}
+
+/// The condition of a reference, as far as its holder knows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum ReferenceState {
+    /// The host has not confirmed the reference yet.
+    Pending,
+    /// The host has confirmed the reference, and no answer of it is overdue.
+    Healthy,
+    /// An answer of the host is overdue. The reference recovers if the host answers within the lease.
+    Suspect,
+    /// The host still serves calls, but is about to shut down. Do not pass the reference to new jobs.
+    Draining,
+    /// The handoff failed, so the reference was never confirmed. No call starts through it from now on.
+    Failed(ReferenceError),
+    /// The reference was confirmed, and broke later.
+    Broken(ReferenceError),
+}
+
+/// The properties of a hosted object.
+#[derive(Clone, Debug, Default)]
+pub struct ObjectOptions {
+    /// Text of at most 512 bytes that a node receives when it obtains the object through a URI.
+    pub interface: Cow<'static, str>,
+    /// Whether the object accepts lookups and calls while its node drains or shuts down.
+    pub serves_during_drain: bool,
 }
 
 /// Arguments or a result to send. The payload refers to the tables by index.
@@ -61,6 +91,12 @@ pub struct OutgoingCall {
     pub timeout: Option<Duration>,
     /// Whether to create a pipelined reference for the first reference of the result.
     pub returns_reference: bool,
+    /// At most 8 KiB that the host receives beside the arguments.
+    pub metadata: Box<[u8]>,
+    /// Whether the caller may still change `timeout`. If so, the handler sees no deadline.
+    pub is_provisional: bool,
+    /// Whether the call waits up to 2 ms for its timeout to become final before it is sent.
+    pub is_held: bool,
     /// The caller's trace context.
     pub trace: Option<Box<TraceContext>>,
 }
@@ -82,20 +118,45 @@ pub struct Request {
     pub deadline: Option<Time>,
     /// Whether the caller has already stopped waiting.
     pub is_cancelled: bool,
+    /// The metadata of [`OutgoingCall`].
+    pub metadata: Box<[u8]>,
+    /// When the packet with the call arrived.
+    pub arrived_at: Time,
+    /// The number of other calls of the caller's session that have not started.
+    pub later_call_count: usize,
+    /// Whether the driver may answer with [`RequestError::Overloaded`].
+    pub is_refusable: bool,
+    /// From this time on, the driver must not start the handler, and calls
+    /// [`Endpoint::return_request`](crate::Endpoint::return_request) instead.
+    pub start_deadline: Option<Time>,
     /// The caller's trace context.
     pub trace: Option<Box<TraceContext>>,
 }
 
 /// Why a request has no result.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum RequestError {
     /// The object has no such method. No handler ran.
+    #[error("the object has no such method")]
     UnknownMethod,
     /// The arguments could not be decoded. No handler ran.
+    #[error("invalid arguments: {0}")]
     InvalidArguments(String),
+    /// An interceptor refused the call. No handler ran.
+    #[error("the call was refused: {0}")]
+    Refused(String),
+    /// The node has more calls than it can run in time. No handler ran.
+    #[error("the node is overloaded: the call waited for {delay:?}")]
+    Overloaded {
+        /// The time for which the call waited on this node.
+        delay: Duration,
+    },
     /// The handler panicked.
+    #[error("the handler panicked: {0}")]
     HandlerPanicked(String),
     /// The result could not be encoded.
+    #[error("invalid result: {0}")]
     InvalidResult(String),
 }
 
@@ -106,6 +167,14 @@ pub enum Event {
     Request(Request),
     /// The caller of a running handler has stopped waiting.
     RequestCancelled(RequestId),
+    /// [`Endpoint::poll_reply_capacity`](crate::Endpoint::poll_reply_capacity) may be ready.
+    RequestResumed(RequestId),
+    /// This node dropped or refused an incoming call. Enabled by `Endpoint::report_dropped_calls`.
+    #[doc(hidden)]
+    CallDropped {
+        /// The arguments, which are empty if they are large and have not arrived.
+        payload: Vec<u8>,
+    },
     /// A call has its outcome.
     CallEnded {
         /// The call.
@@ -113,7 +182,7 @@ pub enum Event {
         /// The result, or why there is none.
         result: Result<IncomingMessage, CallError>,
     },
-    /// A reference was confirmed, broke, or has capacity again.
+    /// A reference has changed its state, or has capacity again.
     ReferenceChanged(ReferenceId),
     /// An object has no references and no running calls.
     ObjectReleased(ObjectKey),

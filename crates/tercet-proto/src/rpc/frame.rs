@@ -176,10 +176,12 @@ pub(super) struct CallFrame<'a> {
     /// The name of the pipelined reference to the result.
     pub promise: Option<ReferenceNumber>,
     pub trace: Option<Box<TraceContext>>,
+    pub metadata: &'a [u8],
+    pub is_provisional: bool,
     pub message: Message<'a>,
 }
 
-wire_struct!(CallFrame<'a> { reference, method, timeout, elapsed, promise, trace, message });
+wire_struct!(CallFrame<'a> { reference, method, timeout, elapsed, promise, trace, metadata, is_provisional, message });
 
 /// The streams, and then a large payload, take the sender's next channel IDs.
 pub(super) struct Message<'a> {

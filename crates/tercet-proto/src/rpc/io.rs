@@ -1,6 +1,6 @@
 //! The endpoint's interface to sockets. The transport does the work.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use super::Endpoint;
 use crate::prefetch::prefetch_value;
@@ -29,6 +29,27 @@ impl Endpoint {
     pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
         self.transport.handle_datagram(source, datagram);
         self.handle_transport_events();
+    }
+
+    /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
+    pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
+        self.transport.handle_datagram_at(source, local_ip, datagram);
+        self.handle_transport_events();
+    }
+
+    /// Reports that a datagram did not reach `destination`.
+    pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: crate::DatagramError) {
+        self.transport.handle_datagram_error(destination, error);
+    }
+
+    /// Reports that the peer's machine refused the dial of [`IoEvent::Connect`].
+    pub fn handle_dial_refused(&mut self, connection: ConnectionId) {
+        self.transport.handle_dial_refused(connection);
+    }
+
+    /// Reports that the process has no free file descriptor.
+    pub fn handle_descriptor_shortage(&mut self) {
+        self.transport.handle_descriptor_shortage();
     }
 
     /// Appends up to `max_segments` datagrams for one destination to `buffer`.

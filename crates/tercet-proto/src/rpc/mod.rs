@@ -21,12 +21,14 @@ pub(crate) mod ids;
 mod io;
 mod message;
 mod peer;
+pub(crate) mod public;
 mod quota;
 mod session;
 mod spare;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod transition;
 mod wait_queue;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -99,6 +101,8 @@ pub struct Endpoint {
     tasks: VecDeque<Task>,
     scheduled_peers: VecDeque<SessionId>,
     events: VecDeque<Event>,
+    /// Present once the driver has used `poll_request`.
+    requests: Option<VecDeque<crate::Request>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -177,6 +181,7 @@ impl Endpoint {
             tasks: VecDeque::new(),
             scheduled_peers: VecDeque::new(),
             events: VecDeque::new(),
+            requests: None,
         })
     }
 
@@ -218,7 +223,11 @@ impl Endpoint {
     /// poll has left work for an earlier one.
     pub fn poll_timeout(&mut self) -> Option<Time> {
         self.arm_new_call_timers();
-        if self.transport.has_work() || self.tasks.len() + self.scheduled_peers.len() + self.events.len() > 0 {
+        let has_requests = self.requests.as_ref().is_some_and(|requests| !requests.is_empty());
+        if has_requests
+            || self.transport.has_work()
+            || self.tasks.len() + self.scheduled_peers.len() + self.events.len() > 0
+        {
             return Some(self.now());
         }
         self.transport.next_deadline().into_iter().chain(self.timers.next_deadline()).min()

@@ -117,7 +117,17 @@ fn create_message(stream_count: usize) -> Message<'static> {
 
 fn create_call_frame(reference: ReferenceNumber, stream_count: usize) -> Frame<'static> {
     let (timeout, elapsed, message) = (Duration::from_secs(30), Duration::ZERO, create_message(stream_count));
-    Frame::Call(CallFrame { reference, method: "", timeout, elapsed, promise: None, trace: None, message })
+    Frame::Call(CallFrame {
+        reference,
+        method: "",
+        timeout,
+        elapsed,
+        promise: None,
+        trace: None,
+        metadata: &[],
+        is_provisional: false,
+        message,
+    })
 }
 
 #[test]

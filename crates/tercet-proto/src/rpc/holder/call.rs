@@ -42,6 +42,8 @@ pub(in crate::rpc) struct Call {
 pub(in crate::rpc) struct CallContent {
     method: MethodName,
     trace: Option<Box<TraceContext>>,
+    metadata: Box<[u8]>,
+    pub is_provisional: bool,
     pub message: PreparedMessage,
 }
 
@@ -60,7 +62,7 @@ impl Endpoint {
             self.counters().calls_not_executed += 1;
             call.message.streams.iter().for_each(|&stream| self.fail_stream(stream, StreamError::Stopped));
         })?;
-        let OutgoingCall { method, message, timeout, returns_reference, trace } = call;
+        let OutgoingCall { method, message, timeout, returns_reference, trace, metadata, is_provisional, .. } = call;
         // Fences are taken first, so that they exclude the call that carries them.
         let message = self.prepare_message(message);
         let promise = returns_reference.then(|| {
@@ -74,7 +76,7 @@ impl Endpoint {
             position: reference.call_count,
             charge,
             streams: message.streams.clone(),
-            content: Some(CallContent { method, trace, message }),
+            content: Some(CallContent { method, trace, metadata, is_provisional, message }),
             promise,
             timeout: timeout.unwrap_or(self.config.call_timeout),
             progress_at: now,
@@ -111,6 +113,7 @@ impl Endpoint {
             return self.find_call_streams(id).into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
         };
         call.timeout = timeout;
+        call.content.iter_mut().for_each(|content| content.is_provisional = false);
         call.streams.clone().into_iter().for_each(|stream| self.set_stream_timeout(stream, timeout));
         if self.unarmed_calls.last() != Some(&id) {
             self.unarmed_calls.push(id);
@@ -127,6 +130,7 @@ impl Endpoint {
             return Err(RejectReason::BrokenReference((**error).clone()));
         }
         Limit::MethodNameBytes.check(call.method.len(), MAX_METHOD_NAME_BYTES)?;
+        Limit::MetadataBytes.check(call.metadata.len(), 8 * KIB)?;
         self.check_message(message)?;
         let charge = compute_charge(message.payload.len(), message.references.len(), message.streams.len());
         let buffered = reference.unsent_bytes + reference.sent_bytes;
@@ -184,7 +188,8 @@ impl Endpoint {
         let Call { reference: target, position, charge, timeout, promise, is_reported, .. } = *call;
         let reference = &mut self.references[target];
         let content = if reference.status == Status::Promised { call.content.clone() } else { call.content.take() };
-        let CallContent { method, trace, mut message } = content.expect("an unsent call has its content");
+        let CallContent { method, trace, ref metadata, is_provisional, mut message } =
+            content.expect("an unsent call has its content");
         let elapsed = now - call.progress_at;
         call.is_replayable = self.transport.is_before_first_message(session);
         self.spare_sent_calls.supply(&mut reference.sent_calls).push_back((position, id));
@@ -195,7 +200,17 @@ impl Endpoint {
         let promise = promise.filter(|&promise| self.references[promise].status == Status::Promised);
         let promise = promise.map(|promise| self.add_route(promise, session, None));
         self.references[target].sent_offset = self.send_message(session, Vec::new(), &mut message, |message| {
-            Frame::Call(CallFrame { reference: number, method: &method, timeout, elapsed, promise, trace, message })
+            Frame::Call(CallFrame {
+                reference: number,
+                method: &method,
+                timeout,
+                elapsed,
+                promise,
+                trace,
+                metadata,
+                is_provisional,
+                message,
+            })
         });
         self.open_message_channels(session, message, |_| StreamTerms { timeout, call: Some(id), rights: None });
         if is_reported {

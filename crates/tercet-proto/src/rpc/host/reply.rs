@@ -30,6 +30,8 @@ impl Endpoint {
                 NotExecuted(RejectReason::UnknownMethod { method })
             }
             RequestError::InvalidArguments(cause) => NotExecuted(RejectReason::InvalidArguments(truncate_text(cause))),
+            RequestError::Refused(cause) => NotExecuted(RejectReason::Refused(truncate_text(cause))),
+            RequestError::Overloaded { delay } => NotExecuted(RejectReason::Overloaded { delay }),
             RequestError::HandlerPanicked(cause) => {
                 OutcomeUnknown(UnknownReason::HandlerPanicked(truncate_text(cause)))
             }

@@ -22,6 +22,9 @@ const MIN_REPLY_BACKLOG_BYTES: usize = 16 * KIB;
 pub(in crate::rpc) struct QueuedCall {
     pub running: RunningCall,
     trace: Option<Box<TraceContext>>,
+    metadata: Box<[u8]>,
+    is_provisional: bool,
+    arrived_at: Time,
     message: IncomingMessage,
     /// The channel on which a large payload is still arriving.
     payload_stream: Option<StreamId>,
@@ -101,7 +104,7 @@ impl Endpoint {
     }
 
     fn enqueue_call(&mut self, id: RequestId, call: CallFrame<'_>, charge: usize) {
-        let CallFrame { method, timeout, elapsed, promise, trace, message, .. } = call;
+        let CallFrame { method, timeout, elapsed, promise, trace, metadata, is_provisional, message, .. } = call;
         let (session, account, payload) =
             (self.queues[id.queue].session, self.queues[id.queue].account, message.payload);
         let table = &mut self.peers[session].hosted;
@@ -128,7 +131,17 @@ impl Endpoint {
             streams,
         };
         let made_at = Time::ZERO + (self.now() - Time::ZERO).saturating_sub(elapsed);
-        let call = QueuedCall { running, trace, message, payload_stream, made_at, is_cancelled: false };
+        let call = QueuedCall {
+            running,
+            trace,
+            metadata: metadata.into(),
+            is_provisional,
+            arrived_at: self.now(),
+            message,
+            payload_stream,
+            made_at,
+            is_cancelled: false,
+        };
         self.spare_calls.supply(&mut self.queues[id.queue].calls).push_back(call);
     }
 
@@ -199,11 +212,23 @@ impl Endpoint {
         }
         let queue = &mut self.queues[id];
         let peer = &mut self.peers[queue.session];
-        let Some(QueuedCall { running, trace, message, made_at, is_cancelled, .. }) = queue.calls.pop_front() else {
+        let Some(QueuedCall {
+            running,
+            trace,
+            metadata,
+            is_provisional,
+            arrived_at,
+            message,
+            made_at,
+            is_cancelled,
+            ..
+        }) = queue.calls.pop_front()
+        else {
             return;
         };
         let (id, method) = (RequestId { queue: id, position: running.position }, running.method.clone());
-        let deadline = running.streams.is_empty().then(|| made_at + running.timeout);
+        let deadline = Some(made_at + running.timeout)
+            .filter(|&time| running.streams.is_empty() && !is_provisional && time < Time::MAX);
         peer.hosted.running_count += 1;
         queue.blocking_position = Some(running.position);
         self.spare_running_calls.supply(&mut queue.running_calls).push_back(running);
@@ -212,8 +237,22 @@ impl Endpoint {
             self.answer_request(id, Err(CallError::NotExecuted(reason)));
             return self.discard_message(message);
         }
-        let request = Request { id, object, caller: peer.node_id, method, message, deadline, is_cancelled, trace };
-        self.events.push_back(Event::Request(request));
+        let request = Request {
+            id,
+            object,
+            caller: peer.node_id,
+            method,
+            message,
+            deadline,
+            is_cancelled,
+            trace,
+            metadata,
+            arrived_at,
+            is_refusable: queue.session != SessionId::LOOPBACK && queue.unopened_forks.is_empty(),
+            start_deadline: None,
+            later_call_count: peer.hosted.call_count - peer.hosted.running_count,
+        };
+        self.return_request(request);
         self.counters().calls_handled += 1;
     }
 
