@@ -1,0 +1,223 @@
+//! The bytes that one session holds, and how many more it may hold.
+//!
+//! `max_buffered_bytes` has three levels:
+//!
+//! - Up to a half, streams may grow their windows and read ahead. They work with less, so they yield first.
+//! - Up to seven eighths, a session may grow while more is free than it holds, so the largest holder waits first.
+//! - The rest is reserved for sessions within their guaranteed share, which are never refused.
+
+use super::{Quota, Resource};
+use crate::LimitError;
+use crate::config::KIB;
+
+/// The tree sees an account in multiples of this, so that small calls touch no memory that partitions share.
+const GRANULE_BYTES: usize = 4 * KIB;
+const RESERVE_DIVISOR: usize = 8;
+/// Holders divide this part of the limit into guaranteed shares. It is less than the reserve, because an early holder
+/// keeps its bytes when later ones reduce its share.
+const GUARANTEE_DIVISOR: usize = 32;
+/// The streams of one session take at most this part of the memory that is free for streams.
+const STREAM_DIVISOR: usize = 4;
+
+/// What a session holds memory for.
+#[derive(Clone, Copy)]
+pub(crate) enum Category {
+    OutgoingCalls,
+    IncomingCalls,
+    Replies,
+    Frames,
+    SendStreams,
+    RecvStreams,
+}
+
+pub(crate) struct MemoryAccount {
+    quota: Quota,
+    byte_counts: [usize; 6],
+    /// Credit that the peer has not used yet. It limits further credit, but nothing that exists.
+    promised_bytes: usize,
+}
+
+/// What the tree sees of an account.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Charge {
+    held_bytes: usize,
+    promised_bytes: usize,
+}
+
+impl MemoryAccount {
+    pub fn new(quota: &Quota) -> Self {
+        Self { quota: quota.clone(), byte_counts: Default::default(), promised_bytes: 0 }
+    }
+
+    /// Moves the account and its bytes to `quota`.
+    pub fn set_quota(&mut self, quota: &Quota) {
+        self.publish_charge(self.compute_charge(), Charge::default());
+        self.quota = quota.clone();
+        self.publish_charge(Charge::default(), self.compute_charge());
+    }
+
+    pub fn get(&self, category: Category) -> usize {
+        self.byte_counts[category as usize]
+    }
+
+    pub fn total(&self) -> usize {
+        self.byte_counts.iter().sum()
+    }
+
+    #[inline]
+    pub fn set(&mut self, category: Category, byte_count: usize) {
+        self.update(|account| account.byte_counts[category as usize] = byte_count);
+    }
+
+    pub fn add(&mut self, category: Category, byte_count: usize) {
+        self.set(category, self.get(category) + byte_count);
+    }
+
+    pub fn subtract(&mut self, category: Category, byte_count: usize) {
+        self.set(category, self.get(category) - byte_count);
+    }
+
+    pub fn set_promised_bytes(&mut self, byte_count: usize) {
+        self.update(|account| account.promised_bytes = byte_count);
+    }
+
+    /// Checks that the node has room for `byte_count` more bytes of this session.
+    #[inline]
+    pub fn check(&self, byte_count: usize) -> Result<(), LimitError> {
+        let requested = self.total().saturating_add(byte_count);
+        if requested <= GRANULE_BYTES || requested <= self.compute_guarantee() {
+            return Ok(());
+        }
+        self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR))
+    }
+
+    /// Returns the largest total for which [`Self::check`] succeeds now.
+    pub fn share(&self) -> usize {
+        let free_bytes = self.capacity().saturating_sub(self.quota.count_unavailable(Resource::Bytes));
+        free_bytes.max(self.compute_guarantee()).max(GRANULE_BYTES)
+    }
+
+    /// Returns the most that one session can hold, on a node that holds nothing else.
+    pub fn capacity(&self) -> usize {
+        self.maximum() - self.maximum() / RESERVE_DIVISOR
+    }
+
+    /// Returns how many bytes the session's streams of one direction may hold or be promised.
+    pub fn compute_stream_share(&self) -> usize {
+        let pool_bytes = self.maximum() / 2;
+        let free_bytes = pool_bytes.saturating_sub(self.quota.count_committed_bytes());
+        let fair_share = self.quota.divide_fairly(pool_bytes).min(free_bytes / STREAM_DIVISOR);
+        // While half of the pool is free, a session may use what the other holders do not need.
+        let surplus = free_bytes.saturating_sub(pool_bytes / 2) / STREAM_DIVISOR;
+        fair_share.max(surplus).max(self.compute_guarantee())
+    }
+
+    fn maximum(&self) -> usize {
+        self.quota.maximum(Resource::Bytes)
+    }
+
+    fn compute_guarantee(&self) -> usize {
+        self.quota.divide_fairly(self.maximum() / GUARANTEE_DIVISOR)
+    }
+
+    fn compute_charge(&self) -> Charge {
+        let round_down = |byte_count| byte_count / GRANULE_BYTES * GRANULE_BYTES;
+        Charge { held_bytes: round_down(self.total()), promised_bytes: round_down(self.promised_bytes) }
+    }
+
+    #[inline]
+    fn update(&mut self, change: impl FnOnce(&mut Self)) {
+        let before = self.compute_charge();
+        change(self);
+        self.publish_charge(before, self.compute_charge());
+    }
+
+    #[inline]
+    fn publish_charge(&self, before: Charge, after: Charge) {
+        if before.held_bytes != after.held_bytes {
+            self.quota.update_usage(Resource::Bytes, before.held_bytes, after.held_bytes);
+        }
+        if before.promised_bytes != after.promised_bytes {
+            self.quota.update_promised_bytes(before.promised_bytes, after.promised_bytes);
+        }
+        let is_holding = after != Charge::default();
+        if is_holding != (before != Charge::default()) {
+            self.quota.update_holder_count(is_holding);
+        }
+    }
+}
+
+impl Drop for MemoryAccount {
+    fn drop(&mut self) {
+        self.publish_charge(self.compute_charge(), Charge::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::MIB;
+    use crate::memory::quota::tests::create_node_id;
+    use crate::{Config, Limit};
+
+    /// Returns an account that has grown in steps of `step_bytes` until it was refused or held 32 MiB.
+    fn fill_account(quota: &Quota, step_bytes: usize) -> MemoryAccount {
+        let mut account = MemoryAccount::new(quota);
+        while account.total() < 32 * MIB && account.check(step_bytes).is_ok() {
+            account.add(Category::IncomingCalls, step_bytes);
+        }
+        account
+    }
+
+    #[test]
+    fn admit_a_session_within_its_share_while_another_exceeds_the_limit() {
+        let root = Quota::new(&Config::default());
+        let (mut dead, healthy) = (MemoryAccount::new(&root), MemoryAccount::new(&root));
+        dead.set(Category::SendStreams, 1221 * MIB);
+        assert_eq!(dead.check(1).unwrap_err().limit, Limit::BufferedBytes);
+        assert_eq!(healthy.check(16 * MIB), Ok(()));
+        assert!(healthy.compute_stream_share() >= 16 * MIB);
+    }
+
+    #[test]
+    fn stay_within_the_limit_and_refuse_the_largest_holder_first() {
+        let root = Quota::new(&Config::default());
+        let accounts: Vec<_> = (0..1000).map(|_| fill_account(&root, 16 * KIB)).collect();
+        assert!(root.usage(Resource::Bytes) <= 1024 * MIB, "usage = {}", root.usage(Resource::Bytes));
+        assert!(accounts[0].check(1).is_err());
+        assert_eq!(MemoryAccount::new(&root).check(32 * KIB), Ok(()));
+        drop(accounts);
+        assert_eq!(root.count_committed_bytes(), 0);
+    }
+
+    #[test]
+    fn keep_the_share_of_a_recipient_whose_sibling_invents_identities() {
+        let scheduler = Quota::new(&Config::default()).open_child(create_node_id(0));
+        let hostile_worker = scheduler.open_child(create_node_id(1));
+        let identities = (10..3000).map(|index| hostile_worker.open_child(create_node_id(index)));
+        let _accounts: Vec<_> = identities.map(|identity| fill_account(&identity, 8 * KIB)).collect();
+        let worker = MemoryAccount::new(&scheduler.open_child(create_node_id(2)));
+        assert_eq!(worker.check(32 * MIB), Ok(()));
+        assert!(worker.compute_stream_share() >= 16 * MIB);
+    }
+
+    #[test]
+    fn let_promises_limit_windows_but_not_calls() {
+        let root = Quota::new(&Config::default());
+        let mut accounts: Vec<_> = (0..5000).map(|_| MemoryAccount::new(&root)).collect();
+        for account in &mut accounts {
+            account.set_promised_bytes(account.compute_stream_share().min(2 * MIB));
+        }
+        assert!(root.count_committed_bytes() < 640 * MIB, "committed = {}", root.count_committed_bytes());
+        assert_eq!(accounts[0].check(512 * MIB), Ok(()));
+    }
+
+    #[test]
+    fn move_the_charge_with_the_account() {
+        let root = Quota::new(&Config::default());
+        let (mut account, branch) = (MemoryAccount::new(&root), root.open_child(create_node_id(0)));
+        account.set(Category::Frames, MIB);
+        account.set_quota(&branch);
+        assert_eq!([&root, &branch].map(|quota| quota.usage(Resource::Bytes)), [MIB; 2]);
+    }
+}

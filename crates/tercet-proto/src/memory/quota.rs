@@ -1,0 +1,245 @@
+//! Node-wide limits, shared along the tree of gifts.
+//!
+//! A node that connects through a URI has a quota under the root. The recipient of a gift has one under its giver's, so
+//! identities that a peer invents all count against that peer. A branch may hold only a fixed multiple of what is still
+//! free (a dynamic threshold, as in shared-memory switches): the largest one is refused first, and some capacity
+//! remains for the others.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use crate::{Config, Limit, LimitError, NodeId};
+
+/// For each depth below the root, the most that a branch may hold, in halves of the free capacity. Deeper gifts share
+/// their giver's quota.
+const THRESHOLDS: [usize; 3] = [128, 4, 1];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
+    References,
+    Bytes,
+    Sessions,
+}
+
+/// A handle to a branch of the tree. The branch is freed with its last handle.
+#[derive(Clone)]
+pub(crate) struct Quota(Arc<Branch>);
+
+struct Branch {
+    position: Position,
+    /// Includes the branches below.
+    usage: [AtomicUsize; 3],
+    /// The sessions and direct children that hold memory. Concurrent updates can make it negative for a moment.
+    holder_count: AtomicIsize,
+    children: Mutex<BTreeMap<NodeId, Weak<Branch>>>,
+}
+
+enum Position {
+    Root(Box<Root>),
+    Child { parent: Quota, node_id: NodeId, depth: u8 },
+}
+
+struct Root {
+    limits: [(Limit, usize); 3],
+    /// Credit that peers have not used yet.
+    promised_bytes: AtomicUsize,
+}
+
+impl Quota {
+    /// Creates the root of a node's tree.
+    pub fn new(config: &Config) -> Self {
+        let limits = [
+            (Limit::References, config.max_references),
+            (Limit::BufferedBytes, config.max_buffered_bytes),
+            (Limit::Sessions, config.max_sessions),
+        ];
+        Self::create_branch(Position::Root(Box::new(Root { limits, promised_bytes: AtomicUsize::new(0) })))
+    }
+
+    /// Returns the quota of `node_id` for gifts from this quota's holder.
+    pub fn open_child(&self, node_id: NodeId) -> Self {
+        let depth = match self.0.position {
+            Position::Root(_) => 0,
+            Position::Child { node_id: giver, depth, .. } => {
+                if giver == node_id || usize::from(depth) + 1 == THRESHOLDS.len() {
+                    return self.clone();
+                }
+                depth + 1
+            }
+        };
+        let mut children = self.lock_children();
+        let entry = children.entry(node_id).or_default();
+        entry.upgrade().map(Self).unwrap_or_else(|| {
+            let child = Self::create_branch(Position::Child { parent: self.clone(), node_id, depth });
+            *entry = Arc::downgrade(&child.0);
+            child
+        })
+    }
+
+    /// Takes one unit of `resource`. Concurrent calls can exceed the limit by one unit for each other partition.
+    pub fn acquire(&self, resource: Resource) -> Result<Permit, LimitError> {
+        self.check(resource, 1)?;
+        self.update_usage(resource, 0, 1);
+        Ok(Permit { quota: self.clone(), resource })
+    }
+
+    /// Returns what this branch holds, including the branches below.
+    pub fn usage(&self, resource: Resource) -> usize {
+        self.0.usage[resource as usize].load(Relaxed)
+    }
+
+    pub(super) fn maximum(&self, resource: Resource) -> usize {
+        self.find_root().1.limits[resource as usize].1
+    }
+
+    /// Checks that this branch may hold `amount` more.
+    pub(super) fn check(&self, resource: Resource, amount: usize) -> Result<(), LimitError> {
+        let (limit, maximum) = self.find_root().1.limits[resource as usize];
+        limit.check(self.count_unavailable(resource).saturating_add(amount), maximum)
+    }
+
+    /// Returns what the whole node holds, plus what this branch must leave free.
+    pub(super) fn count_unavailable(&self, resource: Resource) -> usize {
+        let headrooms = self.iterate_ancestors().map(|quota| match quota.0.position {
+            Position::Root(_) => 0,
+            Position::Child { depth, .. } => 2 * quota.usage(resource) / THRESHOLDS[usize::from(depth)],
+        });
+        self.find_root().0.usage(resource) + headrooms.fold(0, usize::max)
+    }
+
+    /// Changes an amount that this branch holds from `before` to `after`.
+    pub(super) fn update_usage(&self, resource: Resource, before: usize, after: usize) {
+        for quota in self.iterate_ancestors() {
+            quota.0.usage[resource as usize].fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    pub(super) fn update_promised_bytes(&self, before: usize, after: usize) {
+        self.find_root().1.promised_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+    }
+
+    /// Returns the bytes that the whole node holds or has promised.
+    pub fn count_committed_bytes(&self) -> usize {
+        let (root, Root { promised_bytes, .. }) = self.find_root();
+        root.usage(Resource::Bytes) + promised_bytes.load(Relaxed)
+    }
+
+    /// Records that a session of this quota has started or stopped holding memory.
+    pub(super) fn update_holder_count(&self, is_holding: bool) {
+        // Only a branch's first and last holder change its parent's count.
+        let (change, boundary) = if is_holding { (1, 0) } else { (-1, 1) };
+        for quota in self.iterate_ancestors() {
+            if quota.0.holder_count.fetch_add(change, Relaxed) != boundary {
+                return;
+            }
+        }
+    }
+
+    /// Returns one session's part of `byte_count`, which each branch divides equally among its holders.
+    pub(super) fn divide_fairly(&self, byte_count: usize) -> usize {
+        self.iterate_ancestors()
+            .fold(byte_count, |part, quota| part / quota.0.holder_count.load(Relaxed).max(1) as usize)
+    }
+
+    fn create_branch(position: Position) -> Self {
+        let (usage, holder_count, children) = Default::default();
+        Self(Arc::new(Branch { position, usage, holder_count, children }))
+    }
+
+    /// Starts with this quota and ends with the root.
+    fn iterate_ancestors(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |quota| match &quota.0.position {
+            Position::Root(_) => None,
+            Position::Child { parent, .. } => Some(parent),
+        })
+    }
+
+    fn find_root(&self) -> (&Self, &Root) {
+        match &self.0.position {
+            Position::Root(root) => (self, root),
+            Position::Child { parent, .. } => parent.find_root(),
+        }
+    }
+
+    fn lock_children(&self) -> MutexGuard<'_, BTreeMap<NodeId, Weak<Branch>>> {
+        self.0.children.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Drop for Branch {
+    fn drop(&mut self) {
+        let Position::Child { parent, node_id, .. } = &self.position else { return };
+        let mut siblings = parent.lock_children();
+        // Another partition may already have replaced the entry.
+        if siblings.get(node_id).is_some_and(|entry| entry.strong_count() == 0) {
+            siblings.remove(node_id);
+        }
+    }
+}
+
+/// One reference or session that counts against a quota until it is dropped.
+pub(crate) struct Permit {
+    quota: Quota,
+    resource: Resource,
+}
+
+impl Permit {
+    pub fn quota(&self) -> &Quota {
+        &self.quota
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.quota.update_usage(self.resource, 1, 0);
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub fn create_node_id(index: u16) -> NodeId {
+        NodeId::from_bytes(std::array::from_fn(|offset| index.to_le_bytes()[offset % 2]))
+    }
+
+    #[test]
+    fn admit_other_recipients_after_one_invents_identities() {
+        let root = Quota::new(&Config { max_references: 900, ..Config::default() });
+        let scheduler = root.open_child(create_node_id(0));
+        let hostile_worker = scheduler.open_child(create_node_id(1));
+        let identities = (10..2000).map(|index| hostile_worker.open_child(create_node_id(index)));
+        let permits: Vec<_> = identities.flat_map(|identity| identity.acquire(Resource::References)).collect();
+        assert_eq!(root.usage(Resource::References), 600);
+        assert_eq!(scheduler.open_child(create_node_id(2)).check(Resource::References, 100), Ok(()));
+        drop(permits);
+        assert_eq!(root.usage(Resource::References), 0);
+    }
+
+    #[test]
+    fn bound_the_branches_of_a_long_chain_and_free_them() {
+        let root = Quota::new(&Config::default());
+        let last = (0..100).fold(root.clone(), |giver, index| giver.open_child(create_node_id(index)));
+        assert_eq!(last.iterate_ancestors().count(), 1 + THRESHOLDS.len());
+        drop(last);
+        assert!(root.lock_children().is_empty());
+    }
+
+    #[test]
+    fn keep_exact_counts_when_partitions_share_branches() {
+        let root = Quota::new(&Config::default());
+        let run_partition = || {
+            for index in 0..2000 {
+                let quota = root.open_child(create_node_id(0)).open_child(create_node_id(1 + index % 3));
+                let _permit = quota.acquire(Resource::Sessions).unwrap();
+                quota.update_holder_count(true);
+                quota.update_holder_count(false);
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_partition))));
+        assert_eq!((root.usage(Resource::Sessions), root.0.holder_count.load(Relaxed)), (0, 0));
+        assert!(root.lock_children().is_empty());
+    }
+}

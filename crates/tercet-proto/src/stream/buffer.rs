@@ -1,0 +1,48 @@
+//! The bytes of a stream that have arrived and are not read yet.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::config::KIB;
+
+/// A smaller chunk is copied together with its neighbors, since it could keep a much larger read buffer alive.
+const MIN_SHARED_BYTES: usize = 32 * KIB;
+
+#[derive(Default)]
+pub(super) struct RecvBuffer {
+    chunks: VecDeque<Bytes>,
+    /// Follows `chunks`.
+    tail: Vec<u8>,
+}
+
+impl RecvBuffer {
+    pub fn push(&mut self, bytes: Bytes) {
+        if bytes.len() < MIN_SHARED_BYTES {
+            return self.tail.extend_from_slice(&bytes);
+        }
+        self.freeze_tail();
+        self.chunks.push_back(bytes);
+    }
+
+    /// Removes between 1 and `max_length` bytes.
+    pub fn pop(&mut self, max_length: usize) -> Option<Bytes> {
+        if self.chunks.is_empty() {
+            self.freeze_tail();
+        }
+        match self.chunks.front_mut()? {
+            chunk if chunk.len() > max_length => Some(chunk.split_to(max_length)),
+            _ => self.chunks.pop_front(),
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.tail.len() + self.chunks.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    fn freeze_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.chunks.push_back(std::mem::take(&mut self.tail).into());
+        }
+    }
+}

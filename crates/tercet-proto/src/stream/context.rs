@@ -1,0 +1,124 @@
+//! What a session's streams borrow for one operation.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{StreamFrame, StreamTable};
+use crate::memory::MemoryAccount;
+use crate::transport::{ChannelId, LinkHandle, SessionKey};
+use crate::{Config, LimitError, Time};
+
+/// Credit that stays unused for this long, plus two round trips, is taken back.
+const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
+
+pub(crate) struct StreamContext<'a, 'l> {
+    pub link: &'a mut (dyn StreamLink + 'l),
+    pub account: &'a mut MemoryAccount,
+    pub table: &'a mut StreamTable,
+    pub encode_frame: fn(StreamFrame, &mut Vec<u8>),
+}
+
+impl StreamContext<'_, '_> {
+    pub(super) fn send_frame(&mut self, frame: StreamFrame) {
+        self.link.write_frame(frame, self.encode_frame);
+    }
+
+    /// Returns how many bytes the session's streams of one direction may hold or be promised.
+    pub(super) fn compute_stream_share(&self) -> usize {
+        self.account.compute_stream_share().min(self.link.config().max_buffered_bytes_per_peer)
+    }
+
+    pub(super) fn compute_credit_lifetime(&self) -> Duration {
+        CREDIT_LIFETIME + 2 * self.link.round_trip()
+    }
+}
+
+/// The bytes that a link holds for one channel, or for all but the message channel.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HeldBytes {
+    pub unacknowledged: usize,
+    pub unsent: usize,
+}
+
+/// The part of a link that streams use.
+pub(crate) trait StreamLink {
+    fn key(&self) -> SessionKey;
+    fn now(&self) -> Time;
+    fn config(&self) -> &Config;
+    fn round_trip(&self) -> Duration;
+    fn is_suspect(&self) -> bool;
+    /// Present while the link waits for a connection slot.
+    fn slot_limit(&self) -> Option<LimitError>;
+    fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes;
+    fn count_stream_bytes(&self) -> HeldBytes;
+    fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
+    fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
+    fn open_channel(&mut self, key: ChannelKey);
+    fn close_channel(&mut self, key: ChannelKey);
+}
+
+/// Each direction of a session numbers its own channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ChannelKey {
+    Send(ChannelId),
+    Recv(ChannelId),
+}
+
+impl StreamLink for LinkHandle<'_> {
+    fn key(&self) -> SessionKey {
+        self.key()
+    }
+
+    fn now(&self) -> Time {
+        self.now()
+    }
+
+    fn config(&self) -> &Config {
+        self.config()
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.round_trip()
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.is_suspect()
+    }
+
+    fn slot_limit(&self) -> Option<LimitError> {
+        self.slot_wait_start().map(|_| self.slot_limit_error())
+    }
+
+    fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes {
+        let backlog = self.channel_backlog(channel);
+        HeldBytes { unacknowledged: backlog.unacknowledged, unsent: backlog.unsent }
+    }
+
+    fn count_stream_bytes(&self) -> HeldBytes {
+        let backlog = self.stream_backlog();
+        HeldBytes { unacknowledged: backlog.unacknowledged, unsent: backlog.unsent }
+    }
+
+    fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>)) {
+        self.write_message(|output| encode(frame, output));
+    }
+
+    fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
+        self.write_channel(channel, bytes);
+    }
+
+    fn open_channel(&mut self, key: ChannelKey) {
+        match key {
+            ChannelKey::Send(channel) => self.open_send_channel(channel),
+            ChannelKey::Recv(channel) => self.open_receive_channel(channel),
+        }
+    }
+
+    fn close_channel(&mut self, key: ChannelKey) {
+        match key {
+            ChannelKey::Send(channel) => self.close_send_channel(channel),
+            ChannelKey::Recv(channel) => self.close_receive_channel(channel),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The frames that control streams and large payloads. They travel on the message channel.
+
+use std::time::Duration;
+
+use crate::transport::ChannelId;
+use crate::wire::wire_enum;
+use crate::{LimitError, StreamError};
+
+pub(crate) enum StreamFrame {
+    // From the sender of a channel to its receiver.
+    End {
+        channel: ChannelId,
+        length: u64,
+    },
+    Abort {
+        channel: ChannelId,
+        error: StreamError,
+    },
+    /// The channel's initial credit has ended at `offset`. Sent at most once.
+    Blocked {
+        channel: ChannelId,
+        offset: u64,
+    },
+
+    // From the receiver of a channel to its sender.
+    /// Replaces the channel's limit, also with a lower one.
+    Credit {
+        channel: ChannelId,
+        limit: u64,
+        is_progress: bool,
+    },
+    /// Reading has ended, after the last byte or before it.
+    Stop {
+        channel: ChannelId,
+        error: StreamError,
+    },
+    /// Stops the consecutive channels of a message that is not delivered.
+    Refuse {
+        first_channel: ChannelId,
+        count: u64,
+        error: StreamError,
+    },
+    /// Replaces the number of payload bytes that may be in transfer without `Credit`.
+    PayloadWindow(usize),
+    /// Blocked payloads wait because of this limit.
+    PayloadsQueued(LimitError),
+
+    /// From a caller to the host, for a channel whose call may have ended.
+    SetTimeout {
+        channel: ChannelId,
+        is_upload: bool,
+        timeout: Duration,
+    },
+}
+
+wire_enum!(StreamFrame {
+    32 => End { channel, length },
+    33 => Abort { channel, error },
+    34 => Blocked { channel, offset },
+    35 => Credit { channel, limit, is_progress },
+    36 => Stop { channel, error },
+    37 => Refuse { first_channel, count, error },
+    38 => PayloadWindow(byte_count),
+    39 => PayloadsQueued(error),
+    40 => SetTimeout { channel, is_upload, timeout },
+});

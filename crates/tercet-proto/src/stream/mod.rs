@@ -1,0 +1,85 @@
+//! Byte streams and large payloads, each on a channel of its own.
+//!
+//! A sender may send a small amount without asking, so that a small transfer costs no round trip. Beyond that it needs
+//! the receiver's credit, which follows the reader's rate and the session's share of the node's memory.
+
+#![allow(dead_code, unused_imports, reason = "the RPC layer is moving to this module")]
+
+mod buffer;
+mod context;
+mod frame;
+mod recv;
+mod recv_payload;
+mod send;
+mod send_payload;
+mod session;
+mod table;
+#[cfg(test)]
+mod tests;
+mod timeout;
+mod window;
+
+use std::time::Duration;
+
+pub(crate) use self::context::StreamContext;
+pub(crate) use self::frame::StreamFrame;
+pub(crate) use self::session::Streams;
+pub(crate) use self::table::StreamTable;
+use crate::config::KIB;
+use crate::{LimitError, StreamError, Time};
+
+/// An estimate of the table entries and the task behind one end of a stream.
+pub(crate) const STREAM_OVERHEAD_BYTES: usize = KIB;
+/// What one stream, and what all streams of a session, may send before their first credit.
+const INITIAL_CREDIT_BYTES: usize = 64 * KIB;
+const SESSION_INITIAL_CREDIT_BYTES: usize = 2 * INITIAL_CREDIT_BYTES;
+/// The payload bytes that a session may have in transfer without credit, until its receiver allows more.
+const INITIAL_PAYLOAD_WINDOW_BYTES: usize = 256 * KIB;
+/// The window of a stream that is read but moves almost nothing.
+const MIN_WINDOW_BYTES: usize = 16 * KIB;
+
+slotmap::new_key_type! {
+    /// One end of a byte stream.
+    pub struct StreamId;
+}
+
+/// What a stream or a payload inherits from its call.
+#[derive(Clone, Copy)]
+pub(crate) struct StreamTerms {
+    /// The time without progress after which it fails.
+    pub timeout: Duration,
+    /// Twice the number of the called reference, plus one at the host.
+    pub queue: u64,
+}
+
+impl StreamTerms {
+    fn is_at_host(self) -> bool {
+        self.queue % 2 == 1
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PayloadKind {
+    Arguments,
+    Result,
+}
+
+/// The end of a channel, which returns its `owner`.
+pub(crate) enum StreamEvent<T> {
+    /// An incoming payload is complete.
+    Payload { id: StreamId, owner: T, payload: Vec<u8> },
+    /// After a complete transfer, `error` is [`StreamError::Stopped`].
+    Closed { id: StreamId, owner: T, progress_at: Time, error: StreamError },
+}
+
+/// Why a channel's bytes were not accepted.
+enum DataError {
+    /// No correct peer sends them, so the session ends.
+    Violation(&'static str),
+    /// Only the channel fails.
+    Limit(LimitError),
+}
+
+fn compare_counts(name: &str, counted: usize, actual: usize) -> Result<(), String> {
+    if counted == actual { Ok(()) } else { Err(format!("{name}: counted {counted} bytes, but found {actual}")) }
+}

@@ -1,0 +1,357 @@
+//! The incoming streams of a session: their buffers, and the credit that they grant.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::buffer::RecvBuffer;
+use super::timeout::compute_report_interval;
+use super::window::{Window, WindowInputs};
+use super::{
+    DataError, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES,
+    StreamContext, StreamFrame, StreamId, compare_counts,
+};
+use crate::config::KIB;
+use crate::time::{Timer, TimerSet};
+use crate::transport::ChannelId;
+use crate::{Limit, LimitError, Time};
+
+/// A waiting reader gets at least this much credit, so that unread streams cannot block it.
+const MIN_CREDIT_BYTES: usize = 4 * KIB;
+/// Only reads count as progress, so a reader that pauses for `SLOW_READ_INTERVAL` gets chunks of at most this size.
+const SLOW_CHUNK_BYTES: usize = 16 * KIB;
+const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct RecvStreams {
+    streams: BTreeMap<ChannelId, Box<RecvStream>>,
+    /// Streams that get credit in the next batch.
+    credit_queue: Vec<ChannelId>,
+    timers: TimerSet<ChannelId>,
+    usage: Usage,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    buffered: usize,
+    /// The part of `buffered` that is beyond the streams' limits.
+    uncredited: usize,
+    promised: usize,
+}
+
+/// The offsets satisfy `consumed <= received <= max_limit`.
+struct RecvStream {
+    id: StreamId,
+    buffer: RecvBuffer,
+    consumed: u64,
+    received: u64,
+    /// The limit in the last `Credit` frame.
+    limit: u64,
+    /// The highest limit that the sender has had. It may have used that before it learned of a lower one.
+    max_limit: u64,
+    /// Known once the sender has finished.
+    length: Option<u64>,
+    /// The offset from which the sender needs credit, once it does.
+    initial_end: Option<u64>,
+    /// Present from the first read on.
+    reader: Option<Reader>,
+    report_interval: Duration,
+    is_credit_queued: bool,
+    timer: Timer,
+}
+
+struct Reader {
+    window: Window,
+    read_at: Time,
+    max_chunk_bytes: usize,
+    is_waiting: bool,
+    /// The time of the first read that no `Credit` frame has reported.
+    unreported_since: Option<Time>,
+}
+
+impl RecvStreams {
+    pub fn insert(&mut self, channel: ChannelId, id: StreamId, timeout: Duration) {
+        let stream = RecvStream {
+            id,
+            buffer: RecvBuffer::default(),
+            consumed: 0,
+            received: 0,
+            limit: 0,
+            max_limit: INITIAL_CREDIT_BYTES as u64,
+            length: None,
+            initial_end: None,
+            reader: None,
+            report_interval: compute_report_interval(timeout),
+            is_credit_queued: false,
+            timer: Timer::default(),
+        };
+        self.streams.insert(channel, Box::new(stream));
+    }
+
+    /// Returns the unread bytes if the whole stream has arrived.
+    pub fn remove(&mut self, channel: ChannelId) -> Option<RecvBuffer> {
+        let mut stream = self.streams.remove(&channel)?;
+        self.usage.replace(stream.compute_usage(), Usage::default());
+        self.timers.disarm(&mut stream.timer, channel);
+        (stream.length == Some(stream.received)).then_some(stream.buffer)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.usage.buffered + self.streams.len() * STREAM_OVERHEAD_BYTES
+    }
+
+    pub fn promised_bytes(&self) -> usize {
+        self.usage.promised
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.timers.next_deadline()
+    }
+
+    pub fn set_timeout(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, timeout: Duration) {
+        self.update(context, channel, |stream, _| stream.report_interval = compute_report_interval(timeout));
+    }
+
+    /// Returns the next bytes, or `None` after the last one.
+    pub fn read(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) -> Poll<Option<Bytes>> {
+        self.update(context, channel, RecvStream::read).expect("the application's open handle names a stream")
+    }
+
+    /// Records that the application has used part of a chunk that it read earlier.
+    pub fn record_progress(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) {
+        let now = context.link.now();
+        self.update(context, channel, |stream, _| Some(*stream.reader.as_mut()?.unreported_since.get_or_insert(now)));
+    }
+
+    pub fn handle_data(
+        &mut self,
+        context: &mut StreamContext<'_, '_>,
+        channel: ChannelId,
+        bytes: Bytes,
+    ) -> Result<(), DataError> {
+        let usage = self.usage;
+        let result = self.update(context, channel, |stream, context| {
+            let end = stream.received + bytes.len() as u64;
+            if end > stream.length.unwrap_or(u64::MAX).min(stream.max_limit) {
+                return Err(DataError::Violation("stream data exceeds its credit or length"));
+            }
+            if end > stream.limit && !stream.reader.as_ref().is_some_and(|reader| reader.is_waiting) {
+                usage.admit_uncredited(context, bytes.len()).map_err(DataError::Limit)?;
+            }
+            stream.received = end;
+            stream.buffer.push(bytes);
+            context.table.wake(stream.id);
+            Ok(())
+        });
+        result.unwrap_or(Ok(()))
+    }
+
+    pub fn handle_end(
+        &mut self,
+        context: &mut StreamContext<'_, '_>,
+        channel: ChannelId,
+        length: u64,
+    ) -> Result<(), &'static str> {
+        let result = self.update(context, channel, |stream, context| {
+            if stream.length.is_some() || !(stream.received..=stream.max_limit).contains(&length) {
+                return Err("invalid stream length");
+            }
+            stream.length = Some(length);
+            context.table.wake(stream.id);
+            Ok(())
+        });
+        result.unwrap_or(Ok(()))
+    }
+
+    pub fn handle_blocked(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, offset: u64) {
+        self.update(context, channel, |stream, _| stream.initial_end = Some(offset.min(INITIAL_CREDIT_BYTES as u64)));
+    }
+
+    /// Grants the credit that reads have made due. `path_window` is the size that an earlier stream needed.
+    pub fn send_credit(&mut self, context: &mut StreamContext<'_, '_>, path_window: &mut usize) {
+        for channel in std::mem::take(&mut self.credit_queue) {
+            let (budget, is_alone) = (self.compute_budget(context), self.streams.len() == 1);
+            self.update(context, channel, |stream, context| {
+                stream.is_credit_queued = false;
+                let is_new_bulk = stream.limit == 0 && stream.initial_end == Some(INITIAL_CREDIT_BYTES as u64);
+                let limit =
+                    stream.resize_window(context, &budget, if is_alone && is_new_bulk { *path_window } else { 0 });
+                if let Some(Reader { window, .. }) = &stream.reader {
+                    *path_window = window.enlarged_size().unwrap_or(0);
+                }
+                if limit > stream.limit {
+                    stream.send_limit(context, channel, limit);
+                }
+            });
+        }
+    }
+
+    /// Reports slow progress, and takes back credit that was not used.
+    pub fn handle_timeout(&mut self, context: &mut StreamContext<'_, '_>) {
+        let now = context.link.now();
+        while let Some(channel) = self.timers.pop_expired(now) {
+            let budget = self.compute_budget(context);
+            self.update(context, channel, |stream, context| {
+                stream.timer = Timer::default();
+                let mut limit = stream.limit;
+                if stream.compute_shrink_time(context) <= now || stream.limit == 0 {
+                    let retained_limit = limit.min(stream.received + MIN_WINDOW_BYTES as u64);
+                    limit = stream.resize_window(context, &budget, 0).max(retained_limit);
+                }
+                if limit != stream.limit || stream.compute_report_time() <= now {
+                    stream.send_limit(context, channel, limit);
+                }
+            });
+        }
+    }
+
+    pub fn audit(&self) -> Result<(), String> {
+        let streams = || self.streams.values();
+        compare_counts("buffered", self.usage.buffered, streams().map(|stream| stream.buffer.count_bytes()).sum())?;
+        compare_counts("promised", self.usage.promised, streams().map(|stream| stream.compute_usage().promised).sum())
+    }
+
+    fn compute_budget(&self, context: &StreamContext<'_, '_>) -> Budget {
+        Budget {
+            share: context.compute_stream_share(),
+            committed_bytes: self.usage.buffered + self.usage.promised,
+            stream_count: self.streams.len(),
+        }
+    }
+
+    /// Applies `change` to an open stream, and keeps the totals, the credit queue and the timers consistent.
+    fn update<T>(
+        &mut self,
+        context: &mut StreamContext<'_, '_>,
+        channel: ChannelId,
+        change: impl FnOnce(&mut RecvStream, &mut StreamContext<'_, '_>) -> T,
+    ) -> Option<T> {
+        let stream = self.streams.get_mut(&channel)?;
+        let before = stream.compute_usage();
+        let output = change(stream, context);
+        self.usage.replace(before, stream.compute_usage());
+        if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
+            self.credit_queue.push(channel);
+        }
+        let deadline = stream.compute_report_time().min(stream.compute_shrink_time(context));
+        if deadline < Time::MAX {
+            self.timers.arm(&mut stream.timer, channel, deadline);
+        }
+        Some(output)
+    }
+}
+
+/// The memory that a session's incoming streams divide.
+struct Budget {
+    share: usize,
+    committed_bytes: usize,
+    stream_count: usize,
+}
+
+impl Usage {
+    /// Updates a total after one of its parts changed from `before` to `after`.
+    fn replace(&mut self, before: Self, after: Self) {
+        self.buffered = self.buffered + after.buffered - before.buffered;
+        self.uncredited = self.uncredited + after.uncredited - before.uncredited;
+        self.promised = self.promised + after.promised - before.promised;
+    }
+
+    /// A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
+    fn admit_uncredited(self, context: &StreamContext<'_, '_>, byte_count: usize) -> Result<(), LimitError> {
+        if self.uncredited + byte_count <= SESSION_INITIAL_CREDIT_BYTES {
+            return Ok(());
+        }
+        let maximum = context.link.config().max_buffered_bytes_per_peer;
+        Limit::BufferedBytesPerPeer.check(self.uncredited + byte_count - SESSION_INITIAL_CREDIT_BYTES, maximum)?;
+        context.account.check(byte_count)
+    }
+}
+
+impl RecvStream {
+    fn read(&mut self, context: &mut StreamContext<'_, '_>) -> Poll<Option<Bytes>> {
+        if self.length == Some(self.consumed) {
+            return Poll::Ready(None);
+        }
+        let now = context.link.now();
+        let reader = self.reader.get_or_insert_with(|| Reader {
+            window: Window::new(now),
+            read_at: now,
+            max_chunk_bytes: SLOW_CHUNK_BYTES,
+            is_waiting: false,
+            unreported_since: None,
+        });
+        if now - std::mem::replace(&mut reader.read_at, now) >= SLOW_READ_INTERVAL && !reader.is_waiting {
+            reader.max_chunk_bytes = SLOW_CHUNK_BYTES;
+        }
+        let chunk = self.buffer.pop(reader.max_chunk_bytes);
+        reader.is_waiting = chunk.is_none();
+        reader.window.record_read(chunk.as_ref().map_or(0, Bytes::len));
+        let Some(chunk) = chunk else { return context.table.suspend(self.id) };
+        self.consumed += chunk.len() as u64;
+        reader.max_chunk_bytes = reader.max_chunk_bytes.max(4 * chunk.len());
+        reader.unreported_since.get_or_insert(now);
+        Poll::Ready(Some(chunk))
+    }
+
+    fn compute_usage(&self) -> Usage {
+        let limit = self.length.unwrap_or(u64::MAX).min(self.limit);
+        Usage {
+            buffered: (self.received - self.consumed) as usize,
+            uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
+            promised: limit.saturating_sub(self.received) as usize,
+        }
+    }
+
+    /// A stream that got no window asks again once its reader waits.
+    fn needs_credit(&self) -> bool {
+        let (Some(reader), Some(_), None) = (&self.reader, self.initial_end, self.length) else { return false };
+        match reader.window.size() {
+            Some(0) => reader.is_waiting,
+            size => self.limit.saturating_sub(self.consumed) <= size.unwrap_or(0) as u64 / 2,
+        }
+    }
+
+    fn compute_report_time(&self) -> Time {
+        self.reader
+            .as_ref()
+            .and_then(|reader| reader.unreported_since)
+            .map_or(Time::MAX, |at| at + self.report_interval)
+    }
+
+    fn compute_shrink_time(&self, context: &StreamContext<'_, '_>) -> Time {
+        let reader =
+            self.reader.as_ref().filter(|_| self.length.is_none() && self.compute_usage().promised > MIN_WINDOW_BYTES);
+        reader.map_or(Time::MAX, |reader| reader.window.resized_at() + context.compute_credit_lifetime())
+    }
+
+    /// Returns the limit that the new size allows.
+    fn resize_window(&mut self, context: &StreamContext<'_, '_>, budget: &Budget, min_demand: usize) -> u64 {
+        let Usage { buffered, promised, .. } = self.compute_usage();
+        let Some(reader) = &mut self.reader else { return self.limit };
+        let (now, config) = (context.link.now(), context.link.config());
+        let demand = reader.window.compute_demand(&WindowInputs {
+            now,
+            round_trip: context.link.round_trip(),
+            credit_lifetime: context.compute_credit_lifetime(),
+            sent_bytes: self.received.max(*self.initial_end.get_or_insert(self.received)),
+        });
+        // A stream leaves half of the free budget to the session's other streams.
+        let free_bytes = budget.share.saturating_sub(budget.committed_bytes - buffered - promised);
+        let allowed = (free_bytes / budget.stream_count.min(2)).min(config.max_stream_window_bytes);
+        let size = match demand.max(min_demand).min(allowed) {
+            size @ MIN_WINDOW_BYTES.. => size,
+            _ if !reader.is_waiting => 0,
+            _ => (config.max_buffered_bytes_per_peer / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES),
+        };
+        reader.window.resize(now, size);
+        self.consumed + size as u64
+    }
+
+    fn send_limit(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, limit: u64) {
+        (self.limit, self.max_limit) = (limit, self.max_limit.max(limit));
+        let is_progress = self.reader.as_mut().and_then(|reader| reader.unreported_since.take()).is_some();
+        context.send_frame(StreamFrame::Credit { channel, limit, is_progress });
+    }
+}

@@ -1,0 +1,178 @@
+//! The incoming large payloads of a session.
+//!
+//! A payload gets memory for all of its bytes at once, so partial payloads cannot deadlock. Those beyond the session's
+//! window wait for it in order. The window grows while it is exceeded, so that a series of payloads waits only once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::timeout::compute_report_interval;
+use super::{DataError, INITIAL_PAYLOAD_WINDOW_BYTES, StreamContext, StreamFrame, compare_counts};
+use crate::memory::{Category, RETRY_INTERVAL};
+use crate::transport::ChannelId;
+use crate::{Limit, LimitError, Time};
+
+#[derive(Default)]
+pub(super) struct RecvPayloads {
+    payloads: BTreeMap<ChannelId, RecvPayload>,
+    /// The payloads that wait for credit.
+    blocked: BTreeSet<ChannelId>,
+    /// Why they wait, and when to check again.
+    queue_limit: Option<(LimitError, Time)>,
+    allocated_bytes: usize,
+    /// The part of `allocated_bytes` that came without credit.
+    window_bytes: usize,
+    /// What was added to the initial window.
+    extra_window: usize,
+    window_used_at: Time,
+    window_lifetime: Duration,
+}
+
+struct RecvPayload {
+    length: usize,
+    /// Allocated with the credit, or with the first byte.
+    buffer: Option<Vec<u8>>,
+    uses_window: bool,
+    reported_at: Time,
+}
+
+impl RecvPayloads {
+    pub fn insert(&mut self, channel: ChannelId, length: usize, now: Time) {
+        self.payloads.insert(channel, RecvPayload { length, buffer: None, uses_window: false, reported_at: now });
+        self.window_used_at = now;
+    }
+
+    /// Returns the payload if it is complete.
+    pub fn remove(&mut self, channel: ChannelId) -> Option<Vec<u8>> {
+        let payload = self.payloads.remove(&channel)?;
+        if self.blocked.remove(&channel) && self.blocked.is_empty() {
+            self.queue_limit = None;
+        }
+        self.window_bytes -= if payload.uses_window { payload.length } else { 0 };
+        payload
+            .buffer
+            .inspect(|_| self.allocated_bytes -= payload.length)
+            .filter(|buffer| buffer.len() == payload.length)
+    }
+
+    pub fn contains(&self, channel: ChannelId) -> bool {
+        self.payloads.contains_key(&channel)
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.allocated_bytes
+    }
+
+    pub fn promised_bytes(&self) -> usize {
+        self.extra_window.saturating_sub(self.allocated_bytes)
+    }
+
+    pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {
+        self.queue_limit.filter(|_| self.blocked.contains(&channel)).map(|(limit, _)| limit)
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.compute_window_expiry().into_iter().chain(self.queue_limit.map(|(_, retry_at)| retry_at)).min()
+    }
+
+    pub fn handle_blocked(&mut self, channel: ChannelId) {
+        if self.payloads.get(&channel).is_some_and(|payload| payload.buffer.is_none()) {
+            self.blocked.insert(channel);
+        }
+    }
+
+    /// Returns whether the payload is complete.
+    pub fn handle_data(
+        &mut self,
+        context: &mut StreamContext<'_, '_>,
+        channel: ChannelId,
+        bytes: &[u8],
+        timeout: Duration,
+    ) -> Result<bool, DataError> {
+        let Some(RecvPayload { length, buffer: Some(buffer), reported_at, .. }) = self.payloads.get_mut(&channel)
+        else {
+            self.admit_uncredited(context, channel)?;
+            return self.handle_data(context, channel, bytes, timeout);
+        };
+        let (now, length) = (context.link.now(), *length);
+        if buffer.len() + bytes.len() > length {
+            return Err(DataError::Violation("payload data exceeds its length"));
+        }
+        buffer.extend_from_slice(bytes);
+        if buffer.len() < length && now - *reported_at >= compute_report_interval(timeout) {
+            *reported_at = now;
+            context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });
+        }
+        Ok(buffer.len() == length)
+    }
+
+    /// Grants credit to the first blocked payload if there is memory for it, and returns its channel.
+    pub fn grant_next(&mut self, context: &mut StreamContext<'_, '_>) -> Option<ChannelId> {
+        let (now, channel) = (context.link.now(), *self.blocked.first()?);
+        let length = self.payloads[&channel].length;
+        let maximum = context.link.config().max_buffered_bytes_per_peer;
+        let admission = match self.allocated_bytes {
+            0 => Ok(()),
+            allocated_bytes => Limit::BufferedBytesPerPeer.check(allocated_bytes + length, maximum),
+        };
+        if let Err(limit) = admission.and_then(|()| context.account.check(length)) {
+            if self.queue_limit.replace((limit, now + RETRY_INTERVAL)).is_none() {
+                context.send_frame(StreamFrame::PayloadsQueued(limit));
+            }
+            return None;
+        }
+        self.queue_limit = None;
+        self.blocked.remove(&channel);
+        self.allocate(context, channel, false);
+        context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });
+        let window = (2 * self.allocated_bytes).min(context.compute_stream_share());
+        if window > INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window {
+            (self.window_used_at, self.window_lifetime) = (now, context.compute_credit_lifetime());
+            self.send_window(context, window);
+        }
+        Some(channel)
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut StreamContext<'_, '_>) {
+        if self.compute_window_expiry().is_some_and(|expiry| expiry <= context.link.now()) {
+            self.send_window(context, INITIAL_PAYLOAD_WINDOW_BYTES);
+        }
+    }
+
+    pub fn audit(&self) -> Result<(), String> {
+        let buffers = self.payloads.values().filter_map(|payload| payload.buffer.as_ref());
+        compare_counts("incoming payloads", self.allocated_bytes, buffers.map(Vec::capacity).sum())
+    }
+
+    fn admit_uncredited(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) -> Result<(), DataError> {
+        if self.blocked.contains(&channel) {
+            return Err(DataError::Violation("payload data precedes its credit"));
+        }
+        let length = self.payloads[&channel].length;
+        // A correct sender exceeds the window only with bytes that crossed a smaller one, so those need memory.
+        if self.window_bytes + length > INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window {
+            let maximum = context.link.config().max_buffered_bytes_per_peer;
+            let admission = Limit::BufferedBytesPerPeer.check(self.window_bytes + length, maximum);
+            admission.and_then(|()| context.account.check(length)).map_err(DataError::Limit)?;
+        }
+        self.allocate(context, channel, true);
+        Ok(())
+    }
+
+    fn compute_window_expiry(&self) -> Option<Time> {
+        (self.extra_window > 0).then(|| self.window_used_at + self.window_lifetime)
+    }
+
+    fn send_window(&mut self, context: &mut StreamContext<'_, '_>, byte_count: usize) {
+        self.extra_window = byte_count - INITIAL_PAYLOAD_WINDOW_BYTES;
+        context.send_frame(StreamFrame::PayloadWindow(byte_count));
+    }
+
+    fn allocate(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, uses_window: bool) {
+        let Some(payload) = self.payloads.get_mut(&channel) else { return };
+        (payload.buffer, payload.uses_window) = (Some(Vec::with_capacity(payload.length)), uses_window);
+        self.allocated_bytes += payload.length;
+        self.window_bytes += if uses_window { payload.length } else { 0 };
+        context.account.add(Category::RecvStreams, payload.length);
+    }
+}

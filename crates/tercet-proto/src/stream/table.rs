@@ -1,0 +1,185 @@
+//! The application's handles to streams. A handle exists before its stream has a session, and outlives that session.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use bytes::Bytes;
+use slotmap::SlotMap;
+
+use super::StreamId;
+use super::buffer::RecvBuffer;
+use super::context::ChannelKey;
+use crate::StreamError;
+use crate::error::truncate_text;
+use crate::transport::SessionKey;
+
+/// The operations that [`Streams`](super::Streams) also has are for streams without a session.
+#[derive(Default)]
+pub(crate) struct StreamTable {
+    handles: SlotMap<StreamId, Handle>,
+    ready: VecDeque<StreamId>,
+}
+
+struct Handle {
+    state: State,
+    application: Application,
+}
+
+enum State {
+    /// An outgoing stream, which is attached once it is part of a message that waits to be sent.
+    Unsent {
+        is_attached: bool,
+        is_finished: bool,
+    },
+    Open(SessionKey, ChannelKey),
+    /// An incoming stream whose bytes have all arrived.
+    Complete(RecvBuffer),
+    Failed(StreamError),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Application {
+    Active,
+    /// It got `Pending` and needs an event.
+    Waiting,
+    /// It has closed the handle, or the handle is a payload's.
+    Absent,
+}
+
+impl StreamTable {
+    /// Creates the sending end of a stream, to be put into one message.
+    pub fn create(&mut self) -> StreamId {
+        let state = State::Unsent { is_attached: false, is_finished: false };
+        self.handles.insert(Handle { state, application: Application::Active })
+    }
+
+    pub fn attach(&mut self, id: StreamId) {
+        if let Some(Handle { state: State::Unsent { is_attached, .. }, .. }) = self.handles.get_mut(id) {
+            *is_attached = true;
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.handles.len()
+    }
+
+    pub fn find_session(&self, id: StreamId) -> Option<SessionKey> {
+        self.find_channel(id).map(|(session, _)| session)
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Returns a stream that has data or capacity, has ended, or has failed.
+    pub fn pop_ready(&mut self) -> Option<StreamId> {
+        self.ready.pop_front()
+    }
+
+    pub fn read(&mut self, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
+        Poll::Ready(match &mut self.handles[id].state {
+            State::Complete(buffer) => Ok(buffer.pop(usize::MAX)),
+            State::Failed(error) => Err(error.clone()),
+            State::Unsent { .. } | State::Open(..) => Err(StreamError::Stopped),
+        })
+    }
+
+    pub fn poll_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {
+        match &self.handles[id].state {
+            State::Failed(error) => Poll::Ready(Err(error.clone())),
+            _ => self.suspend(id),
+        }
+    }
+
+    pub fn write(&mut self, id: StreamId, chunk: &mut Bytes) -> Poll<Result<(), StreamError>> {
+        if chunk.is_empty() { Poll::Ready(Ok(())) } else { self.poll_capacity(id).map_ok(drop) }
+    }
+
+    pub fn finish(&mut self, id: StreamId, result: Result<(), String>) {
+        match (result, &mut self.handles[id].state) {
+            (Err(cause), _) => self.fail(id, create_abort_error(cause)),
+            (Ok(()), State::Unsent { is_finished, .. }) => *is_finished = true,
+            (Ok(()), _) => {}
+        }
+    }
+
+    pub fn close(&mut self, id: StreamId) {
+        match self.handles.get(id).map(|handle| &handle.state) {
+            Some(State::Unsent { is_attached: true, is_finished: true } | State::Open(..)) => {
+                self.handles[id].application = Application::Absent;
+            }
+            _ => drop(self.handles.remove(id)),
+        }
+    }
+
+    pub fn fail(&mut self, id: StreamId, error: StreamError) {
+        if let Some(Handle { state: State::Unsent { .. }, .. }) = self.handles.get(id) {
+            self.end(id, Err(error));
+        }
+    }
+
+    pub fn fail_unsent(&mut self, error: &StreamError) {
+        for id in self.handles.keys().collect::<Vec<_>>() {
+            self.fail(id, error.clone());
+        }
+    }
+
+    pub(super) fn find_channel(&self, id: StreamId) -> Option<(SessionKey, ChannelKey)> {
+        match self.handles.get(id)?.state {
+            State::Open(session, key) => Some((session, key)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn insert_open(&mut self, session: SessionKey, key: ChannelKey) -> StreamId {
+        self.handles.insert(Handle { state: State::Open(session, key), application: Application::Active })
+    }
+
+    /// Gives an outgoing stream its channel. Returns whether the stream is already finished, and so empty.
+    pub(super) fn open(&mut self, id: StreamId, session: SessionKey, key: ChannelKey) -> Result<bool, StreamError> {
+        match self.handles.get(id).map(|handle| &handle.state) {
+            Some(&State::Unsent { is_finished, .. }) => {
+                self.handles[id].state = State::Open(session, key);
+                self.wake(id);
+                Ok(is_finished)
+            }
+            Some(State::Failed(error)) => Err(error.clone()),
+            _ => Err(create_abort_error("it failed before its message was sent")),
+        }
+    }
+
+    /// Leaves the application the rest of a complete stream, or an error.
+    pub(super) fn end(&mut self, id: StreamId, result: Result<RecvBuffer, StreamError>) {
+        let handle = &mut self.handles[id];
+        if handle.application == Application::Absent {
+            self.handles.remove(id);
+            return;
+        }
+        // A writer that waits for its source has not got `Pending`, but must learn of a failure.
+        if result.is_err() {
+            handle.application = Application::Waiting;
+        }
+        handle.state = result.map_or_else(State::Failed, State::Complete);
+        self.wake(id);
+    }
+
+    pub(super) fn suspend<T>(&mut self, id: StreamId) -> Poll<T> {
+        self.handles[id].application = Application::Waiting;
+        Poll::Pending
+    }
+
+    /// Returns whether the application was waiting.
+    pub(super) fn wake(&mut self, id: StreamId) -> bool {
+        let application = &mut self.handles[id].application;
+        let is_waiting = *application == Application::Waiting;
+        if is_waiting {
+            *application = Application::Active;
+            self.ready.push_back(id);
+        }
+        is_waiting
+    }
+}
+
+pub(super) fn create_abort_error(cause: impl Into<String>) -> StreamError {
+    StreamError::Aborted(truncate_text(cause.into()))
+}

@@ -1,0 +1,184 @@
+//! Credit, memory and timeouts of streams and payloads.
+
+mod support;
+
+use std::task::Poll::{Pending, Ready};
+
+use self::support::{Pair, TIMEOUT};
+use super::*;
+use crate::config::MIB;
+use crate::memory::{Category, MemoryAccount};
+use crate::transport::ChannelId;
+use crate::{Config, Limit, QueueTimeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn deliver_a_small_stream_without_a_round_trip_and_free_everything() {
+    let mut pair = Pair::new(&Config::default());
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    assert_eq!(pair.sender.write(writer, 10_000), 10_000);
+    pair.sender.apply(|streams, context| {
+        streams.finish(context, writer, Ok(()));
+        streams.close(context, writer);
+    });
+    pair.sender.deliver_to(&mut pair.receiver);
+    assert_eq!([(); 3].map(|()| pair.receiver.read(reader)), [10_000, 0, 0].map(|length| Ready(Ok(length))));
+    pair.receiver.table.close(reader);
+    pair.exchange_frames();
+    for side in [pair.sender, pair.receiver] {
+        assert_eq!((side.table.len(), side.account.total(), side.streams.next_deadline()), (0, 0, None));
+    }
+}
+
+#[test]
+fn reserve_almost_nothing_for_a_slow_stream() {
+    let mut pair = Pair::new(&Config::default());
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    for _ in 0..2000 {
+        assert_eq!(pair.sender.write(writer, 100), 100);
+        pair.advance_time(SECOND);
+        assert_eq!([(); 2].map(|()| pair.receiver.read(reader)), [Ready(Ok(100)), Pending]);
+        assert!(pair.receiver.quota.count_committed_bytes() <= MIN_WINDOW_BYTES);
+    }
+}
+
+#[test]
+fn grow_a_window_with_use_and_take_it_back_when_unused() {
+    let mut pair = Pair::new(&Config::default());
+    let stream = pair.open_stream(TIMEOUT);
+    for _ in 0..2 {
+        assert!(pair.transfer_bytes(stream, 20) > 8 * MIB);
+        assert!(pair.receiver.quota.count_committed_bytes() >= MIB);
+        pair.advance_time(5 * SECOND);
+        assert!(pair.receiver.quota.count_committed_bytes() <= MIN_WINDOW_BYTES);
+    }
+    assert_eq!(pair.sender.write(stream.0, MIB), MIN_WINDOW_BYTES);
+}
+
+#[test]
+fn hold_no_buffers_for_unread_streams_and_let_any_of_them_be_read() {
+    const STREAM_COUNT: usize = 2000;
+    let mut pair = Pair::new(&Config::default());
+    let streams: Vec<_> = (0..STREAM_COUNT).map(|_| pair.open_stream(TIMEOUT)).collect();
+    let written_bytes: usize = streams.iter().map(|&(writer, _)| pair.sender.write(writer, MIB)).sum();
+    pair.exchange_frames();
+    assert!(written_bytes <= SESSION_INITIAL_CREDIT_BYTES);
+    assert_eq!(pair.receiver.account.total(), written_bytes + STREAM_COUNT * STREAM_OVERHEAD_BYTES);
+    assert!(pair.transfer_bytes(streams[STREAM_COUNT - 1], 10) > 2 * MIB);
+}
+
+#[test]
+fn bound_the_buffers_of_abandoned_streams_without_blocking_a_reader() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: 4 * MIB, ..Config::default() });
+    for _ in 0..100 {
+        let stream = pair.open_stream(TIMEOUT);
+        assert!(pair.transfer_bytes(stream, 3) > 0);
+        while pair.sender.write(stream.0, MIB) > 0 {
+            pair.exchange_frames();
+        }
+    }
+    assert!(pair.receiver.account.total() <= 6 * MIB, "total = {}", pair.receiver.account.total());
+}
+
+#[test]
+fn never_time_out_a_reader_of_1_kb_per_second() {
+    let mut pair = Pair::new(&Config::default());
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    for _ in 0..300 {
+        pair.sender.write(writer, MIB);
+        pair.exchange_frames();
+        if let Ready(length) = pair.receiver.read(reader) {
+            pair.advance_time(Duration::from_millis(length.unwrap() as u64));
+        }
+    }
+    assert!(pair.sender.link.now > Time::ZERO + 3000 * SECOND && pair.sender.errors.is_empty());
+}
+
+#[test]
+fn time_out_a_quiet_stream_unless_it_has_no_timeout() {
+    let mut pair = Pair::new(&Config::default());
+    let readers = [TIMEOUT, Duration::MAX].map(|timeout| pair.open_stream(timeout).1);
+    pair.advance_time(TIMEOUT - SECOND);
+    assert_eq!(readers.map(|reader| pair.receiver.read(reader)), [Pending, Pending]);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.read(readers[0]), Ready(Err(StreamError::Timeout { timeout: TIMEOUT })));
+    pair.advance_time(Duration::from_hours(1000));
+    assert_eq!(pair.receiver.read(readers[1]), Pending);
+}
+
+#[test]
+fn suspend_the_timeout_behind_a_progressing_stream_up_to_the_bound() {
+    let timeout = 200 * SECOND;
+    let mut pair = Pair::new(&Config { stream_queue_timeout: timeout, ..Config::default() });
+    let [first, _queued] = [(); 2].map(|()| pair.open_stream(TIMEOUT));
+    for _ in 0..20 {
+        assert_eq!(pair.sender.errors, []);
+        pair.transfer_bytes(first, 2);
+        pair.advance_time(10 * SECOND);
+    }
+    assert_eq!(pair.sender.errors, [StreamError::Queued(QueueTimeout { timeout, limit: None })]);
+}
+
+#[test]
+fn suspend_the_timeout_during_a_wait_for_a_slot_and_then_name_the_limit() {
+    let (timeout, limit) = (200 * SECOND, Limit::Connections.check(2, 1).err());
+    let mut pair = Pair::new(&Config { stream_queue_timeout: timeout, ..Config::default() });
+    (pair.sender.link.slot_limit, pair.receiver.link.slot_limit) = (limit, limit);
+    pair.open_stream(TIMEOUT);
+    pair.advance_time(timeout - SECOND);
+    assert_eq!(pair.sender.errors, []);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.sender.errors, [StreamError::Queued(QueueTimeout { timeout, limit })]);
+}
+
+#[test]
+fn let_only_the_first_of_a_series_of_payloads_wait_for_credit() {
+    let mut pair = Pair::new(&Config::default());
+    for (length, expected_count) in [(100 * KIB, 1), (MIB, 1), (MIB, 3)] {
+        pair.send_result(length);
+        pair.sender.deliver_to(&mut pair.receiver);
+        assert_eq!(pair.receiver.payload_lengths.len(), expected_count);
+        pair.exchange_frames();
+    }
+    pair.advance_time(3 * SECOND);
+    assert_eq!(pair.receiver.quota.count_committed_bytes(), 0);
+}
+
+#[test]
+fn let_payloads_wait_for_memory_beyond_their_timeout() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    let mut other_account = MemoryAccount::new(&pair.receiver.quota);
+    other_account.set(Category::IncomingCalls, 7 * MIB);
+    (0..20).for_each(|_| pair.send_result(MIB));
+    pair.advance_time(3 * TIMEOUT);
+    assert_eq!(pair.receiver.account.total(), 0);
+    drop(other_account);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.payload_lengths, [MIB; 20]);
+}
+
+#[test]
+fn abort_only_the_results_beyond_the_limit_of_a_suspect_peer() {
+    let mut pair = Pair::new(&Config::default());
+    (0..100).for_each(|_| pair.send_result(MIB));
+    pair.sender.link.is_suspect = true;
+    pair.sender.apply(Streams::advance);
+    assert_eq!(pair.sender.account.total(), 32 * MIB);
+    pair.exchange_frames();
+    assert_eq!((pair.receiver.payload_lengths.len(), pair.receiver.errors.len()), (32, 68));
+    assert!(pair.receiver.errors[0].to_string().contains("max_buffered_bytes_per_peer"));
+}
+
+#[test]
+fn reject_data_beyond_any_credit_and_bound_data_beyond_the_initial_credit() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() });
+    for index in 1..100 {
+        pair.open_stream(TIMEOUT);
+        let bytes = vec![0; INITIAL_CREDIT_BYTES].into();
+        pair.receiver.apply(|streams, context| streams.handle_data(context, ChannelId(index), bytes)).unwrap();
+    }
+    pair.exchange_frames();
+    assert!(pair.receiver.account.total() < MIB + 256 * KIB);
+    assert!(pair.receiver.apply(|streams, context| streams.handle_data(context, ChannelId(1), "x".into())).is_err());
+}

@@ -1,0 +1,132 @@
+//! The progress timeouts of a session's channels.
+//!
+//! A channel that is queued cannot progress, so its timeout is suspended for up to `stream_queue_timeout`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::StreamTerms;
+use super::context::{ChannelKey, StreamLink};
+use crate::time::{Timer, TimerSet};
+use crate::{LimitError, QueueTimeout, StreamError, Time};
+
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Returns how often a slow receiver reports progress, which the sender cannot see otherwise.
+pub(super) fn compute_report_interval(timeout: Duration) -> Duration {
+    (timeout / 8).min(MAX_REPORT_INTERVAL)
+}
+
+#[derive(Default)]
+pub(super) struct ProgressTimeouts {
+    channels: BTreeMap<ChannelKey, Channel>,
+    /// By [`StreamTerms::queue`].
+    queues: BTreeMap<u64, Queue>,
+    timers: TimerSet<ChannelKey>,
+    /// The last time at which the link waited for a connection slot; `Time::MAX` while it does.
+    slot_wait_end: Time,
+}
+
+struct Channel {
+    terms: StreamTerms,
+    progress_at: Time,
+    /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
+    is_started: bool,
+    timer: Timer,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The last progress of a started channel.
+    progress_at: Time,
+    channel_count: usize,
+}
+
+impl ProgressTimeouts {
+    pub fn insert(&mut self, key: ChannelKey, terms: StreamTerms, now: Time) {
+        let mut timer = Timer::default();
+        self.timers.arm(&mut timer, key, now + terms.timeout);
+        self.queues.entry(terms.queue).or_default().channel_count += 1;
+        self.channels.insert(key, Channel { terms, progress_at: now, is_started: false, timer });
+    }
+
+    /// Returns the time from which the channel's timeout was running.
+    pub fn remove(&mut self, key: ChannelKey) -> Option<Time> {
+        let progress_at = self.progress_at(key);
+        let mut channel = self.channels.remove(&key)?;
+        self.timers.disarm(&mut channel.timer, key);
+        let queue = self.queues.get_mut(&channel.terms.queue)?;
+        queue.channel_count -= 1;
+        if queue.channel_count == 0 {
+            self.queues.remove(&channel.terms.queue);
+        }
+        progress_at
+    }
+
+    pub fn terms(&self, key: ChannelKey) -> Option<StreamTerms> {
+        Some(self.channels.get(&key)?.terms)
+    }
+
+    /// Returns the last progress of the channel, or of the channels behind which it is queued.
+    pub fn progress_at(&self, key: ChannelKey) -> Option<Time> {
+        let Channel { terms, progress_at, is_started, .. } = *self.channels.get(&key)?;
+        Some(if is_started { progress_at } else { progress_at.max(self.queues[&terms.queue].progress_at) })
+    }
+
+    pub fn set_timeout(&mut self, key: ChannelKey, timeout: Duration) {
+        let Some(channel) = self.channels.get_mut(&key) else { return };
+        channel.terms.timeout = timeout;
+        self.timers.arm(&mut channel.timer, key, channel.progress_at + timeout);
+    }
+
+    /// Records that the receiver reads the channel.
+    pub fn record_start(&mut self, key: ChannelKey) {
+        if let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.is_started) {
+            channel.is_started = true;
+            channel.progress_at = channel.progress_at.max(self.queues[&channel.terms.queue].progress_at);
+        }
+    }
+
+    pub fn record_progress(&mut self, key: ChannelKey, now: Time) {
+        let Some(channel) = self.channels.get_mut(&key) else { return };
+        channel.progress_at = now;
+        if channel.is_started {
+            self.queues.entry(channel.terms.queue).and_modify(|queue| queue.progress_at = now);
+        }
+    }
+
+    pub fn observe_link(&mut self, link: &dyn StreamLink) {
+        let is_waiting = link.slot_limit().is_some() && !link.is_suspect();
+        self.slot_wait_end = if is_waiting { Time::MAX } else { self.slot_wait_end.min(link.now()) };
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.timers.next_deadline().filter(|&deadline| deadline < Time::MAX)
+    }
+
+    /// Returns a channel that has timed out. `find_memory_limit` tells whether a channel waits for memory.
+    pub fn pop_expired(
+        &mut self,
+        link: &dyn StreamLink,
+        find_memory_limit: impl Fn(ChannelKey) -> Option<LimitError>,
+    ) -> Option<(ChannelKey, StreamError)> {
+        let (now, queue_timeout) = (link.now(), link.config().stream_queue_timeout);
+        loop {
+            let key = self.timers.pop_expired(now)?;
+            let limit = find_memory_limit(key).or_else(|| link.slot_limit()).filter(|_| !link.is_suspect());
+            let resumed_at =
+                if limit.is_some() { now } else { self.progress_at(key)?.max(self.slot_wait_end.min(now)) };
+            let channel = self.channels.get_mut(&key)?;
+            self.timers.disarm(&mut channel.timer, key);
+            let timeout = channel.terms.timeout;
+            let (deadline, queue_deadline) = (resumed_at + timeout, channel.progress_at + queue_timeout.max(timeout));
+            if deadline <= now {
+                return Some((key, StreamError::Timeout { timeout }));
+            }
+            if queue_deadline <= now {
+                return Some((key, StreamError::Queued(QueueTimeout { timeout: queue_timeout, limit })));
+            }
+            self.timers.arm(&mut channel.timer, key, deadline.min(queue_deadline));
+        }
+    }
+}
