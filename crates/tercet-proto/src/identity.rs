@@ -27,12 +27,6 @@ impl NodeId {
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
-
-    /// Returns the partition of another node that holds its sessions with this one.
-    #[allow(dead_code)]
-    pub(crate) fn partition(&self, partition_count: usize) -> usize {
-        usize::from(self.0[0]) % partition_count
-    }
 }
 
 impl fmt::Display for NodeId {

@@ -37,6 +37,14 @@ impl Entropy {
         bytes
     }
 
+    /// Creates an independent source of the same kind.
+    pub(crate) fn split(&mut self) -> Self {
+        match self.0 {
+            Source::System => Self::system(),
+            Source::Seeded(_) => Self::from_seed(self.generate_bytes()),
+        }
+    }
+
     /// Creates a fast generator for values that protect no data, such as jitter.
     pub(crate) fn create_rng(&mut self) -> StdRng {
         StdRng::from_seed(self.generate_bytes())

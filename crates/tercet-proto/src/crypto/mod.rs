@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 pub use self::entropy::Entropy;
 
 pub(crate) const TAG_BYTES: usize = 16;
+/// More than the stack of any step of a handshake.
+const ERASED_STACK_BYTES: usize = if cfg!(debug_assertions) { 48 << 10 } else { 12 << 10 };
 
 pub(crate) type Secret = [u8; 32];
 pub(crate) type Tag = [u8; TAG_BYTES];
@@ -22,6 +24,17 @@ pub(crate) type BoxedSecret = Box<Zeroizing<Secret>>;
 
 pub(crate) fn box_secret(secret: &Secret) -> BoxedSecret {
     Box::new(Zeroizing::new(*secret))
+}
+
+/// Runs `operation`, and then overwrites the copies of secrets that it left on the stack.
+pub(crate) fn run_and_erase_stack<T>(operation: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn run_in_new_frame<T>(operation: impl FnOnce() -> T) -> T {
+        operation()
+    }
+    let result = run_in_new_frame(operation);
+    zeroize::zeroize_stack::<ERASED_STACK_BYTES>();
+    result
 }
 
 /// The protocol's one pseudorandom function, for key derivation and MACs. `label` separates the uses.

@@ -1,0 +1,134 @@
+//! The bounded, fair queue of first messages that wait for public-key work.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::{NodeId, Time};
+
+/// Distinct first messages that one node may have queued in one class.
+pub(super) const MAX_QUEUED_PER_INITIATOR: usize = 4;
+/// Invalid credentials get an authenticated refusal at most this often, about 5% of a core.
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(2);
+const REFUSAL_BURST: u32 = 32;
+/// A conservative estimate of one handshake, for computing retry delays.
+const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+
+/// Serves classes round-robin, and items with an invalid credential last.
+pub(super) struct Admission<T> {
+    capacity: usize,
+    classes: BTreeMap<u64, VecDeque<(NodeId, T)>>,
+    last_served_class: u64,
+    queued_count: usize,
+    counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
+    refusals: VecDeque<T>,
+    /// When the refusal budget is full again.
+    refusal_budget_full_at: Time,
+}
+
+impl<T> Admission<T> {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            classes: BTreeMap::new(),
+            last_served_class: 0,
+            queued_count: 0,
+            counts_by_initiator: BTreeMap::new(),
+            refusals: VecDeque::new(),
+            refusal_budget_full_at: Time::ZERO,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.queued_count + self.refusals.len()
+    }
+
+    pub fn estimate_delay(&self) -> Duration {
+        HANDSHAKE_COST.saturating_mul(self.queued_count as u32)
+    }
+
+    /// Returns the item that was dropped: `item` itself, or the newest one of the longest class of a full queue.
+    pub fn push(&mut self, class: u64, initiator: NodeId, item: T) -> Option<T> {
+        if self.counts_by_initiator.get(&(class, initiator)) == Some(&MAX_QUEUED_PER_INITIATOR) {
+            return Some(item);
+        }
+        let mut dropped = None;
+        if self.queued_count >= self.capacity {
+            let own_length = self.classes.get(&class).map_or(0, VecDeque::len);
+            dropped = match self.classes.iter().max_by_key(|(_, queue)| queue.len()) {
+                Some((&longest, queue)) if queue.len() > own_length + 1 => self.remove(longest, VecDeque::pop_back),
+                _ => return Some(item),
+            };
+        }
+        *self.counts_by_initiator.entry((class, initiator)).or_default() += 1;
+        self.queued_count += 1;
+        self.classes.entry(class).or_default().push_back((initiator, item));
+        dropped
+    }
+
+    /// Queues an item with an invalid credential, or returns it if the budget is used up.
+    pub fn push_refusal(&mut self, now: Time, item: T) -> Option<T> {
+        if self.refusal_budget_full_at - now >= REFUSAL_INTERVAL * REFUSAL_BURST
+            || self.refusals.len() >= REFUSAL_BURST as usize
+        {
+            return Some(item);
+        }
+        self.refusal_budget_full_at = self.refusal_budget_full_at.max(now) + REFUSAL_INTERVAL;
+        self.refusals.push_back(item);
+        None
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
+        let Some((&class, _)) = later_classes.chain(&self.classes).next() else { return self.refusals.pop_front() };
+        self.last_served_class = class;
+        self.remove(class, VecDeque::pop_front)
+    }
+
+    fn remove(&mut self, class: u64, pop: impl FnOnce(&mut VecDeque<(NodeId, T)>) -> Option<(NodeId, T)>) -> Option<T> {
+        let queue = self.classes.get_mut(&class)?;
+        let (initiator, item) = pop(queue)?;
+        if queue.is_empty() {
+            self.classes.remove(&class);
+        }
+        self.queued_count -= 1;
+        if let Some(count @ 2..) = self.counts_by_initiator.remove(&(class, initiator)) {
+            self.counts_by_initiator.insert((class, initiator), count - 1);
+        }
+        debug_assert_eq!(self.queued_count == 0, self.classes.is_empty() && self.counts_by_initiator.is_empty());
+        Some(item)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the item, which is its class, was queued.
+    fn push_item(admission: &mut Admission<u64>, class: u64, index: u8) -> bool {
+        admission.push(class, NodeId::from_bytes([index; 32]), class) != Some(class)
+    }
+
+    #[test]
+    fn serve_another_class_while_one_fills_the_queue() {
+        let mut admission = Admission::new(10);
+        assert_eq!((0..100).filter(|&index| push_item(&mut admission, 1, index)).count(), 10);
+        assert!(push_item(&mut admission, 2, 200));
+        assert_eq!(admission.len(), 10);
+        assert_eq!([(); 3].map(|()| admission.pop().unwrap()), [1, 2, 1]);
+    }
+
+    #[test]
+    fn limit_the_items_of_one_initiator() {
+        let mut admission = Admission::new(10);
+        assert_eq!((0..100).filter(|_| push_item(&mut admission, 1, 1)).count(), MAX_QUEUED_PER_INITIATOR);
+    }
+
+    #[test]
+    fn limit_refusals_and_serve_them_last() {
+        let mut admission = Admission::new(10);
+        let queued_count = (0..100).filter(|_| admission.push_refusal(Time::ZERO, 0).is_none()).count();
+        assert_eq!(queued_count, REFUSAL_BURST as usize);
+        assert!(push_item(&mut admission, 1, 200));
+        assert_eq!(admission.pop(), Some(1));
+    }
+}

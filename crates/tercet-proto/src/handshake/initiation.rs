@@ -1,0 +1,134 @@
+//! The initiator's two jobs: sealing the first message, and opening the response.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::PeerFilter;
+use super::context::LocalNode;
+use super::ephemeral::EphemeralKey;
+use super::noise::{Ephemeral, Mode, Noise, SessionSecrets};
+use super::packet::{Credential, FirstMessage, Header};
+use super::parameters::Answer;
+use super::tickets::Ticket;
+use crate::crypto::KeyPair;
+use crate::transport::Source;
+use crate::wire::{Malformed, Wire};
+use crate::{NodeId, SessionId, Time};
+
+pub(super) struct InitiationJob {
+    pub node: Arc<LocalNode>,
+    pub filter: Option<PeerFilter>,
+    pub id: SessionId,
+    pub host: NodeId,
+    pub credential: Arc<Credential>,
+    pub keys: InitiationKeys,
+    pub payload: Bytes,
+    pub destinations: Vec<SocketAddr>,
+}
+
+pub(super) enum InitiationKeys {
+    Full(EphemeralKey),
+    Resumed { ticket: Ticket, nonce: Ephemeral },
+}
+
+pub(super) struct SealedMessage {
+    pub packet: Bytes,
+    pub exchange: Arc<Exchange>,
+    pub destinations: Vec<SocketAddr>,
+    /// The bytes that the driver has taken to send by itself.
+    pub taken_byte_count: usize,
+}
+
+pub(super) enum SealError {
+    PeerNotAllowed,
+    /// The host's node ID is a low-order point.
+    InvalidKey,
+}
+
+impl InitiationJob {
+    /// Whether the job runs neither public-key operations nor the application's code.
+    pub fn can_run_inline(&self) -> bool {
+        self.filter.is_none() && matches!(self.keys, InitiationKeys::Resumed { .. })
+    }
+
+    pub fn run(self) -> Result<SealedMessage, SealError> {
+        let Self { node, filter, id, host, credential, keys, payload, destinations } = self;
+        if filter.is_some_and(|filter| !filter.allows(host)) {
+            return Err(SealError::PeerNotAllowed);
+        }
+        let nodes = [node.key.id(), host];
+        let ((packet, noise), key) = match keys {
+            InitiationKeys::Full(key) => {
+                let pre_shared_key = node.key.derive_pre_shared_key(host).ok_or(SealError::InvalidKey)?;
+                let key = key.into_key_pair();
+                let sealed = FirstMessage::seal(
+                    id,
+                    nodes,
+                    &credential,
+                    (Mode::Full, &pre_shared_key),
+                    &key.public_key,
+                    &payload,
+                );
+                (sealed, ExchangeKey::Ephemeral(key))
+            }
+            InitiationKeys::Resumed { ticket, nonce } => {
+                let sealed =
+                    FirstMessage::seal(id, nodes, &credential, (Mode::Resumed, &ticket.secret), &nonce, &payload);
+                (sealed, ExchangeKey::Ticket { expiry: ticket.expiry })
+            }
+        };
+        let exchange = Arc::new(Exchange { noise, key });
+        Ok(SealedMessage { packet: packet.into(), exchange, destinations, taken_byte_count: 0 })
+    }
+}
+
+/// The state that opens the response to one first message.
+pub(super) struct Exchange {
+    noise: Noise,
+    key: ExchangeKey,
+}
+
+enum ExchangeKey {
+    Ephemeral(KeyPair),
+    /// The ticket itself is already erased.
+    Ticket {
+        expiry: Time,
+    },
+}
+
+/// An authentic response.
+pub(super) struct Response {
+    pub answer: Result<Answer, Malformed>,
+    pub secrets: SessionSecrets,
+    pub ticket_expiry: Option<Time>,
+}
+
+impl Exchange {
+    pub fn mode(&self) -> Mode {
+        match self.key {
+            ExchangeKey::Ephemeral(_) => Mode::Full,
+            ExchangeKey::Ticket { .. } => Mode::Resumed,
+        }
+    }
+
+    pub fn open_response(&self, mut packet: &[u8]) -> Option<Response> {
+        let Ok(Header::Response { noise_message, .. }) = Header::decode(&mut packet) else { return None };
+        let ephemeral: &Ephemeral = noise_message.first_chunk()?;
+        let (agreement, ticket_expiry) = match &self.key {
+            ExchangeKey::Ephemeral(key) => (Some(key.agree(ephemeral)?), None),
+            ExchangeKey::Ticket { expiry } => (None, Some(*expiry)),
+        };
+        let (noise, payload) = self.noise.clone().read_message(noise_message, agreement.as_ref())?;
+        Some(Response { answer: Answer::decode(&mut payload.as_slice()), secrets: noise.split(), ticket_expiry })
+    }
+}
+
+/// Opens a datagram that starts with the response of a full handshake.
+pub(super) struct CompletionJob {
+    pub id: SessionId,
+    pub exchange: Arc<Exchange>,
+    pub source: Source,
+    pub datagram: Vec<u8>,
+}

@@ -1,0 +1,425 @@
+//! The initiator's side of one handshake.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::HandshakeAction;
+use super::agreement::{Completion, Role};
+use super::candidates::{AddressTable, Candidates};
+use super::context::{Context, Side};
+use super::initiation::{CompletionJob, Exchange, InitiationJob, InitiationKeys, Response, SealError, SealedMessage};
+use super::job::Job;
+use super::noise::Mode;
+use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, Retry};
+use super::parameters::{Answer, Refusal};
+use crate::config::MAX_DATAGRAM_BYTES;
+use crate::transport::Source;
+use crate::wire::{Malformed, Wire};
+use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time};
+
+/// The UDP payload of an IPv6 packet on a path with the minimum MTU of 1,280 bytes.
+pub(super) const MAX_FIRST_MESSAGE_BYTES: usize = 1232;
+/// The silence after which the handshake is also tried on a connection.
+pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(250);
+/// More than the amplification limit lets a host send in answer to one first message.
+const MAX_QUEUED_RESPONSES: usize = 32;
+const MAX_QUEUED_RESPONSE_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
+
+pub(super) struct Initiator {
+    id: SessionId,
+    host: NodeId,
+    credential: Arc<Credential>,
+    candidates: Candidates,
+    stage: Stage,
+    /// Fixed as late as possible, so that it carries the calls made until then.
+    payload: Option<Payload>,
+    /// The latest first message, which is retransmitted byte for byte.
+    packet: Option<Bytes>,
+    /// By `Mode`. A resumed exchange outlives its rejection, which may be false: the host accepts only one of the two
+    /// first messages, and either response completes the handshake.
+    exchanges: [Option<Arc<Exchange>>; 2],
+    /// Unauthenticated datagrams that wait for a job.
+    responses: VecDeque<(Source, Vec<u8>)>,
+    retransmission: Retransmission,
+    /// The host's clock in the latest `Retry`.
+    last_retry: Option<Time>,
+    /// The version in the latest `VersionMismatch`.
+    reported_version: Option<u8>,
+    started_at: Time,
+    deadline: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    AwaitingAddress,
+    /// Waits for a job to seal the first message.
+    Unsealed,
+    Sealing,
+    Sent,
+    /// Waits for a job to open a response.
+    Answered,
+    Opening,
+    /// The outcome was emitted.
+    Ended,
+}
+
+/// The parameters, the credential proof and the first bytes of the message channel.
+struct Payload {
+    bytes: Bytes,
+    early_byte_count: usize,
+}
+
+struct Retransmission {
+    timeout: Duration,
+    count: u32,
+    due_at: Time,
+}
+
+impl Initiator {
+    pub fn new(
+        now: Time,
+        context: &mut Context,
+        id: SessionId,
+        (host, addresses): (NodeId, &[Address]),
+        credential: Credential,
+        initial_timeout: Duration,
+    ) -> Self {
+        let (timeout, expected_delay) = (context.config().handoff_timeout, credential.expected_delay);
+        let fallback_delay = FALLBACK_DELAY.min(timeout / 4) + context.add_jitter(expected_delay.min(timeout / 3));
+        Self {
+            id,
+            host,
+            credential: Arc::new(credential),
+            candidates: Candidates::new(now, id, addresses, fallback_delay),
+            stage: Stage::AwaitingAddress,
+            payload: None,
+            packet: None,
+            exchanges: [None, None],
+            responses: VecDeque::new(),
+            retransmission: Retransmission {
+                timeout: initial_timeout + expected_delay.min(timeout) / 32,
+                count: 0,
+                due_at: now,
+            },
+            last_retry: None,
+            reported_version: None,
+            started_at: now,
+            deadline: now + timeout,
+        }
+    }
+
+    pub fn started_at(&self) -> Time {
+        self.started_at
+    }
+
+    pub fn set_deadline(&mut self, deadline: Time) {
+        self.deadline = deadline;
+    }
+
+    pub fn candidates_mut(&mut self) -> &mut Candidates {
+        &mut self.candidates
+    }
+
+    pub fn first_message(&self) -> Option<Bytes> {
+        self.packet.clone()
+    }
+
+    pub fn is_before_first_message(&self) -> bool {
+        self.payload.is_none()
+    }
+
+    pub fn needs_job(&self) -> bool {
+        matches!(self.stage, Stage::Unsealed | Stage::Answered)
+    }
+
+    /// Transmits, dials or gives up as the deadlines require. Returns the next one, or `None` once it has ended.
+    pub fn advance(&mut self, now: Time, context: &mut Context, table: &mut AddressTable) -> Option<Time> {
+        if self.stage == Stage::Ended {
+            return None;
+        }
+        self.candidates.start_due_addresses(now, context, table);
+        if let Some(error) = self.find_failure(now, context) {
+            self.fail(context, error);
+            return None;
+        }
+        let mut deadline = self.candidates.next_address_at().unwrap_or(Time::MAX).min(self.deadline);
+        if self.stage == Stage::AwaitingAddress && !self.candidates.is_empty() {
+            self.stage = Stage::Unsealed;
+        } else if let (Stage::Sent, Some(packet)) = (self.stage, self.packet.clone()) {
+            for destination in self.take_destinations(now, context) {
+                context.emit(HandshakeAction::Datagram { destination, packet: packet.clone() });
+            }
+            self.candidates.start_due_dials(now, context);
+            deadline =
+                self.candidates.next_dial_at().unwrap_or(Time::MAX).min(self.retransmission.due_at).min(deadline);
+        }
+        Some(deadline)
+    }
+
+    fn find_failure(&self, now: Time, context: &Context) -> Option<SessionError> {
+        let is_answered = matches!(self.stage, Stage::Answered | Stage::Opening);
+        if is_answered || !self.candidates.are_exhausted() {
+            let timeout = context.config().handoff_timeout;
+            (self.deadline <= now).then(|| SessionError::handshake_timeout(timeout, *self.describe_host()))
+        } else if self.candidates.addresses().is_empty() {
+            Some(SessionError::NoUsableAddress)
+        } else if self.candidates.is_empty() {
+            Some(SessionError::UnusableAddresses(self.describe_host()))
+        } else {
+            Some(SessionError::PortClosed(self.describe_host()))
+        }
+    }
+
+    /// Returns the addresses that are due for the first message, and schedules its next transmission.
+    fn take_destinations(&mut self, now: Time, context: &mut Context) -> Vec<SocketAddr> {
+        let Retransmission { timeout, count, due_at } = &mut self.retransmission;
+        if context.config().paths == Paths::TcpOnly {
+            *due_at = Time::MAX;
+            return Vec::new();
+        }
+        if *due_at <= now {
+            *due_at = now + context.compute_backoff(*timeout, *count);
+            *count += 1;
+            self.candidates.repeat_datagrams();
+        }
+        self.candidates.take_destinations().collect()
+    }
+
+    /// `write_early_bytes` appends at most the given number of bytes from the start of the message channel.
+    pub fn poll_job(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
+    ) -> Option<Job> {
+        match self.stage {
+            Stage::Unsealed => Some(Job::Initiation(self.start_sealing(now, context, write_early_bytes))),
+            Stage::Answered => {
+                let (exchange, (source, datagram)) =
+                    (self.exchanges[Mode::Full as usize].clone()?, self.responses.pop_front()?);
+                self.stage = Stage::Opening;
+                Some(Job::Completion(CompletionJob { id: self.id, exchange, source, datagram }))
+            }
+            _ => None,
+        }
+    }
+
+    fn start_sealing(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
+    ) -> InitiationJob {
+        // After a rejected ticket, the full handshake repeats the payload, and the filter has already run.
+        let (payload, ticket, filter) = match &self.payload {
+            Some(payload) => (payload.bytes.clone(), None, None),
+            None => {
+                let payload = self.create_payload(now, context, write_early_bytes);
+                let ticket = context.node.lock_tickets(Side::Initiator).take(now, self.host);
+                (self.payload.insert(payload).bytes.clone(), ticket, context.filter.clone())
+            }
+        };
+        let keys = match ticket {
+            Some(ticket) => InitiationKeys::Resumed { ticket, nonce: context.entropy.generate_bytes() },
+            None => InitiationKeys::Full(context.take_ephemeral_key()),
+        };
+        (self.stage, self.retransmission.count, self.retransmission.due_at) = (Stage::Sealing, 0, now);
+        InitiationJob {
+            node: context.node.clone(),
+            filter,
+            id: self.id,
+            host: self.host,
+            credential: self.credential.clone(),
+            keys,
+            payload,
+            destinations: self.take_destinations(now, context),
+        }
+    }
+
+    fn create_payload(
+        &self,
+        now: Time,
+        context: &Context,
+        write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
+    ) -> Payload {
+        let capacity =
+            MAX_FIRST_MESSAGE_BYTES.saturating_sub(FirstMessage::OVERHEAD_BYTES + self.credential.identifier.len());
+        let (mut parameters, mut bytes) = (context.node.create_parameters(now, self.id), Vec::with_capacity(capacity));
+        // The largest credential leaves no room for the longest list of addresses.
+        loop {
+            parameters.encode(&mut bytes);
+            bytes.extend(packet::compute_credential_proof(&self.credential.key));
+            if bytes.len() <= capacity || parameters.addresses.0.pop().is_none() {
+                break;
+            }
+            bytes.clear();
+        }
+        let early_byte_count = write_early_bytes(capacity.saturating_sub(bytes.len()), &mut bytes);
+        Payload { bytes: bytes.into(), early_byte_count }
+    }
+
+    pub fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
+        let SealedMessage { packet, exchange, destinations, taken_byte_count } = match result {
+            Ok(message) => message,
+            Err(SealError::PeerNotAllowed) => {
+                context.counters.peers_refused += 1;
+                return self.fail(context, SessionError::PeerNotAllowed(self.describe_host()));
+            }
+            Err(SealError::InvalidKey) => {
+                return self
+                    .fail(context, SessionError::ProtocolViolation("the host's node ID is not a valid key".into()));
+            }
+        };
+        context.counters.bytes_sent += taken_byte_count as u64;
+        for destination in destinations {
+            context.emit(HandshakeAction::Datagram { destination, packet: packet.clone() });
+        }
+        let mode = exchange.mode();
+        (self.stage, self.packet, self.exchanges[mode as usize]) = (Stage::Sent, Some(packet), Some(exchange));
+    }
+
+    /// Returns whether `packet` was queued for a job. A response on a connection is opened at once, because the packets
+    /// behind it need its keys.
+    pub fn handle_response(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        table: &mut AddressTable,
+        source: Source,
+        mode: Mode,
+        packet: &[u8],
+    ) -> Result<bool, Malformed> {
+        let exchange = self.exchanges[mode as usize].as_ref().ok_or(Malformed)?;
+        if mode == Mode::Resumed || source.connection.is_some() {
+            let response = exchange.open_response(packet).ok_or(Malformed)?;
+            self.complete(now, context, table, source, response);
+            return Ok(false);
+        }
+        let queued_bytes: usize = self.responses.iter().map(|(_, datagram)| datagram.len()).sum();
+        if self.responses.len() == MAX_QUEUED_RESPONSES || queued_bytes + packet.len() > MAX_QUEUED_RESPONSE_BYTES {
+            return Err(Malformed);
+        }
+        self.responses.push_back((source, packet.to_vec()));
+        if self.stage == Stage::Sent {
+            self.stage = Stage::Answered;
+        }
+        Ok(true)
+    }
+
+    pub fn finish_opening(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        table: &mut AddressTable,
+        job: CompletionJob,
+        response: Option<Response>,
+    ) {
+        let Some(response) = response else {
+            context.counters.packets_dropped += 1;
+            self.stage = if self.responses.is_empty() { Stage::Sent } else { Stage::Answered };
+            return;
+        };
+        self.responses.push_front((job.source, job.datagram));
+        self.complete(now, context, table, job.source, response);
+    }
+
+    fn complete(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        table: &mut AddressTable,
+        source: Source,
+        response: Response,
+    ) {
+        let versions = context.node.versions;
+        let remote = match response.answer {
+            Ok(Answer::Accepted(remote)) if versions.negotiate(remote.versions).is_some() => remote,
+            Ok(Answer::Accepted(remote)) => {
+                return self.handle_refusal(context, Refusal::NoCommonVersion(remote.versions.latest));
+            }
+            Ok(Answer::Refused(refusal)) => return self.handle_refusal(context, refusal),
+            Err(Malformed) => {
+                return self.fail(context, SessionError::ProtocolViolation("malformed handshake response".into()));
+            }
+        };
+        self.stage = Stage::Ended;
+        table.record_response(source);
+        let early_byte_count = self.payload.as_ref().map_or(0, |payload| payload.early_byte_count);
+        let completion = Completion {
+            id: self.id,
+            node_id: self.host,
+            source,
+            dial_address: self.candidates.select_address(source.address),
+            fingerprint: None,
+            role: Role::Initiator { early_byte_count },
+            remote,
+            secrets: response.secrets,
+            ticket_expiry: response.ticket_expiry,
+        };
+        completion.establish(now, context);
+        // Each datagram can continue with a sealed packet, for which there is now a key.
+        for (source, datagram) in self.responses.drain(..) {
+            context.emit(HandshakeAction::Replay(source, datagram));
+        }
+    }
+
+    fn handle_refusal(&mut self, context: &mut Context, refusal: Refusal) {
+        match refusal {
+            Refusal::InvalidCredential(incarnation) => {
+                self.stage = Stage::Ended;
+                context.emit(HandshakeAction::Refused(self.id, incarnation));
+            }
+            Refusal::PeerFilter => self.fail(context, SessionError::PeerRefused(self.describe_host())),
+            Refusal::NoCommonVersion(remote) => {
+                self.fail(context, SessionError::VersionMismatch { local: context.node.versions.latest, remote });
+            }
+        }
+    }
+
+    /// The host is busy. A retry in a datagram also shows that datagrams arrive, so the dials are postponed further.
+    pub fn handle_retry(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        source: Source,
+        retry: Retry,
+    ) -> Result<(), Malformed> {
+        if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.credential.key) {
+            return Err(Malformed);
+        }
+        let due_at = now + context.add_jitter(retry.delay.min(context.config().handoff_timeout / 4));
+        (self.last_retry, self.retransmission.count, self.retransmission.due_at) = (Some(retry.sent_at), 0, due_at);
+        self.candidates.postpone_dials(if source.connection.is_some() { due_at } else { due_at + 4 * FALLBACK_DELAY });
+        Ok(())
+    }
+
+    pub fn handle_rejected_ticket(&mut self) {
+        if self.stage == Stage::Sent && self.exchanges[Mode::Full as usize].is_none() {
+            self.stage = Stage::Unsealed;
+        }
+    }
+
+    /// The packet has no tag and may be corrupt, so only its repetition ends the handshake.
+    pub fn handle_version_mismatch(&mut self, context: &mut Context, remote: u8) -> Result<(), Malformed> {
+        if remote == HANDSHAKE_VERSION {
+            return Err(Malformed);
+        }
+        if self.reported_version.replace(remote) == Some(remote) {
+            self.handle_refusal(context, Refusal::NoCommonVersion(remote));
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, context: &mut Context, error: SessionError) {
+        self.stage = Stage::Ended;
+        context.emit(HandshakeAction::Failed(self.id, error));
+    }
+
+    fn describe_host(&self) -> Box<PeerDescription> {
+        Box::new(PeerDescription::new(self.host, self.candidates.addresses().iter().cloned()))
+    }
+}

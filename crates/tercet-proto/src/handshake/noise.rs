@@ -1,0 +1,148 @@
+//! The symmetric state of `Noise_NNpsk0_25519_AESGCM_SHA256` (Noise specification, sections 5 and 9).
+//!
+//! `snow` does not erase its chaining key, from which every key of a session follows, so it serves only as the
+//! reference in this module's test.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey};
+use hkdf::Hkdf;
+use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
+
+use crate::crypto::{BoxedSecret, Secret, TAG_BYTES, box_secret, create_aead_key, create_nonce};
+use crate::wire::wire_enum;
+
+const EPHEMERAL_BYTES: usize = 32;
+/// The bytes that a Noise message adds to its payload.
+pub(super) const OVERHEAD_BYTES: usize = EPHEMERAL_BYTES + TAG_BYTES;
+
+/// The start of a Noise message: a public key, or a nonce.
+pub(super) type Ephemeral = [u8; EPHEMERAL_BYTES];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mode {
+    /// The pre-shared key comes from the two node keys, and the ephemeral values are X25519 keys.
+    Full,
+    /// The pre-shared key is a ticket, and the ephemeral values are nonces. The pattern has no `ee` token.
+    Resumed,
+}
+
+wire_enum!(Mode { 0 => Full, 1 => Resumed });
+
+#[derive(Clone)]
+pub(super) struct Noise {
+    chaining_key: BoxedSecret,
+    hash: [u8; 32],
+}
+
+/// The two outputs of Noise's `Split`, and a third output of the same HKDF.
+pub(super) struct SessionSecrets {
+    pub initiator: BoxedSecret,
+    pub responder: BoxedSecret,
+    pub ticket: BoxedSecret,
+}
+
+impl Noise {
+    /// Processes the concatenation of `prologue`, and the `psk` token.
+    pub fn new(mode: Mode, prologue: &[&[u8]], pre_shared_key: &Secret) -> Self {
+        let protocol_name = match mode {
+            Mode::Full => b"Noise_NNpsk0_25519_AESGCM_SHA256",
+            Mode::Resumed => b"Tercet_Resumption_AESGCM_SHA256\0",
+        };
+        let mut noise = Self { chaining_key: box_secret(protocol_name), hash: *protocol_name };
+        noise.mix_hash(prologue);
+        // The `e` token replaces the cipher key, which is the third output, before it is used.
+        let [chaining_key, hash_input] = &*noise.expand(pre_shared_key);
+        **noise.chaining_key = *chaining_key;
+        noise.mix_hash(&[hash_input]);
+        noise
+    }
+
+    /// Appends a message to `output`. `agreement` is the input of the `ee` token, if the message has one.
+    pub fn write_message(
+        &mut self,
+        ephemeral: &Ephemeral,
+        agreement: Option<&Secret>,
+        payload: &[u8],
+        output: &mut Vec<u8>,
+    ) {
+        let key = self.mix_tokens(ephemeral, agreement);
+        output.extend_from_slice(ephemeral);
+        let start = output.len();
+        output.extend_from_slice(payload);
+        let tag = key.seal_in_place_separate_tag(create_nonce([0; _], 0), Aad::from(self.hash), &mut output[start..]);
+        output.extend_from_slice(tag.expect("the payload is within AES-GCM's limit").as_ref());
+        self.mix_hash(&[&output[start..]]);
+    }
+
+    /// Returns the next state and the payload of an authentic message.
+    pub fn read_message(mut self, message: &[u8], agreement: Option<&Secret>) -> Option<(Self, Vec<u8>)> {
+        let (ephemeral, ciphertext) = message.split_first_chunk()?;
+        let (key, mut payload) = (self.mix_tokens(ephemeral, agreement), ciphertext.to_vec());
+        let length = key.open_in_place(create_nonce([0; _], 0), Aad::from(self.hash), &mut payload).ok()?.len();
+        payload.truncate(length);
+        self.mix_hash(&[ciphertext]);
+        Some((self, payload))
+    }
+
+    pub fn split(self) -> SessionSecrets {
+        let [initiator, responder, ticket] = self.expand(&[]).each_ref().map(box_secret);
+        SessionSecrets { initiator, responder, ticket }
+    }
+
+    fn mix_tokens(&mut self, ephemeral: &Ephemeral, agreement: Option<&Secret>) -> LessSafeKey {
+        self.mix_hash(&[ephemeral]);
+        let key = self.mix_key(ephemeral);
+        create_aead_key(&AES_256_GCM, &*agreement.map_or(key, |agreement| self.mix_key(agreement)))
+    }
+
+    /// Returns the cipher key.
+    fn mix_key(&mut self, input: &[u8]) -> Zeroizing<Secret> {
+        let [chaining_key, key] = &*self.expand(input);
+        **self.chaining_key = *chaining_key;
+        Zeroizing::new(*key)
+    }
+
+    fn mix_hash(&mut self, parts: &[&[u8]]) {
+        self.hash = parts.iter().fold(Sha256::new_with_prefix(self.hash), Digest::chain_update).finalize().into();
+    }
+
+    fn expand<const N: usize>(&self, input: &[u8]) -> Zeroizing<[Secret; N]> {
+        let mut outputs = Zeroizing::new([Secret::default(); N]);
+        Hkdf::<Sha256>::new(Some(&**self.chaining_key), input)
+            .expand(&[], outputs.as_flattened_mut())
+            .expect("the outputs are within HKDF's limit");
+        outputs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::KeyPair;
+
+    #[test]
+    fn produce_the_same_messages_and_secrets_as_snow() {
+        let (pre_shared_key, secrets) = ([3; 32], [[1; 32], [2; 32]]);
+        let [initiator, responder] = secrets.each_ref().map(|secret| {
+            let builder = snow::Builder::new("Noise_NNpsk0_25519_AESGCM_SHA256".parse().unwrap());
+            let builder = builder.prologue(b"prologue").unwrap().psk(0, &pre_shared_key).unwrap();
+            builder.fixed_ephemeral_key_for_testing_only(secret)
+        });
+        let (mut writer, mut reader) = (initiator.build_initiator().unwrap(), responder.build_responder().unwrap());
+        let keys = secrets.each_ref().map(KeyPair::new);
+        let agreement = keys[0].agree(&keys[1].public_key).unwrap();
+
+        let mut noise = Noise::new(Mode::Full, &[b"pro", b"logue"], &pre_shared_key);
+        for (key, agreement) in keys.iter().zip([None, Some(&agreement)]) {
+            let (mut message, mut expected) = (Vec::new(), [0; 7 + OVERHEAD_BYTES]);
+            writer.write_message(b"payload", &mut expected).unwrap();
+            reader.read_message(&expected, &mut [0; 7]).unwrap();
+            assert_eq!(noise.clone().read_message(&expected, agreement).unwrap().1, b"payload");
+            noise.write_message(&key.public_key, agreement, b"payload", &mut message);
+            assert_eq!(message, expected);
+            (writer, reader) = (reader, writer);
+        }
+        let SessionSecrets { initiator, responder, .. } = noise.split();
+        assert_eq!((**initiator, **responder), writer.dangerously_get_raw_split());
+    }
+}

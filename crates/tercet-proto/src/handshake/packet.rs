@@ -1,0 +1,182 @@
+//! The packets of a handshake. `docs/protocol.md` describes the layout.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::noise::{self, Ephemeral, Mode, Noise};
+use crate::config::MAX_DATAGRAM_BYTES;
+use crate::crypto::{self, Secret, TAG_BYTES, Tag};
+use crate::wire::{Malformed, Wire, wire_enum, wire_struct};
+use crate::{NodeId, SessionId, Time};
+
+/// The version of the packets in this module. The version of everything else is a negotiated parameter.
+pub(super) const HANDSHAKE_VERSION: u8 = 3;
+
+/// The start of a packet. `Initiation` and `VersionMismatch` keep their layout in every version.
+pub(super) enum Header<'a> {
+    /// The start of a [`FirstMessage`].
+    Initiation {
+        version: u8,
+        session: SessionId,
+    },
+    /// May be followed by a sealed packet.
+    Response {
+        session: SessionId,
+        mode: Mode,
+        noise_message: &'a [u8],
+    },
+    Retry(Retry),
+    VersionMismatch {
+        version: u8,
+        session: SessionId,
+    },
+    /// It is not authenticated, because a host that has restarted shares no key with the initiator.
+    TicketRejected {
+        session: SessionId,
+    },
+}
+
+wire_enum!(Header<'a> {
+    1 => Initiation { version, session },
+    2 => Response { session, mode, noise_message },
+    3 => Retry(retry),
+    4 => VersionMismatch { version, session },
+    7 => TicketRejected { session },
+});
+
+/// Returns the partition that handles a handshake packet, or `None` for any other packet.
+pub(crate) fn select_partition(mut packet: &[u8], partition_count: usize) -> Option<usize> {
+    let first_byte = match Header::decode(&mut packet).ok()? {
+        // Copies of a first message meet, since the initiator's node ID selects the partition.
+        Header::Initiation { .. } => *packet.first()?,
+        Header::Response { session, .. }
+        | Header::Retry(Retry { session, .. })
+        | Header::VersionMismatch { session, .. }
+        | Header::TicketRejected { session } => session.0.to_be_bytes()[0],
+    };
+    Some(usize::from(first_byte) % partition_count)
+}
+
+/// Proof, cheap to check, that the initiator holds a certificate or a URI of the host.
+#[derive(Clone)]
+pub(crate) struct Credential {
+    /// Sent in clear. The host computes `key` from it.
+    pub identifier: Vec<u8>,
+    pub key: Secret,
+    /// Silence for this long means that the host is busy, not that datagrams are blocked. Dialling or
+    /// retransmitting early would add to a stampede.
+    pub expected_delay: Duration,
+}
+
+/// Inside the Noise payload, it tells a packet that was altered in transit from an invalid credential.
+pub(super) fn compute_credential_proof(credential_key: &Secret) -> Tag {
+    crypto::compute_tag(credential_key, "credential proof", &[])
+}
+
+/// Identifies the first messages of one handshake: its copies, and the full one that replaces a resumed one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Fingerprint(Tag);
+
+/// A header, the initiator's node ID, the mode, the credential, a Noise message and a tag under the credential's key.
+pub(super) struct FirstMessage {
+    bytes: Vec<u8>,
+    /// The Noise message follows it.
+    credential: Range<usize>,
+    pub session: SessionId,
+    pub initiator: NodeId,
+    pub mode: Mode,
+}
+
+impl FirstMessage {
+    /// All bytes but those of the credential and the payload.
+    pub const OVERHEAD_BYTES: usize = 10 + 32 + 1 + 2 + noise::OVERHEAD_BYTES + TAG_BYTES;
+
+    /// Returns the packet, and the state that reads its response.
+    pub fn seal(
+        session: SessionId,
+        [initiator, responder]: [NodeId; 2],
+        credential: &Credential,
+        (mode, pre_shared_key): (Mode, &Secret),
+        ephemeral: &Ephemeral,
+        payload: &[u8],
+    ) -> (Vec<u8>, Noise) {
+        let mut packet = Vec::with_capacity(Self::OVERHEAD_BYTES + credential.identifier.len() + payload.len());
+        Header::Initiation { version: HANDSHAKE_VERSION, session }.encode(&mut packet);
+        initiator.encode(&mut packet);
+        mode.encode(&mut packet);
+        credential.identifier.as_slice().encode(&mut packet);
+        let mut noise = start_noise(mode, responder, &packet, pre_shared_key);
+        noise.write_message(ephemeral, None, payload, &mut packet);
+        packet.extend(compute_initiation_tag(&credential.key, &packet));
+        (packet, noise)
+    }
+
+    /// `body` is `packet` without its header.
+    pub fn parse(session: SessionId, packet: &[u8], mut body: &[u8]) -> Result<Self, Malformed> {
+        let (initiator, mode) = (NodeId::decode(&mut body)?, Mode::decode(&mut body)?);
+        let credential_length = <&[u8]>::decode(&mut body)?.len();
+        if packet.len() > MAX_DATAGRAM_BYTES || body.len() < noise::OVERHEAD_BYTES + TAG_BYTES {
+            return Err(Malformed);
+        }
+        let end = packet.len() - body.len();
+        Ok(Self { bytes: packet.to_vec(), credential: end - credential_length..end, session, initiator, mode })
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn credential(&self) -> &[u8] {
+        &self.bytes[self.credential.clone()]
+    }
+
+    pub fn ephemeral(&self) -> &[u8] {
+        &self.bytes[self.credential.end..][..size_of::<Ephemeral>()]
+    }
+
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        Fingerprint(crypto::compute_tag(self.initiator.as_bytes(), "fingerprint", &self.session.0.to_be_bytes()))
+    }
+
+    pub fn has_valid_tag(&self, credential_key: &Secret) -> bool {
+        let (tagged_bytes, tag) = self.bytes.split_at(self.len() - TAG_BYTES);
+        crypto::is_equal(tag, &compute_initiation_tag(credential_key, tagged_bytes))
+    }
+
+    /// Returns the state that writes the response, and the payload.
+    pub fn open(&self, responder: NodeId, pre_shared_key: &Secret) -> Option<(Noise, Vec<u8>)> {
+        let (cleartext, noise_message) = self.bytes[..self.len() - TAG_BYTES].split_at(self.credential.end);
+        start_noise(self.mode, responder, cleartext, pre_shared_key).read_message(noise_message, None)
+    }
+}
+
+fn start_noise(mode: Mode, responder: NodeId, cleartext: &[u8], pre_shared_key: &Secret) -> Noise {
+    Noise::new(mode, &[b"tercet", responder.as_bytes(), cleartext], pre_shared_key)
+}
+
+fn compute_initiation_tag(credential_key: &Secret, packet: &[u8]) -> Tag {
+    crypto::compute_tag(credential_key, "initiation", packet)
+}
+
+/// A busy host's request to wait.
+#[derive(Clone, Copy)]
+pub(super) struct Retry {
+    pub session: SessionId,
+    /// The host's clock, by which the initiator recognizes a replay.
+    pub sent_at: Time,
+    pub delay: Duration,
+    tag: Tag,
+}
+
+wire_struct!(Retry { session, sent_at, delay, tag });
+
+impl Retry {
+    pub fn new(credential_key: &Secret, session: SessionId, sent_at: Time, delay: Duration) -> Self {
+        let untagged = Self { session, sent_at, delay, tag: Tag::default() };
+        Self { tag: crypto::compute_tag(credential_key, "retry", &untagged.encode_to_vec()), ..untagged }
+    }
+
+    pub fn has_valid_tag(&self, credential_key: &Secret) -> bool {
+        crypto::is_equal(&self.tag, &Self::new(credential_key, self.session, self.sent_at, self.delay).tag)
+    }
+}

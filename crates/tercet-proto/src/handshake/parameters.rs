@@ -1,0 +1,133 @@
+//! The encrypted self-description in each handshake message.
+//!
+//! Each parameter has an ID and a length, and the ID 0 ends the list. A node skips the IDs that it does not know, so a
+//! later release can add parameters.
+
+use std::time::Duration;
+
+use crate::address::MAX_ADDRESSES;
+use crate::crypto::Tag;
+use crate::identity::Incarnation;
+use crate::wire::{self, Malformed, Wire, wire_enum, wire_struct};
+use crate::{Address, Config, SessionId, Time};
+
+const END_ID: u64 = 0;
+
+pub(super) struct Parameters {
+    pub versions: Versions,
+    pub session: SessionId,
+    pub incarnation: Incarnation,
+    pub reset_token: Tag,
+    pub clock: Time,
+    pub lease_duration: Duration,
+    pub ticket_lifetime: Duration,
+    pub limits: HostLimits,
+    pub addresses: AddressList,
+}
+
+macro_rules! wire_parameters {
+    ($($id:literal => $field:ident),* $(,)?) => {
+        impl Wire<'_> for Parameters {
+            fn encode(&self, output: &mut Vec<u8>) {
+                let mut value = Vec::with_capacity(64);
+                $(
+                    value.clear();
+                    self.$field.encode(&mut value);
+                    u64::encode(&$id, output);
+                    value.as_slice().encode(output);
+                )*
+                END_ID.encode(output);
+            }
+
+            fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+                $(let mut $field = None;)*
+                loop {
+                    match u64::decode(input)? {
+                        END_ID => return Ok(Self { $($field: $field.ok_or(Malformed)?),* }),
+                        // A later release can also append fields to a value.
+                        $($id => $field = Some(Wire::decode(&mut <&[u8]>::decode(input)?)?),)*
+                        _ => _ = <&[u8]>::decode(input)?,
+                    }
+                }
+            }
+        }
+    };
+}
+
+wire_parameters! {
+    1 => versions,
+    2 => session,
+    3 => incarnation,
+    4 => reset_token,
+    5 => clock,
+    6 => lease_duration,
+    7 => ticket_lifetime,
+    8 => limits,
+    9 => addresses,
+}
+
+/// The protocol versions that a node speaks. They are authenticated, so the network cannot force an older one.
+#[derive(Clone, Copy)]
+pub(super) struct Versions {
+    pub oldest: u8,
+    pub latest: u8,
+}
+
+wire_struct!(Versions { oldest, latest });
+
+impl Versions {
+    pub const SUPPORTED: Self = Self { oldest: 3, latest: 3 };
+
+    /// Returns the latest version in both ranges.
+    pub fn negotiate(self, remote: Self) -> Option<u8> {
+        Some(self.latest.min(remote.latest)).filter(|&version| version >= self.oldest.max(remote.oldest))
+    }
+}
+
+/// The settings of a host that its callers and givers must respect.
+#[derive(Clone, Copy)]
+pub(crate) struct HostLimits {
+    pub certificate_ttl: Duration,
+    pub max_buffered_bytes_per_peer: usize,
+}
+
+wire_struct!(HostLimits { certificate_ttl, max_buffered_bytes_per_peer });
+
+impl HostLimits {
+    pub fn new(config: &Config) -> Self {
+        let &Config { certificate_ttl, max_buffered_bytes_per_peer, .. } = config;
+        Self { certificate_ttl, max_buffered_bytes_per_peer }
+    }
+}
+
+/// At most `MAX_ADDRESSES` addresses, the best one first.
+pub(super) struct AddressList(pub Vec<Address>);
+
+impl Wire<'_> for AddressList {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.0.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        wire::decode_list(input, MAX_ADDRESSES).map(Self)
+    }
+}
+
+/// The payload of a response.
+pub(super) enum Answer {
+    Accepted(Parameters),
+    Refused(Refusal),
+}
+
+wire_enum!(Answer { 0 => Accepted(parameters), 1 => Refused(refusal) });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refusal {
+    /// The incarnation tells whether the host has restarted.
+    InvalidCredential(Incarnation),
+    PeerFilter,
+    /// Holds the responder's latest version.
+    NoCommonVersion(u8),
+}
+
+wire_enum!(Refusal { 0 => InvalidCredential(incarnation), 1 => PeerFilter, 2 => NoCommonVersion(version) });

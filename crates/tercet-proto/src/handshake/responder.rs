@@ -1,0 +1,291 @@
+//! The responder's side of all handshakes.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::HandshakeAction;
+use super::admission::Admission;
+use super::agreement::{Completion, Role};
+use super::context::{Context, Side};
+use super::job::Job;
+use super::noise::Mode;
+use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
+use super::parameters::Refusal;
+use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
+use crate::crypto::{self, Secret};
+use crate::transport::Source;
+use crate::wire::Wire;
+use crate::{Config, ConnectionId, NodeId, SessionId, Time};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Retry packets sent for each handshake. Sending one costs several times as much as queuing its attempt.
+const RETRIES_PER_HANDSHAKE: usize = 32;
+const MAX_QUEUED_RETRIES: usize = 16_384;
+const MAX_IMPERSONATED_NODES: usize = 4096;
+
+/// A first message whose credential the RPC layer must look up.
+pub(crate) struct Initiation(Attempt);
+
+impl Initiation {
+    /// The node that the message names as its sender. It is not authenticated yet.
+    pub fn initiator(&self) -> NodeId {
+        self.0.message.initiator
+    }
+
+    pub fn credential(&self) -> &[u8] {
+        self.0.message.credential()
+    }
+}
+
+/// What the RPC layer knows about a credential.
+pub(crate) struct Authorization {
+    /// The key of the first message's tag.
+    pub key: Secret,
+    /// Names the giver's session or the published object. Classes are served round-robin.
+    pub class: u64,
+    /// The silence that the initiator expects, as in its `Credential`.
+    pub expected_delay: Duration,
+}
+
+pub(super) struct Responder {
+    /// Full handshakes that wait for a job.
+    admission: Admission<Attempt>,
+    /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
+    resumptions: VecDeque<Job>,
+    /// The handshakes with a valid credential.
+    progress: HashMap<Fingerprint, Progress>,
+    /// The pre-shared keys of nodes whose first message was forged, as the thief of a certificate can. Further
+    /// forgeries are then recognized on arrival, without public-key work, and take none of that node's slots.
+    impersonated_nodes: HashMap<NodeId, Secret>,
+    retries: VecDeque<(Source, Retry)>,
+}
+
+enum Progress {
+    /// Queued or running. Holds the latest connection that carried a copy.
+    Pending(Option<Source>),
+    Established(SessionId),
+}
+
+impl Responder {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            admission: Admission::new(config.max_queued_handshakes),
+            resumptions: VecDeque::new(),
+            progress: HashMap::new(),
+            impersonated_nodes: HashMap::new(),
+            retries: VecDeque::new(),
+        }
+    }
+
+    pub fn queued_count(&self) -> usize {
+        self.admission.len() + self.resumptions.len()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.queued_count() + self.retries.len() > 0
+    }
+
+    pub fn handle_first_message(&mut self, context: &mut Context, source: Source, message: FirstMessage) {
+        let fingerprint = message.compute_fingerprint();
+        // Copies are recognized without the credential, which the host may have forgotten since. Whoever saw the
+        // session ID can replay the whole packet, so other bytes gain nothing by passing as a copy.
+        context.emit(match self.progress.get(&fingerprint) {
+            Some(&Progress::Established(session)) => {
+                HandshakeAction::Duplicate { session, source, length: message.len() }
+            }
+            _ => {
+                let attempt = Attempt { message, source, fingerprint, credential: CredentialStatus::Unknown };
+                HandshakeAction::Authorize(Box::new(Initiation(attempt)))
+            }
+        });
+    }
+
+    /// Checks the tag of a first message, and answers it, queues it or asks for a retry.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        Initiation(mut attempt): Initiation,
+        authorization: Option<Authorization>,
+    ) {
+        attempt.credential = match &authorization {
+            Some(Authorization { key, .. }) if attempt.message.has_valid_tag(key) => CredentialStatus::Valid,
+            Some(Authorization { key, .. }) => CredentialStatus::WrongTag(packet::compute_credential_proof(key)),
+            None => CredentialStatus::Unknown,
+        };
+        let authorization = authorization.filter(|_| attempt.is_authorized());
+        let (source, session) = (attempt.source, attempt.message.session);
+        if self.is_known_forgery(context, &attempt) {
+            return discard_message(context, source);
+        }
+        let is_queued = match self.progress.get_mut(&attempt.fingerprint) {
+            Some(&mut Progress::Established(session)) => {
+                return context.emit(HandshakeAction::Duplicate { session, source, length: attempt.message.len() });
+            }
+            Some(Progress::Pending(connection)) => {
+                *connection = source.connection.map(|_| source).or(*connection);
+                true
+            }
+            None if attempt.message.mode == Mode::Resumed => {
+                return crypto::run_and_erase_stack(|| self.resume(now, context, attempt));
+            }
+            None => self.queue_attempt(now, attempt, authorization.as_ref()),
+        };
+        match authorization {
+            Some(authorization) => self.report_delay(now, context, (source, session), &authorization, is_queued),
+            None if is_queued => context.counters.packets_dropped += 1,
+            None => discard_message(context, source),
+        }
+    }
+
+    /// Only an authentic message consumes the ticket.
+    fn resume(&mut self, now: Time, context: &mut Context, attempt: Attempt) {
+        let FirstMessage { initiator, session, .. } = attempt.message;
+        let mut tickets = context.node.lock_tickets(Side::Responder);
+        let opened = (tickets.get(now, initiator))
+            .and_then(|ticket| attempt.open(context.node.key.id(), &ticket.secret))
+            .and_then(|message| Some((message, tickets.take(now, initiator)?.expiry)));
+        drop(tickets);
+        let Some((message, ticket_expiry)) = opened else {
+            context.counters.tickets_rejected += 1;
+            return send_header(context, attempt.source, &Header::TicketRejected { session });
+        };
+
+        let input = ResponseInput::Resumed { message, nonce: context.entropy.generate_bytes(), ticket_expiry };
+        let job = create_job(now, context, attempt);
+        if context.filter.is_none() {
+            let (attempt, outcome) = job.run(input);
+            return self.finish_job(now, context, attempt, outcome);
+        }
+        if job.attempt.is_authorized() {
+            self.progress.insert(job.attempt.fingerprint, Progress::Pending(None));
+        }
+        context.actions.extend(job.attempt.source.connection.map(HandshakeAction::Authorized));
+        self.resumptions.push_back(Job::Response(job, input));
+    }
+
+    fn is_known_forgery(&self, context: &Context, attempt: &Attempt) -> bool {
+        let pre_shared_key = self.impersonated_nodes.get(&attempt.message.initiator);
+        attempt.message.mode == Mode::Full
+            && pre_shared_key.is_some_and(|key| attempt.open(context.node.key.id(), key).is_none())
+    }
+
+    /// Returns whether the attempt was queued.
+    fn queue_attempt(&mut self, now: Time, attempt: Attempt, authorization: Option<&Authorization>) -> bool {
+        let Some(authorization) = authorization else { return self.admission.push_refusal(now, attempt).is_none() };
+        let fingerprint = attempt.fingerprint;
+        self.progress.insert(fingerprint, Progress::Pending(None));
+        let dropped = self.admission.push(authorization.class, attempt.message.initiator, attempt);
+        dropped.is_none_or(|dropped| {
+            self.progress.remove(&dropped.fingerprint);
+            dropped.fingerprint != fingerprint
+        })
+    }
+
+    /// Tells an initiator with a valid credential to wait, unless it would do so anyway.
+    fn report_delay(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        (source, session): (Source, SessionId),
+        authorization: &Authorization,
+        is_queued: bool,
+    ) {
+        let queue_delay = self.admission.estimate_delay();
+        let expected_delay = authorization.expected_delay.min(context.config().handoff_timeout / 3);
+        match source.connection {
+            Some(connection) if is_queued => return context.emit(HandshakeAction::Authorized(connection)),
+            // A retry packet costs more than the copies that it prevents, so it is sent only to prevent a dial.
+            None if is_queued && queue_delay < MIN_RETRY_DELAY / 2 + expected_delay / 3 => return,
+            _ => context.counters.handshakes_deferred += 1,
+        }
+        let retry = Retry::new(&authorization.key, session, now, (queue_delay + MIN_RETRY_DELAY).min(MAX_RETRY_DELAY));
+        if source.connection.is_some() {
+            send_header(context, source, &Header::Retry(retry));
+        } else if self.retries.len() < MAX_QUEUED_RETRIES {
+            self.retries.push_back((source, retry));
+        }
+    }
+
+    pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
+        let job = self.resumptions.pop_front().or_else(|| {
+            let job = create_job(now, context, self.admission.pop()?);
+            Some(Job::Response(job, ResponseInput::Full(context.take_ephemeral_key())))
+        });
+        let max_retry_count = if self.admission.len() == 0 { usize::MAX } else { RETRIES_PER_HANDSHAKE };
+        for (source, retry) in self.retries.drain(..max_retry_count.min(self.retries.len())) {
+            send_header(context, source, &Header::Retry(retry));
+        }
+        job
+    }
+
+    pub fn finish_job(&mut self, now: Time, context: &mut Context, attempt: Attempt, outcome: ResponseOutcome) {
+        let (source, initiator) = (attempt.source, attempt.message.initiator);
+        match outcome {
+            ResponseOutcome::Accepted(acceptance) => return self.establish_session(now, context, &attempt, acceptance),
+            ResponseOutcome::Refused(refusal, packet) => {
+                crate::log_limited!(INFO, peer = %initiator, address = %source.address, ?refusal, "handshake refused");
+                context.counters.peers_refused += u64::from(refusal == Refusal::PeerFilter);
+                context.emit(HandshakeAction::Send { destination: source, packet });
+            }
+            ResponseOutcome::Forged(pre_shared_key) if attempt.is_authorized() => {
+                if self.impersonated_nodes.len() == MAX_IMPERSONATED_NODES {
+                    self.impersonated_nodes.clear();
+                }
+                self.impersonated_nodes.insert(initiator, pre_shared_key);
+                discard_message(context, source);
+            }
+            _ if attempt.is_authorized() => discard_message(context, source),
+            _ => context.actions.extend(source.connection.map(HandshakeAction::Abort)),
+        }
+        if attempt.is_authorized() {
+            self.forget(attempt.fingerprint);
+        }
+    }
+
+    fn establish_session(&mut self, now: Time, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
+        let Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry } = acceptance;
+        let (source, length) = (attempt.source, attempt.message.len());
+        // The responder dials only the IP address from which the session came.
+        let dial_address =
+            remote.addresses.0.first().map(|address| SocketAddr::new(source.address.ip(), address.port()));
+        let completion = Completion {
+            id,
+            node_id: attempt.message.initiator,
+            source,
+            dial_address: dial_address.filter(|&address| context.config().allows_dialing(address)),
+            fingerprint: Some(attempt.fingerprint),
+            role: Role::Responder { response, early_bytes, packet_length: length },
+            remote,
+            secrets,
+            ticket_expiry,
+        };
+        completion.establish(now, context);
+        if let Some(Progress::Pending(Some(copy))) =
+            self.progress.insert(attempt.fingerprint, Progress::Established(id))
+            && copy.connection != source.connection
+        {
+            context.emit(HandshakeAction::Duplicate { session: id, source: copy, length });
+        }
+    }
+
+    pub fn forget(&mut self, fingerprint: Fingerprint) {
+        self.progress.remove(&fingerprint);
+    }
+}
+
+fn create_job(now: Time, context: &mut Context, attempt: Attempt) -> ResponseJob {
+    let id = context.generate_session_id();
+    ResponseJob { node: context.node.clone(), filter: context.filter.clone(), now, id, attempt }
+}
+
+pub(super) fn send_header(context: &mut Context, destination: Source, header: &Header<'_>) {
+    context.emit(HandshakeAction::Send { destination, packet: header.encode_to_vec().into() });
+}
+
+fn discard_message(context: &mut Context, source: Source) {
+    context.counters.packets_dropped += 1;
+    context.actions.extend(source.connection.map(HandshakeAction::Abort));
+}

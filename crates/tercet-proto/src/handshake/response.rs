@@ -1,0 +1,145 @@
+//! The job that authenticates a first message and computes the response.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+
+use super::PeerFilter;
+use super::context::LocalNode;
+use super::ephemeral::EphemeralKey;
+use super::noise::{self, Ephemeral, Noise, SessionSecrets};
+use super::packet::{Fingerprint, FirstMessage, Header};
+use super::parameters::{Answer, Parameters, Refusal};
+use crate::crypto::{self, Secret, Tag};
+use crate::transport::Source;
+use crate::wire::Wire;
+use crate::{NodeId, SessionId, Time};
+
+/// A first message whose credential was checked.
+pub(super) struct Attempt {
+    pub message: FirstMessage,
+    pub source: Source,
+    pub fingerprint: Fingerprint,
+    pub credential: CredentialStatus,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum CredentialStatus {
+    Valid,
+    /// The host knows the credential, but the packet's tag is wrong. A payload with this proof shows that only the tag
+    /// was altered.
+    WrongTag(Tag),
+    Unknown,
+}
+
+/// The payload of an authentic first message.
+pub(super) struct OpenedMessage {
+    noise: Noise,
+    remote: Parameters,
+    early_bytes: Bytes,
+}
+
+impl Attempt {
+    pub fn is_authorized(&self) -> bool {
+        self.credential == CredentialStatus::Valid
+    }
+
+    /// Returns `None` for a message that is forged, altered or malformed.
+    pub fn open(&self, responder: NodeId, pre_shared_key: &Secret) -> Option<OpenedMessage> {
+        let (noise, payload) = self.message.open(responder, pre_shared_key)?;
+        let mut input = payload.as_slice();
+        let (remote, proof) = (Parameters::decode(&mut input).ok()?, Tag::decode(&mut input).ok()?);
+        if matches!(self.credential, CredentialStatus::WrongTag(expected) if crypto::is_equal(&expected, &proof)) {
+            return None;
+        }
+        let (early_start, mut early_bytes) = (payload.len() - input.len(), Bytes::from(payload));
+        early_bytes.advance(early_start);
+        Some(OpenedMessage { noise, remote, early_bytes })
+    }
+}
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the one that is not moved to the heap")]
+pub(super) enum ResponseInput {
+    Full(EphemeralKey),
+    /// The responder has opened the message and consumed its ticket.
+    Resumed {
+        message: OpenedMessage,
+        nonce: Ephemeral,
+        ticket_expiry: Time,
+    },
+}
+
+pub(super) struct ResponseJob {
+    pub node: Arc<LocalNode>,
+    pub filter: Option<PeerFilter>,
+    pub now: Time,
+    pub id: SessionId,
+    pub attempt: Attempt,
+}
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+pub(super) enum ResponseOutcome {
+    Accepted(Acceptance),
+    Refused(Refusal, Bytes),
+    /// The sender does not have the initiator's key. Holds the pre-shared key that showed it.
+    Forged(Secret),
+    /// A public key in the message is a low-order point.
+    InvalidKey,
+}
+
+pub(super) struct Acceptance {
+    pub id: SessionId,
+    pub remote: Parameters,
+    pub early_bytes: Bytes,
+    pub response: Bytes,
+    pub secrets: SessionSecrets,
+    pub ticket_expiry: Option<Time>,
+}
+
+impl ResponseJob {
+    pub fn run(self, input: ResponseInput) -> (Attempt, ResponseOutcome) {
+        let outcome = self.respond(input).unwrap_or(ResponseOutcome::InvalidKey);
+        (self.attempt, outcome)
+    }
+
+    fn respond(&self, input: ResponseInput) -> Option<ResponseOutcome> {
+        let FirstMessage { session, initiator, mode, .. } = self.attempt.message;
+        let (message, ephemeral, agreement, ticket_expiry) = match input {
+            ResponseInput::Resumed { message, nonce, ticket_expiry } => (message, nonce, None, Some(ticket_expiry)),
+            ResponseInput::Full(key) => {
+                let pre_shared_key = self.node.key.derive_pre_shared_key(initiator)?;
+                let Some(message) = self.attempt.open(self.node.key.id(), &pre_shared_key) else {
+                    return Some(ResponseOutcome::Forged(pre_shared_key));
+                };
+                let key = key.into_key_pair();
+                (message, key.public_key, Some(key.agree(self.attempt.message.ephemeral())?), None)
+            }
+        };
+
+        let OpenedMessage { mut noise, remote, early_bytes } = message;
+        let refusal = self.find_refusal(&remote);
+        let answer =
+            refusal.map_or_else(|| Answer::Accepted(self.node.create_parameters(self.now, self.id)), Answer::Refused);
+        let payload = answer.encode_to_vec();
+        let mut noise_message = Vec::with_capacity(payload.len() + noise::OVERHEAD_BYTES);
+        noise.write_message(&ephemeral, agreement.as_ref(), &payload, &mut noise_message);
+        let response = Header::Response { session, mode, noise_message: &noise_message }.encode_to_vec().into();
+        Some(match refusal {
+            Some(refusal) => ResponseOutcome::Refused(refusal, response),
+            None => {
+                let (id, secrets) = (self.id, noise.split());
+                ResponseOutcome::Accepted(Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry })
+            }
+        })
+    }
+
+    fn find_refusal(&self, remote: &Parameters) -> Option<Refusal> {
+        if self.filter.as_ref().is_some_and(|filter| !filter.allows(self.attempt.message.initiator)) {
+            Some(Refusal::PeerFilter)
+        } else if self.node.versions.negotiate(remote.versions).is_none() {
+            Some(Refusal::NoCommonVersion(self.node.versions.latest))
+        } else {
+            (!self.attempt.is_authorized()).then_some(Refusal::InvalidCredential(self.node.incarnation))
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The race between a host's addresses, and the size of first messages.
+
+use super::*;
+use crate::Paths;
+use crate::handshake::candidates::{ALTERNATIVE_DELAY, DIAL_INTERVAL};
+use crate::handshake::initiator::{FALLBACK_DELAY, MAX_FIRST_MESSAGE_BYTES};
+
+/// Returns an initiator that has sealed its first message for a host with `N` addresses.
+fn start_handshake<const N: usize>(paths: Paths) -> (TestNode, SessionId, [SocketAddr; N]) {
+    let addresses = std::array::from_fn(|index| SocketAddr::new(ADDRESS.ip(), 1 + index as u16));
+    let mut initiator = TestNode::with_settings(2, Config { paths, ..Config::default() }, |_| ());
+    let id = initiator.connect_to_addresses(&TestNode::new(1), &addresses.map(Address::Ip));
+    initiator.run_jobs();
+    (initiator, id, addresses)
+}
+
+fn refuse_dials(initiator: &mut TestNode, id: SessionId) {
+    initiator.collect_actions();
+    for address in std::mem::take(&mut initiator.dials) {
+        initiator.handshakes.handle_dial_failure(initiator.now, id, address, true);
+    }
+    initiator.collect_actions();
+}
+
+#[test]
+fn try_the_first_address_alone_and_then_race_all() {
+    let (mut initiator, _, addresses) = start_handshake::<4>(Paths::Auto);
+    assert_eq!(initiator.packets.len(), 1);
+    initiator.advance_time(ALTERNATIVE_DELAY);
+    assert!(initiator.packets.iter().map(|(address, _)| address).eq(&addresses));
+    initiator.advance_time(FALLBACK_DELAY);
+    assert_eq!(initiator.dials, addresses[..1]);
+    initiator.advance_time(3 * DIAL_INTERVAL);
+    assert_eq!(initiator.dials, addresses);
+}
+
+#[test]
+fn fail_without_any_timeout_when_every_port_is_closed() {
+    for paths in [Paths::Auto, Paths::TcpOnly] {
+        let (mut initiator, id, addresses) = start_handshake::<1>(paths);
+        if paths == Paths::Auto {
+            initiator.handshakes.handle_closed_port(Time::ZERO, addresses[0]);
+        }
+        refuse_dials(&mut initiator, id);
+        let [error @ SessionError::PortClosed(_)] = &initiator.errors[..] else { panic!("{:?}", initiator.errors) };
+        let expected_parts = [format!("{:.10}", TestNode::new(1).node_id()), addresses[0].to_string()];
+        assert!(expected_parts.iter().all(|part| error.to_string().contains(part)), "{error}");
+    }
+}
+
+#[test]
+fn try_the_next_address_as_soon_as_one_is_closed() {
+    let (mut initiator, id, addresses) = start_handshake::<3>(Paths::Auto);
+    for address in addresses {
+        assert_eq!((initiator.packets.pop_back().unwrap().0, initiator.errors.len()), (address, 0));
+        initiator.handshakes.handle_closed_port(Time::ZERO, address);
+        refuse_dials(&mut initiator, id);
+    }
+    assert!(matches!(initiator.errors[..], [SessionError::PortClosed(_)]));
+}
+
+#[test]
+fn continue_while_a_firewall_rejects_only_one_protocol() {
+    let (mut without_udp, _, [address]) = start_handshake(Paths::Auto);
+    let (mut without_tcp, id, [_]) = start_handshake(Paths::Auto);
+    for _ in 0..9 {
+        without_udp.handshakes.handle_closed_port(without_udp.now, address);
+        refuse_dials(&mut without_tcp, id);
+        [&mut without_udp, &mut without_tcp].into_iter().for_each(|node| node.advance_time(Duration::from_secs(1)));
+    }
+    assert_eq!((without_udp.errors, without_udp.dials, without_tcp.errors), (vec![], vec![address], vec![]));
+}
+
+#[test]
+fn resolve_a_name_only_when_the_address_before_it_is_silent() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    let id = initiator.connect_to_addresses(&host, &[ADDRESS.into(), "shard.example:2".parse().unwrap()]);
+    initiator.take_packet();
+    assert!(initiator.other_actions.is_empty());
+    initiator.advance_time(ALTERNATIVE_DELAY);
+    assert!(matches!(initiator.other_actions[..], [HandshakeAction::Resolve { port: 2, .. }]));
+
+    let resolved = SocketAddr::new(ADDRESS.ip(), 2);
+    initiator.handshakes.handle_resolved(initiator.now, id, vec![ADDRESS, resolved]);
+    initiator.collect_actions();
+    assert!(initiator.packets.iter().map(|&(address, _)| address).eq([resolved]));
+}
+
+#[test]
+fn fit_a_first_message_into_the_minimum_mtu() {
+    // The second length exceeds that of a certificate with the largest grant and the longest chain of revokers.
+    for credential_length in [0, 950] {
+        let addresses = ["192.0.2.1:1".parse().unwrap(), format!("{}:1", "a".repeat(253)).parse().unwrap()];
+        let mut initiator = TestNode::with_settings(2, Config::default(), |node| node.addresses = addresses.into());
+        (initiator.credential.identifier, initiator.early_bytes) = (vec![0; credential_length], vec![1; 5000]);
+        let mut host = TestNode::new(1);
+        let first_message = initiator.create_first_message(&host);
+        assert!((MAX_FIRST_MESSAGE_BYTES - 1..=MAX_FIRST_MESSAGE_BYTES).contains(&first_message.len()));
+        host.receive_packet(&first_message);
+        exchange_packets(&mut host, &mut initiator);
+        assert_same_session(&initiator, &host);
+    }
+}

@@ -1,0 +1,63 @@
+//! Peers of other releases.
+
+use super::*;
+use crate::crypto::KeyPair;
+use crate::handshake::noise::Mode;
+use crate::handshake::parameters::{Answer, Versions};
+
+#[test]
+fn skip_an_unknown_parameter_in_both_messages() {
+    let [mut host, initiator] = [1, 2].map(TestNode::new);
+    let (node, id) = (&initiator.handshakes.context.node, SessionId(9));
+    let mut parameters = 1000u64.encode_to_vec();
+    b"value".as_slice().encode(&mut parameters);
+    node.create_parameters(Time::ZERO, id).encode(&mut parameters);
+
+    let payload = [&parameters[..], &packet::compute_credential_proof(&CREDENTIAL_KEY), b"call"].concat();
+    let (nodes, ephemeral) = ([initiator.node_id(), host.node_id()], KeyPair::new(&[9; 32]).public_key);
+    let pre_shared_key = node.key.derive_pre_shared_key(host.node_id()).unwrap();
+    let (packet, _) =
+        FirstMessage::seal(id, nodes, &initiator.credential, (Mode::Full, &pre_shared_key), &ephemeral, &payload);
+    host.answer_packet(&packet);
+    assert!(matches!(&host.sessions[0].role, Role::Responder { early_bytes, .. } if early_bytes == "call"));
+
+    let answer = Answer::decode_exact(&[&[0], &parameters[..]].concat());
+    assert!(matches!(answer, Ok(Answer::Accepted(parameters)) if parameters.session == id));
+}
+
+#[test]
+fn connect_releases_exactly_when_their_versions_overlap() {
+    let releases = [(3, 3), (3, 4), (4, 5)].map(|(oldest, latest)| Versions { oldest, latest });
+    for (local, remote) in [(0, 1), (1, 0), (1, 2), (2, 1), (0, 2), (2, 0)] {
+        let create_node = |index: u8| {
+            TestNode::with_settings(index, Config::default(), |node| node.versions = releases[usize::from(index)])
+        };
+        let [mut initiator, mut host] = [local, remote].map(create_node);
+        run_handshake(&mut initiator, &mut host);
+        if local.abs_diff(remote) == 1 {
+            assert_same_session(&initiator, &host);
+        } else {
+            assert_eq!(initiator.errors, [SessionError::VersionMismatch { local: 3 + local, remote: 3 + remote }]);
+            assert!(host.sessions.is_empty());
+        }
+    }
+    assert_eq!(releases[1].negotiate(releases[1]), Some(4));
+}
+
+#[test]
+fn answer_a_first_message_of_another_version_with_the_hosts_version() {
+    let session = SessionId(9);
+    let answer = TestNode::new(1).answer_packet(&Header::Initiation { version: 2, session }.encode_to_vec());
+    assert_eq!(answer[..], [4, HANDSHAKE_VERSION, 0, 0, 0, 0, 0, 0, 0, 9]);
+}
+
+#[test]
+fn end_a_handshake_only_on_a_repeated_version_mismatch() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    let session = initiator.connect(&host);
+    for version in [9, 2, 2] {
+        assert_eq!(initiator.errors, []);
+        initiator.receive_packet(&Header::VersionMismatch { version, session }.encode_to_vec());
+    }
+    assert_eq!(initiator.errors, [SessionError::VersionMismatch { local: 3, remote: 2 }]);
+}

@@ -1,0 +1,99 @@
+//! Single-use resumption tickets.
+//!
+//! Both sides of a handshake derive the same ticket, which is the pre-shared key of their next one. It is never sent
+//! or stored on disk, and it reveals nothing about the session that it came from.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use crate::crypto::BoxedSecret;
+use crate::{NodeId, Time};
+
+/// Expired tickets are refused at once, and erased in batches at most this much later.
+const PURGE_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) struct Ticket {
+    pub secret: BoxedSecret,
+    /// A resumption passes it on unchanged, so a stolen ticket opens later sessions only until then.
+    pub expiry: Time,
+}
+
+/// The latest ticket of each peer, for one role.
+pub(super) struct TicketStore {
+    tickets: HashMap<NodeId, Ticket>,
+    capacity: usize,
+    purge_at: Option<Time>,
+}
+
+impl TicketStore {
+    pub fn new(capacity: usize) -> Self {
+        Self { tickets: HashMap::new(), capacity, purge_at: None }
+    }
+
+    /// Replaces the peer's ticket, and returns when to call `purge`. A full store drops its oldest eighth.
+    pub fn insert(&mut self, peer: NodeId, ticket: Ticket) -> Time {
+        if self.tickets.len() >= self.capacity && !self.tickets.contains_key(&peer) {
+            let mut ages: Vec<_> = self.tickets.iter().map(|(&peer, ticket)| (ticket.expiry, peer)).collect();
+            let newest_dropped = *ages.select_nth_unstable(self.capacity / 8).1;
+            self.tickets.retain(|&peer, ticket| (ticket.expiry, peer) > newest_dropped);
+        }
+        let purge_at = self.purge_at.unwrap_or(Time::MAX).min(ticket.expiry + PURGE_DELAY);
+        self.tickets.insert(peer, ticket);
+        *self.purge_at.insert(purge_at)
+    }
+
+    pub fn get(&self, now: Time, peer: NodeId) -> Option<&Ticket> {
+        self.tickets.get(&peer).filter(|ticket| now < ticket.expiry)
+    }
+
+    pub fn take(&mut self, now: Time, peer: NodeId) -> Option<Ticket> {
+        self.tickets.remove(&peer).filter(|ticket| now < ticket.expiry)
+    }
+
+    /// Erases the expired tickets if that is due, and returns when to call it again.
+    pub fn purge(&mut self, now: Time) -> Option<Time> {
+        if self.purge_at? <= now {
+            self.tickets.retain(|_, ticket| now < ticket.expiry);
+            self.tickets.shrink_to_fit();
+            self.purge_at = self.tickets.values().map(|ticket| ticket.expiry + PURGE_DELAY).min();
+        }
+        self.purge_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::box_secret;
+
+    fn create_time(minutes: u8) -> Time {
+        Time::ZERO + Duration::from_mins(minutes.into())
+    }
+
+    /// Peer `index` gets a ticket that expires after `index` minutes.
+    fn create_store(capacity: usize, ticket_count: u8) -> TicketStore {
+        let mut store = TicketStore::new(capacity);
+        for index in 1..=ticket_count {
+            let ticket = Ticket { secret: box_secret(&[index; 32]), expiry: create_time(index) };
+            store.insert(NodeId::from_bytes([index; 32]), ticket);
+            assert!(store.tickets.len() <= capacity);
+        }
+        store
+    }
+
+    #[test]
+    fn drop_the_oldest_tickets_at_the_capacity() {
+        for capacity in [1, 16] {
+            let store = create_store(capacity, 100);
+            let is_stored = [1, 100].map(|index| store.get(Time::ZERO, NodeId::from_bytes([index; 32])).is_some());
+            assert_eq!(is_stored, [false, true]);
+        }
+    }
+
+    #[test]
+    fn erase_expired_tickets() {
+        let mut store = create_store(16, 10);
+        assert_eq!((store.purge(create_time(4)), store.tickets.len()), (Some(create_time(6)), 6));
+        assert_eq!((store.purge(create_time(10)), store.tickets.capacity()), (None, 0));
+    }
+}
