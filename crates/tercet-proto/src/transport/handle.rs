@@ -131,6 +131,11 @@ impl LinkHandle<'_> {
     pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
         self.transport.get_channel_backlog(self.id, channel)
     }
+    pub fn stream_backlog(&self) -> Backlog {
+        self.transport.sessions.get(&self.id).map(|session| session.sender.stream_backlog).unwrap_or_default()
+    }
+    pub fn request_ack(&mut self) {}
+    pub fn finish_send_channel(&mut self, _: ChannelId) {}
     pub fn buffer_usage(&self) -> BufferUsage {
         self.transport.get_buffer_usage(self.id)
     }
