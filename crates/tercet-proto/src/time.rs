@@ -85,3 +85,9 @@ impl<K: Ord + Copy> TimerSet<K> {
         self.0.pop_first().map(|(_, key)| key)
     }
 }
+
+impl<K> Default for TimerSet<K> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
