@@ -1,10 +1,15 @@
 //! Byte streams as arguments and results.
 
+mod file;
+mod release;
 mod sender;
 mod source;
 mod writer;
 
+use std::fs::File;
+use std::path::Path;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::{fmt, io};
 
@@ -25,6 +30,10 @@ use crate::{Node, StreamError};
 /// The source is read only as fast as the receiver reads, so memory does not depend on the length. A stream that is
 /// truncated ends in an error, never in end-of-file; the [`io::Error`] of a received stream wraps a [`StreamError`].
 /// Dropping a received stream stops its sender.
+///
+/// A stream fails once it has made no progress for its call's timeout. Time spent behind other streams of the same
+/// reference, or in the queue for a connection, does not count. For a stream that may stay quiet, such as a log, make
+/// the call with `.timeout(Duration::MAX)`.
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
 /// relay it explicitly with [`ByteStream::from_stream`].
@@ -61,7 +70,7 @@ struct Inner {
 
 enum Origin {
     Local(Source),
-    Remote(Receiver),
+    Remote(Arc<Receiver>),
     Sent,
 }
 
@@ -69,6 +78,28 @@ impl ByteStream {
     /// Creates a stream of the bytes of `reader`. A read error reaches the receiver as an error.
     pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
         Self::new(Origin::Local(Source::from_reader(reader)))
+    }
+
+    /// Opens the file at `path`, and creates a stream of its bytes.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// # let directory = tempfile::tempdir()?;
+    /// # let (input, output) = (directory.path().join("input"), directory.path().join("output"));
+    /// # std::fs::write(&input, "artifact")?;
+    /// let stream = ByteStream::open(&input).await?;
+    /// assert_eq!(stream.save(&output).await?, 8);
+    /// # });
+    /// ```
+    pub async fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        let file = tokio::fs::File::open(path).await.map_err(|error| file::add_path(error, path))?;
+        Ok(Self::from_file(file.into_std().await))
+    }
+
+    /// Creates a stream of the bytes of `file`, from its current position.
+    pub fn from_file(file: File) -> Self {
+        Self::new(Origin::Local(Source::File(file::FileReader::new(file))))
     }
 
     /// Creates a stream from chunks, without copying them. Chunk boundaries are not preserved.
@@ -101,9 +132,30 @@ impl ByteStream {
         std::future::poll_fn(|context| self.poll_chunk(context)).await
     }
 
+    /// Stores the rest of the stream as the file `path`, and returns its length.
+    ///
+    /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
+    /// fails or this future is dropped before that, nothing is left behind.
+    pub async fn save(self, path: impl AsRef<Path>) -> io::Result<u64> {
+        file::save_stream(self, path.as_ref()).await
+    }
+
+    /// Writes the rest of the stream at the current position of `file`, without synchronizing it. Returns the file and
+    /// the number of bytes written.
+    pub async fn write_to_file(self, file: File) -> io::Result<(File, u64)> {
+        file::write_stream(self, file).await
+    }
+
     /// Takes ownership of the incoming stream `id`.
     pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
-        Self::new(Origin::Remote(Receiver { node: node.clone(), id }))
+        Self::new(Origin::Remote(Arc::new(Receiver { node: node.clone(), id })))
+    }
+
+    /// Returns another handle to a received stream, unless one exists. The stream closes with its last handle.
+    #[allow(dead_code)]
+    pub(crate) fn share_incoming(&self) -> Option<Self> {
+        let Origin::Remote(receiver) = &*self.0.origin.lock() else { return None };
+        (Arc::strong_count(receiver) == 1).then(|| Self::new(Origin::Remote(receiver.clone())))
     }
 
     pub(crate) fn take_source(&self) -> Result<Source, &'static str> {

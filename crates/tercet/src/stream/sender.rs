@@ -9,17 +9,19 @@ use tercet_proto::StreamId;
 use tokio::task::coop;
 
 use super::Source;
+use super::release::ChunkReleaser;
 use crate::StreamError;
 use crate::shared::Shared;
 
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
 pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
-    let mut sender = Sender { shared: shared.clone(), id, source, unsent: Bytes::new() };
-    // Bytes that are in memory and fit the initial window need no task.
+    let mut sender =
+        Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
+    // Bytes that are in memory and fit the initial credit need no task.
     let is_finished = matches!(sender.source, Source::Bytes(_))
         && Pin::new(&mut sender).poll(&mut Context::from_waker(Waker::noop())).is_ready();
     if !is_finished {
-        shared.runtime.spawn(sender);
+        shared.spawn(async move { _ = sender.await });
     }
 }
 
@@ -29,13 +31,14 @@ struct Sender {
     id: StreamId,
     source: Source,
     unsent: Bytes,
+    releaser: ChunkReleaser,
 }
 
 impl Future for Sender {
     type Output = Result<(), StreamError>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { shared, id, source, unsent } = self.get_mut();
+        let Self { shared, id, source, unsent, releaser } = self.get_mut();
         let id = *id;
         loop {
             let budget = ready!(coop::poll_proceed(context));
@@ -43,10 +46,10 @@ impl Future for Sender {
                 if !unsent.is_empty() {
                     ready!(endpoint.write_stream(id, unsent))?;
                 }
-                endpoint.poll_stream_capacity(id)
+                if source.is_exhausted() { Poll::Ready(Ok(0)) } else { endpoint.poll_stream_capacity(id) }
             }))?;
             match ready!(source.poll_chunk(context, capacity)) {
-                Ok(Some(chunk)) => *unsent = chunk,
+                Ok(Some(chunk)) => *unsent = releaser.wrap_chunk(shared, chunk),
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());
                     shared.update(|state| state.endpoint.finish_stream(id, result));

@@ -1,6 +1,7 @@
 //! Byte streams in arguments and results.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Seek};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +26,9 @@ test_matrix!(
     stalled_stream_times_out,
     timeout_that_is_set_after_the_reply_applies_to_streams,
     received_stream_is_not_relayed_implicitly,
+    owner_of_a_chunk_may_use_the_node_when_it_is_dropped,
+    files_are_sent_and_saved_intact,
+    failed_stream_leaves_the_saved_file_unchanged,
 );
 
 #[tercet::interface]
@@ -191,5 +195,96 @@ async fn received_stream_is_not_relayed_implicitly() -> Result<()> {
     assert_contains(expect_unknown(result), "cannot be passed on");
     let received = host.relay.return_explicitly(generate_bytes(10).into()).await?;
     assert_contains(expect_not_executed(host.relay.deliver(received).await), "cannot be passed on");
+    Ok(())
+}
+
+/// Its drop releases a reference, which takes the node's lock.
+struct ChunkOwner {
+    content: Bytes,
+    _reference: ServiceRef,
+    drop_count: Arc<AtomicUsize>,
+}
+
+impl ChunkOwner {
+    fn create_chunk(node: &Node, length: usize, drop_count: &Arc<AtomicUsize>) -> Bytes {
+        Bytes::from_owner(Self {
+            content: generate_bytes(length),
+            _reference: ServiceRef::new(node, Server::default()),
+            drop_count: drop_count.clone(),
+        })
+    }
+}
+
+impl AsRef<[u8]> for ChunkOwner {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
+
+impl Drop for ChunkOwner {
+    fn drop(&mut self) {
+        self.drop_count.fetch_add(1, Relaxed);
+    }
+}
+
+async fn owner_of_a_chunk_may_use_the_node_when_it_is_dropped() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let drop_count = Arc::default();
+    for service in [host.service, ServiceRef::new(&client, Server::default())] {
+        for length in [0, 100, 40_000, 3_000_000] {
+            let create_chunk = || ChunkOwner::create_chunk(&client, length, &drop_count);
+            for stream in [create_chunk().into(), ByteStream::from_stream(stream::iter([Ok(create_chunk())]))] {
+                assert_eq!(service.upload(stream).await?.unwrap().len(), length);
+            }
+            service.upload(create_chunk().into()).cancel();
+        }
+    }
+    wait_until(|| drop_count.load(Relaxed) == 24).await;
+    Ok(())
+}
+
+#[test]
+fn owner_of_an_unread_chunk_is_dropped_after_its_runtime() {
+    let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let drop_count = Arc::default();
+    create_runtime().block_on(async {
+        let node = Node::builder().start().await.unwrap();
+        let chunk = ChunkOwner::create_chunk(&node, 40_000, &drop_count);
+        let (sender, mut delivered) = mpsc::unbounded_channel();
+        RelayRef::new(&node, sender).deliver(chunk.into()).await.unwrap();
+        wait_until(|| node.statistics().buffered_bytes >= 40_000).await;
+        delivered.recv().await
+    });
+    create_runtime().block_on(wait_until(|| drop_count.load(Relaxed) == 1));
+}
+
+async fn files_are_sent_and_saved_intact() -> Result<()> {
+    let (mut host, directory) = (RelayHost::start().await, tempfile::tempdir()?);
+    let [input, output] = ["input", "output"].map(|name| directory.path().join(name));
+    let error = ByteStream::open(&input).await.unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::NotFound);
+    assert_contains(error, "input");
+    for length in [0, 1, 3_000_001] {
+        std::fs::write(&input, generate_bytes(length))?;
+        let received = host.transfer_stream(ByteStream::open(&input).await?).await;
+        assert_eq!(received.save(&output).await?, length as u64);
+        assert!(std::fs::read(&output)? == generate_bytes(length), "length = {length}");
+    }
+
+    let mut file = File::open(&input)?;
+    file.seek(io::SeekFrom::End(-1000))?;
+    let (file, length) = ByteStream::from_file(file).write_to_file(File::options().append(true).open(&output)?).await?;
+    assert_eq!((length, file.metadata()?.len()), (1000, 3_001_001));
+    Ok(())
+}
+
+async fn failed_stream_leaves_the_saved_file_unchanged() -> Result<()> {
+    let (mut host, directory) = (RelayHost::start().await, tempfile::tempdir()?);
+    let path = directory.path().join("artifact");
+    std::fs::write(&path, "earlier")?;
+    let failing = stream::iter([Ok(generate_bytes(100_000)), Err(io::Error::other("disk failure"))]);
+    let received = host.transfer_stream(ByteStream::from_stream(failing)).await;
+    assert_contains(received.save(&path).await.unwrap_err(), "disk failure");
+    assert_eq!((std::fs::read_to_string(&path)?.as_str(), directory.path().read_dir()?.count()), ("earlier", 1));
     Ok(())
 }
