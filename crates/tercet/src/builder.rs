@@ -1,20 +1,18 @@
 //! Starts a node.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_proto::{Endpoint, Time};
 
-use crate::driver::{Sockets, spawn_driver};
+use crate::driver::platform::{Platform, Sockets, list_interface_ips};
+use crate::driver::{Executor, Supervisor};
 use crate::options::Options;
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
 use crate::{Address, Config, ConfigError, Interceptor, Node, NodeKey};
-
-/// Every certificate carries its host's addresses, so a node with many interfaces advertises only the first few.
-const MAX_INTERFACE_ADDRESSES: usize = 4;
 
 /// The options of a [`Node`].
 ///
@@ -39,6 +37,7 @@ pub struct NodeBuilder {
     advertised_addresses: Vec<Address>,
     config: Config,
     options: Options,
+    platform: Option<Arc<dyn Platform>>,
 }
 
 /// Why a node could not start.
@@ -81,7 +80,7 @@ impl NodeBuilder {
     /// Adds an address at which other nodes reach this one. Port 0 stands for the port on which the node listens.
     ///
     /// The default is the listening address or, if that is `0.0.0.0` or `[::]`, up to four addresses of the machine's
-    /// interfaces.
+    /// interfaces: first those of the default route, and those of container bridges only if there are no others.
     pub fn advertise(mut self, address: Address) -> Self {
         self.advertised_addresses.push(address);
         self
@@ -113,6 +112,12 @@ impl NodeBuilder {
         self
     }
 
+    /// Replaces the operating system, for a simulation. The node then uses no thread of its own and does not spin.
+    #[doc(hidden)]
+    pub fn platform(self, platform: Arc<dyn Platform>) -> Self {
+        Self { platform: Some(platform), ..self }
+    }
+
     /// Validates the options, binds the sockets and starts the node on the current tokio runtime.
     ///
     /// # Panics
@@ -120,7 +125,8 @@ impl NodeBuilder {
     /// Panics outside a tokio runtime that has I/O and time enabled.
     pub async fn start(self) -> Result<Node, StartError> {
         self.validate()?;
-        let sockets = self.bind_sockets()?;
+        let runtime = Executor::new(self.platform.clone());
+        let sockets = self.bind_sockets(&runtime)?;
         let local_address = sockets.local_address;
         let Self { key, advertised_addresses, config, options, .. } = self;
         let addresses = match local_address {
@@ -129,10 +135,14 @@ impl NodeBuilder {
         };
         let key = key.unwrap_or_else(NodeKey::generate);
         let id = key.id();
-        let endpoint = Endpoint::new(key, addresses.clone(), config.clone(), rand::random(), Time::ZERO)?;
+        // The application needs descriptors too.
+        let max_connections = config.max_connections.min((runtime.platform().descriptor_limit() / 4 * 3).max(1));
+        let endpoint_config = Config { max_connections, ..config.clone() };
+        let endpoint =
+            Endpoint::new(key, addresses.clone(), endpoint_config, runtime.platform().generate_seed(), Time::ZERO)?;
         let settings = Settings { id, addresses, local_address, config, telemetry: Telemetry::new(id, options) };
-        let node = Node::new(Arc::new(Shared::new(endpoint, settings)));
-        spawn_driver(&node, sockets);
+        let node = Node::new(Shared::create_partitions(vec![endpoint], settings, runtime));
+        Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);
         Ok(node)
     }
@@ -166,18 +176,17 @@ impl NodeBuilder {
         self.config.validate()
     }
 
-    fn bind_sockets(&self) -> Result<Sockets, StartError> {
-        let (result, address) = match self.listen_address {
-            Some(address) => (Sockets::bind_listener(address, &self.config), address.to_string()),
-            None => (Sockets::bind_client(&self.config), "an ephemeral UDP port".into()),
-        };
-        result.map_err(|cause| StartError::Bind { address, cause })
+    fn bind_sockets(&self, runtime: &Executor) -> Result<Sockets, StartError> {
+        runtime.platform().bind(self.listen_address, 1, &self.config).map_err(|cause| {
+            let address = self.listen_address.map_or("an ephemeral UDP port".into(), |address| address.to_string());
+            StartError::Bind { address, cause }
+        })
     }
 }
 
 fn select_addresses(mut advertised: Vec<Address>, local_address: SocketAddr) -> Result<Vec<Address>, StartError> {
     if advertised.is_empty() {
-        let ips = list_bound_ips(local_address.ip()).map_err(StartError::ListInterfaces)?;
+        let ips = list_interface_ips(local_address.ip()).map_err(StartError::ListInterfaces)?;
         advertised.extend(ips.into_iter().map(|ip| Address::Ip((ip, 0).into())));
     }
     for address in &mut advertised {
@@ -188,19 +197,4 @@ fn select_addresses(mut advertised: Vec<Address>, local_address: SocketAddr) -> 
         }
     }
     Ok(advertised)
-}
-
-fn list_bound_ips(bound_ip: IpAddr) -> io::Result<Vec<IpAddr>> {
-    if !bound_ip.is_unspecified() {
-        return Ok(vec![bound_ip]);
-    }
-    let (loopback, external): (Vec<_>, Vec<_>) = if_addrs::get_if_addrs()?
-        .iter()
-        .filter(|interface| !interface.is_link_local())
-        .map(if_addrs::Interface::ip)
-        .filter(|ip| ip.is_ipv4() || bound_ip.is_ipv6())
-        .partition(IpAddr::is_loopback);
-    let mut ips = if external.is_empty() { loopback } else { external };
-    ips.truncate(MAX_INTERFACE_ADDRESSES);
-    Ok(ips)
 }

@@ -3,9 +3,14 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tokio::net::ToSocketAddrs;
 
+pub use crate::driver::ShutdownReport;
+use crate::driver::Supervisor;
+#[doc(hidden)]
+pub use crate::driver::platform;
 use crate::shared::Shared;
 use crate::{
     Address, Certificate, Config, NodeBuilder, NodeId, PeerStatistics, Reference, ReferenceError, Remote, StartError,
@@ -30,10 +35,14 @@ use crate::{
 /// # });
 /// ```
 #[derive(Clone)]
-pub struct Node(Arc<ShutdownGuard>);
+pub struct Node {
+    guard: Arc<ShutdownGuard>,
+    /// The partition that holds the references and objects which are created through this handle.
+    partition_index: usize,
+}
 
 /// Starts the shutdown on drop.
-struct ShutdownGuard(Arc<Shared>);
+struct ShutdownGuard(Arc<Supervisor>);
 
 impl Node {
     /// Returns a builder for a node with a new key and the default configuration, which does not listen.
@@ -107,39 +116,82 @@ impl Node {
 
     /// Returns the node's table sizes and counters.
     pub fn statistics(&self) -> Statistics {
-        self.shared().lock().endpoint.statistics()
+        self.supervisor().collect_statistics()
     }
 
     /// Returns what the peer of each session holds.
     pub fn peers(&self) -> Vec<PeerStatistics> {
-        self.shared().lock().endpoint.list_peers()
+        self.supervisor().partitions().iter().flat_map(|shared| shared.lock().endpoint.list_peers()).collect()
     }
 
     /// Ends the sessions with `peer`, which breaks their references, and returns their number. It can connect again.
     pub fn evict(&self, peer: NodeId) -> usize {
-        self.shared().update(|state| state.endpoint.evict(peer))
+        self.supervisor().partitions().iter().map(|shared| shared.update(|state| state.endpoint.evict(peer))).sum()
+    }
+
+    /// Tells peers that the node is about to stop, and returns a future of the end of their work on it.
+    ///
+    /// Holders see their references as draining, so that they can stop passing them on. Those references and their
+    /// gifts keep working, but the node's URIs are refused, except that of its [`Administration`](crate::Administration).
+    /// The future completes when no call or stream is in progress and no other node holds a reference that it received
+    /// as a gift. It has no timeout, and the node drains even if it is dropped.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// _ = tokio::time::timeout(std::time::Duration::from_secs(20), node.drain()).await;
+    /// node.shutdown().await;
+    /// # });
+    /// ```
+    pub fn drain(&self) -> impl Future<Output = ()> + Send + '_ {
+        self.supervisor().start_drain();
+        self.supervisor()
+            .wait_for_partitions(|endpoint| endpoint.is_drained() && endpoint.remote_reference_count() == 0)
     }
 
     /// Shuts the node down gracefully.
     ///
     /// The node refuses new work and waits up to [`Config::shutdown_timeout`] for calls and streams in progress.
-    /// Then it notifies its peers, breaks all references, drops its objects and closes its sockets. A handler must
-    /// spawn this future, since the shutdown waits for the handler.
+    /// Then it notifies its peers, breaks all references, drops its objects and closes its sockets. It logs a warning if
+    /// that interrupts anything. A handler must spawn this future, since the shutdown waits for the handler.
     pub async fn shutdown(&self) {
-        self.shared().start_shutdown();
-        self.shared().stopped.cancelled().await;
+        self.shutdown_within(self.config().shutdown_timeout).await;
     }
 
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self(Arc::new(ShutdownGuard(shared)))
+    /// Like [`shutdown`](Self::shutdown), but waits up to `timeout`, and returns what the shutdown interrupted. A shutdown
+    /// that has already started keeps its timeout.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// assert!(node.shutdown_within(std::time::Duration::from_secs(5)).await.is_clean());
+    /// # });
+    /// ```
+    pub async fn shutdown_within(&self, timeout: Duration) -> ShutdownReport {
+        self.supervisor().start_shutdown(timeout);
+        self.supervisor().wait_until_stopped().await
     }
 
+    pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
+        Self { guard: Arc::new(ShutdownGuard(Arc::new(Supervisor::new(partitions)))), partition_index: 0 }
+    }
+
+    #[inline]
     pub(crate) fn shared(&self) -> &Arc<Shared> {
-        &self.0.0
+        &self.supervisor().partitions()[self.partition_index]
+    }
+
+    #[inline]
+    pub(crate) fn supervisor(&self) -> &Arc<Supervisor> {
+        &self.guard.0
+    }
+
+    /// Whether both are handles to one node, in any of its partitions.
+    pub(crate) fn is_same_node(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared().settings, &other.shared().settings)
     }
 
     pub(crate) fn downgrade(&self) -> WeakNode {
-        WeakNode { guard: Arc::downgrade(&self.0), shared: self.shared().clone() }
+        let Self { guard, partition_index } = self;
+        WeakNode { guard: Arc::downgrade(guard), supervisor: guard.0.clone(), partition_index: *partition_index }
     }
 }
 
@@ -151,24 +203,39 @@ impl fmt::Debug for Node {
 
 impl Drop for ShutdownGuard {
     fn drop(&mut self) {
-        self.0.start_shutdown();
+        self.0.start_shutdown(self.0.partitions()[0].settings.config.shutdown_timeout);
     }
 }
 
 /// A handle that does not keep the node running.
+#[derive(Clone)]
 pub(crate) struct WeakNode {
     guard: Weak<ShutdownGuard>,
-    shared: Arc<Shared>,
+    supervisor: Arc<Supervisor>,
+    partition_index: usize,
 }
 
 impl WeakNode {
-    /// Returns a handle to a node that has stopped.
-    pub(crate) fn from_stopped(shared: Arc<Shared>) -> Self {
-        Self { guard: Weak::new(), shared }
+    /// Creates a handle through which a stopped partition releases its last references.
+    pub(crate) fn for_stopped_partition(shared: &Arc<Shared>) -> Self {
+        Self { guard: Weak::new(), supervisor: Arc::new(Supervisor::new(vec![shared.clone()])), partition_index: 0 }
     }
 
     /// Always succeeds, because a node that is shutting down still runs the calls that it has received.
     pub(crate) fn upgrade(&self) -> Node {
-        self.guard.upgrade().map_or_else(|| Node::new(self.shared.clone()), Node)
+        let guard = self.guard.upgrade().unwrap_or_else(|| Arc::new(ShutdownGuard(self.supervisor.clone())));
+        Node { guard, partition_index: self.partition_index }
+    }
+
+    pub(crate) fn with_partition(self, partition_index: usize) -> Self {
+        Self { partition_index, ..self }
+    }
+
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
+        &self.supervisor.partitions()[self.partition_index]
+    }
+
+    pub(crate) fn supervisor(&self) -> &Supervisor {
+        &self.supervisor
     }
 }

@@ -1,45 +1,34 @@
-//! The state that a node's handles share with its driver.
+//! The state that a node's handles share with the driver of one partition.
 //!
 //! System calls, serde, handlers and drops of user values happen without the lock. So do drops of references, streams
-//! and calls, because they take it.
+//! and calls, because they take it. No thread holds the locks of two partitions.
 
-use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use slotmap::SecondaryMap;
-use tercet_proto::{ConnectionId, Endpoint, ObjectKey, RequestId, StreamId, Time};
-use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tercet_proto::{ConnectionId, Endpoint, StreamId, Time};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::driver::{ConnectionState, deliver_final_events};
-use crate::object::HostedObject;
+use crate::driver::{BulkGate, ConnectionState, Executor, Handlers, Mailbox, ObjectTable, deliver_final_events};
+use crate::node::WeakNode;
 use crate::telemetry::Telemetry;
 use crate::waiters::Waiters;
 use crate::{Address, Config, NodeId};
 
-/// Peers choose the host names, and each lookup occupies a thread of the runtime's blocking pool.
-const MAX_CONCURRENT_LOOKUPS: usize = 64;
-
 pub(crate) struct Shared {
     state: Mutex<State>,
-    /// The instant of `Time::ZERO`.
-    origin: Instant,
-    pub settings: Settings,
+    pub mailbox: Mailbox,
+    pub settings: Arc<Settings>,
+    pub runtime: Executor,
+    pub bulk_gate: Arc<BulkGate>,
     /// Notified when the connection pool has room again.
-    pub accept_ready: Notify,
-    pub resolver_permits: Semaphore,
-    /// Limits how many busy connections run between two iterations of the driver.
-    pub bulk_permits: Semaphore,
-    pub runtime: Handle,
-    /// The number of worker threads of `runtime`.
-    pub thread_count: usize,
-    /// Cancelled when the driver has closed the node's sockets.
+    pub accept_ready: tokio::sync::Notify,
+    /// Cancelled when the node has closed its sockets.
     pub stopped: CancellationToken,
 }
 
@@ -54,66 +43,54 @@ pub(crate) struct Settings {
 
 pub(crate) struct State {
     pub endpoint: Endpoint,
-    /// The endpoint's current time.
-    pub time: Time,
     pub phase: Phase,
     pub waiters: Waiters,
-    pub objects: SecondaryMap<ObjectKey, Arc<HostedObject>>,
-    /// The running requests whose handlers can observe cancellation.
-    pub cancellations: FxHashMap<RequestId, CancellationToken>,
-    /// The requests that were moved to a task whose handler has not started.
-    pub offloaded_request_count: usize,
+    pub objects: ObjectTable,
+    pub handlers: Handlers,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
     pub connections: FxHashMap<ConnectionId, ConnectionState>,
-    /// Whether the endpoint has changed since the driver last polled its events.
-    pub is_dirty: bool,
-    /// Present while the driver is idle.
-    pub driver_waker: Option<Waker>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Phase {
     Running,
-    /// New work is refused, and calls in progress have until `deadline` to finish.
-    Draining {
-        deadline: Time,
-    },
+    /// A drain or a shutdown waits for the work in progress.
+    Draining,
     /// Peers are being notified.
     Closing,
     Stopped,
 }
 
 impl Shared {
-    pub(crate) fn new(endpoint: Endpoint, settings: Settings) -> Self {
-        let state = State {
-            endpoint,
-            time: Time::ZERO,
-            phase: Phase::Running,
-            waiters: Waiters::default(),
-            objects: SecondaryMap::new(),
-            cancellations: FxHashMap::default(),
-            offloaded_request_count: 0,
-            stream_wakers: FxHashMap::default(),
-            connections: FxHashMap::default(),
-            is_dirty: false,
-            driver_waker: None,
+    /// Creates a partition for each of `endpoints`.
+    pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
+        let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
+        let bulk_gate = Arc::new(BulkGate::new(runtime.thread_count()));
+        let create_partition = |(mailbox, endpoint)| {
+            let state = State {
+                endpoint,
+                phase: Phase::Running,
+                waiters: Waiters::default(),
+                objects: objects.clone(),
+                handlers: Handlers::default(),
+                stream_wakers: FxHashMap::default(),
+                connections: FxHashMap::default(),
+            };
+            Arc::new(Self {
+                state: Mutex::new(state),
+                mailbox,
+                settings: settings.clone(),
+                runtime: runtime.clone(),
+                bulk_gate: bulk_gate.clone(),
+                accept_ready: tokio::sync::Notify::new(),
+                stopped: stopped.clone(),
+            })
         };
-        let runtime = Handle::current();
-        let thread_count = runtime.metrics().num_workers();
-        Self {
-            state: Mutex::new(state),
-            origin: Instant::now(),
-            settings,
-            accept_ready: Notify::new(),
-            resolver_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
-            bulk_permits: Semaphore::new(2 * thread_count),
-            runtime,
-            thread_count,
-            stopped: CancellationToken::new(),
-        }
+        Mailbox::create_group(endpoints.len()).zip(endpoints).map(create_partition).collect()
     }
 
     /// Locks the state without advancing the endpoint's clock or waking the driver.
+    #[inline]
     pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }
@@ -122,24 +99,19 @@ impl Shared {
     pub(crate) fn lock_and_set_time(&self) -> (MutexGuard<'_, State>, Time) {
         let mut state = self.lock();
         let now = self.now();
-        state.time = now;
         state.endpoint.set_time(now);
         (state, now)
     }
 
-    /// Applies a change to the endpoint, and wakes the driver to act on it.
+    /// Applies a change to the endpoint, and wakes the driver to act on it. The output is dropped without the lock.
     pub(crate) fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
         let (mut state, _) = self.lock_and_set_time();
         let output = change(&mut state);
         if state.phase == Phase::Stopped {
-            deliver_final_events(self, state);
-            return output;
-        }
-        state.is_dirty = true;
-        let driver_waker = state.driver_waker.take();
-        drop(state);
-        if let Some(waker) = driver_waker {
-            waker.wake();
+            deliver_final_events(&WeakNode::for_stopped_partition(self), state);
+        } else {
+            drop(state);
+            self.mailbox.notify();
         }
         output
     }
@@ -151,13 +123,9 @@ impl Shared {
         waker: &Waker,
         operation: impl FnOnce(&mut Endpoint) -> Poll<T>,
     ) -> Poll<T> {
-        self.update(|state| {
-            match state.stream_wakers.entry(id) {
-                Entry::Occupied(mut entry) => entry.get_mut().clone_from(waker),
-                Entry::Vacant(entry) => _ = entry.insert(waker.clone()),
-            }
-            operation(&mut state.endpoint)
-        })
+        // Cloning and dropping a waker can run user code.
+        let waker = waker.clone();
+        self.update(|state| (state.stream_wakers.insert(id, waker), operation(&mut state.endpoint))).1
     }
 
     pub(crate) fn close_stream(self: &Arc<Self>, id: StreamId) {
@@ -167,25 +135,22 @@ impl Shared {
         });
     }
 
-    pub(crate) fn start_shutdown(self: &Arc<Self>) {
-        self.update(|state| {
-            if state.phase == Phase::Running {
-                state.phase = Phase::Draining { deadline: self.now() + self.settings.config.shutdown_timeout };
-                state.endpoint.start_shutdown();
-            }
-        });
-    }
-
     /// Starts a task of the node.
-    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> tokio::task::JoinHandle<()> {
+    pub(crate) fn spawn(&self, task: impl Future + Send + 'static) -> JoinHandle<()> {
         self.runtime.spawn(task)
     }
 
+    /// Whether the driver cannot run while the calling thread does.
+    pub(crate) fn is_driver_thread(&self) -> bool {
+        self.runtime.is_only_thread()
+    }
+
+    #[inline]
     pub(crate) fn now(&self) -> Time {
-        Time::ZERO + self.origin.elapsed()
+        self.runtime.now()
     }
 
     pub(crate) fn to_instant(&self, time: Time) -> Instant {
-        self.origin + (time - Time::ZERO)
+        self.runtime.to_instant(time)
     }
 }

@@ -1,136 +1,220 @@
-//! Delivers the endpoint's events to handlers and waiting tasks.
+//! Delivers the endpoint's events, and runs handlers and destructors (`journal/blocked-handlers.md`).
+//!
+//! A dispatcher takes one piece of work at a time and holds nothing else while user code runs. If that code blocks,
+//! another dispatcher can therefore do everything else.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_proto::{Event, Request};
+use tercet_proto::{Endpoint, Event, MethodName, Request, Time};
+use tokio::sync::Semaphore;
 
-use super::action::{Action, convert_event};
-use super::request::{Reply, start_request};
+use super::event::{Notification, convert_event};
+use super::overload::WaitingCall;
+use super::request::{self, BLOCKING_THRESHOLD, Continuation, HandlerName, Outcome};
+use super::watchdog::Heartbeat;
 use crate::Node;
 use crate::node::WeakNode;
-use crate::payload::Attachments;
+use crate::object::HostedObject;
 use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
 const TIME_SLICE: Duration = Duration::from_micros(500);
-/// Sending to a peer takes about this long. When many references have a backlog, the slice grows in proportion, so that
-/// each packet still carries several replies (`journal/fault-workloads.md`).
-const TIME_SLICE_PER_REPLY: Duration = Duration::from_micros(25);
-const MAX_TIME_SLICE: Duration = Duration::from_millis(25);
+/// On a multi-threaded runtime, handlers that compute for longer on average are shared with other threads.
+const PARALLEL_HANDLER_DURATION: Duration = Duration::from_micros(25);
 
 pub(super) struct Dispatcher {
-    shared: Arc<Shared>,
     node: WeakNode,
-    is_multi_threaded: bool,
-    actions: Vec<Action>,
-    /// Replies of inline handlers. They are submitted with the next acquisition of the lock.
-    replies: Vec<Reply>,
-    /// The references and streams of submitted replies, which must be dropped without the lock.
-    submitted: Vec<Attachments>,
-    /// How often to let other tasks run before sending.
+    role: Role,
+    notifications: Vec<Notification>,
+    /// How many passes over the run queue the tasks need that were woken since the driver last yielded.
     yield_count: usize,
+    /// The moving average of the time that a handler runs before it first waits.
+    mean_handler_duration: Duration,
+}
+
+enum Role {
+    /// Has a permit for each helper that it may start.
+    Driver(Arc<Semaphore>),
+    /// Runs handlers in parallel with the driver while they are slow.
+    Helper,
+}
+
+enum Work {
+    Start(Request, Arc<HostedObject>),
+    Refuse(Request, Duration),
+    Drop(Arc<HostedObject>),
 }
 
 impl Dispatcher {
-    pub(super) fn new(node: &Node) -> Self {
-        Self {
-            shared: node.shared().clone(),
-            node: node.downgrade(),
-            is_multi_threaded: node.shared().thread_count > 1,
-            actions: Vec::new(),
-            replies: Vec::new(),
-            submitted: Vec::new(),
-            yield_count: 0,
-        }
+    pub fn new(node: WeakNode) -> Self {
+        let helper_count = node.shared().runtime.thread_count() - 1;
+        Self::with_role(node, Role::Driver(Arc::new(Semaphore::new(helper_count))), Duration::ZERO)
+    }
+
+    fn with_role(node: WeakNode, role: Role, mean_handler_duration: Duration) -> Self {
+        Self { node, role, notifications: Vec::new(), yield_count: 0, mean_handler_duration }
+    }
+
+    pub fn node(&self) -> &WeakNode {
+        &self.node
     }
 
     /// Handles pending events, and lets the tasks that they woke run, so that their calls share the next packets.
-    pub(super) async fn dispatch_events(&mut self) {
-        self.run_time_slice();
-        if self.yield_count > 0 {
-            for _ in 0..self.yield_count {
-                super::reschedule_task(&self.shared).await;
-            }
-            self.run_time_slice();
-            self.yield_count = 0;
+    /// Returns whether calls or destructors remain.
+    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
+        let has_work = self.run_time_slice(shared, heartbeat);
+        if self.yield_count == 0 {
+            return has_work;
         }
+        for _ in 0..self.yield_count {
+            shared.runtime.reschedule_task().await;
+        }
+        let is_changed = shared.mailbox.is_notified();
+        let has_work = if is_changed { self.run_time_slice(shared, heartbeat) } else { has_work };
+        self.yield_count = 0;
+        has_work
     }
 
-    fn run_time_slice(&mut self) {
-        let mut node = None;
-        let mut slice_start = None;
-        let mut is_finished = false;
-        while !is_finished {
-            let (mut state, now) = self.shared.lock_and_set_time();
-            let time_slice = (TIME_SLICE_PER_REPLY * self.replies.len() as u32).clamp(TIME_SLICE, MAX_TIME_SLICE);
-            for reply in self.replies.drain(..) {
-                if let Some(attachments) = reply.submit(&mut state) {
-                    self.submitted.push(*attachments);
+    /// Returns whether work remains.
+    fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
+        let (mut node, mut slice_end) = (None, None);
+        let mut outcome: Option<Outcome> = None;
+        let mut running: Option<(HandlerName, Time)> = None;
+        loop {
+            let (mut state, now) = shared.lock_and_set_time();
+            let continuation = outcome.take().and_then(|outcome| outcome.submit(&mut state, &mut self.notifications));
+            let is_current = heartbeat.record_progress();
+            if is_current && matches!(self.role, Role::Driver(_)) {
+                shared.mailbox.take_notification();
+            }
+            // Destructors come last, but one starts each slice, so that none starves.
+            let prefers_destructor = slice_end.is_none();
+            let has_time = now < *slice_end.get_or_insert_with(|| now + TIME_SLICE) && is_current;
+            let mut work = None;
+            // Only the end of a batch does the bookkeeping of sessions.
+            for poll_event in [Endpoint::poll_ready_event, Endpoint::poll_event] {
+                self.collect_events(&mut state, poll_event);
+                work = if has_time { take_work(&mut state, now, prefers_destructor) } else { None };
+                if work.is_some() {
+                    break;
                 }
             }
-            state.driver_waker = None;
-            let is_first_round = slice_start.is_none();
-            state.is_dirty = now > *slice_start.get_or_insert(now) + time_slice;
-            if !state.is_dirty {
-                collect_actions(&mut state, &mut self.actions, &mut self.yield_count, is_first_round);
-            }
+            let has_more_work = state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty();
             drop(state);
 
-            is_finished = self.actions.is_empty();
-            self.submitted.drain(..).for_each(|attachments| attachments.start_streams(&self.shared));
-            if !is_finished {
-                let node = node.get_or_insert_with(|| self.node.upgrade());
-                self.run_actions(node);
+            let has_woken_tasks = !self.notifications.is_empty() || continuation.is_some();
+            self.notifications.drain(..).for_each(|notification| notification.deliver(&self.node));
+            if let (Some((name, start)), Some(node)) = (running.take(), &node) {
+                self.finish_first_poll(node, name, now - start, continuation);
+            }
+            let Some(work) = work else { return has_more_work };
+            if (has_more_work && self.try_start_helper()) || has_woken_tasks {
+                shared.runtime.share_woken_task();
+            }
+            let node = node.get_or_insert_with(|| self.node.upgrade());
+            match work {
+                Work::Start(request, object) => {
+                    if !request.message.references.is_empty() {
+                        self.yield_count = REFERENCE_YIELD_COUNT;
+                    }
+                    let (name, _) = running.insert((HandlerName { object, method: request.method.clone() }, now));
+                    outcome = Some(request::start_request(node, request, &name.object));
+                }
+                Work::Refuse(request, delay) => outcome = Some(request::refuse_request(node, request, delay)),
+                Work::Drop(object) => run_destructor(node, object, now),
             }
         }
     }
 
-    fn run_actions(&mut self, node: &Node) {
-        for action in self.actions.drain(..) {
-            match action {
-                Action::Start(request, object) => {
-                    if let Some(reply) = start_request(node, request, object, self.is_multi_threaded) {
-                        self.replies.push(reply);
-                    }
-                }
-                Action::Notify(notification) => notification.deliver(&self.shared, &self.node),
-            }
+    #[inline]
+    fn collect_events(&mut self, state: &mut State, poll_event: fn(&mut Endpoint) -> Option<Event>) {
+        while let Some(event) = poll_event(&mut state.endpoint) {
+            self.yield_count = count_yields(&event).max(self.yield_count);
+            self.notifications.extend(convert_event(state, event));
         }
+    }
+
+    #[inline]
+    fn finish_first_poll(&mut self, node: &Node, name: HandlerName, duration: Duration, next: Option<Continuation>) {
+        name.check_duration(node, duration);
+        if node.shared().runtime.thread_count() > 1 {
+            // The limit keeps one preemption from starting helpers.
+            let sample = duration.min(4 * PARALLEL_HANDLER_DURATION);
+            self.mean_handler_duration = (7 * self.mean_handler_duration + sample) / 8;
+        }
+        match next {
+            Some(Continuation::StartStreams(attachments)) => attachments.start_streams(node.shared()),
+            Some(Continuation::SpawnHandler(id, future)) => request::spawn_handler(node, id, future, name),
+            None => {}
+        }
+    }
+
+    #[inline]
+    fn has_slow_handlers(&self) -> bool {
+        self.mean_handler_duration >= PARALLEL_HANDLER_DURATION
+    }
+
+    #[inline]
+    fn try_start_helper(&self) -> bool {
+        let (true, Role::Driver(permits)) = (self.has_slow_handlers(), &self.role) else { return false };
+        let Ok(permit) = permits.clone().try_acquire_owned() else { return false };
+        let mut helper = Self::with_role(self.node.clone(), Role::Helper, self.mean_handler_duration);
+        let shared = self.node.shared().clone();
+        self.node.shared().spawn(async move {
+            let _permit = permit;
+            loop {
+                let has_work = helper.run_time_slice(&shared, &mut Heartbeat::unmonitored());
+                shared.update(|_| {});
+                if !has_work || !helper.has_slow_handlers() {
+                    return;
+                }
+                tokio::task::yield_now().await;
+            }
+        });
+        true
     }
 }
 
-fn collect_actions(state: &mut State, actions: &mut Vec<Action>, yield_count: &mut usize, is_first_round: bool) {
-    loop {
-        // No handler may start after a revocation is confirmed, and a connection's task can send that at any time.
-        let has_unstarted_handlers = !actions.is_empty() || state.offloaded_request_count > 0;
-        if has_unstarted_handlers && state.endpoint.is_confirming_revocation() {
-            return;
-        }
-        // A round with actions is followed by another, so only the first and last do the bookkeeping of sessions.
-        let event = if is_first_round || actions.is_empty() {
-            state.endpoint.poll_event()
-        } else {
-            state.endpoint.poll_ready_event()
-        };
-        let Some(event) = event else { return };
-        *yield_count = count_yields(&event).max(*yield_count);
-        if let Some(action) = convert_event(state, event) {
-            actions.push(action);
-        }
+#[inline]
+fn take_work(state: &mut State, now: Time, prefers_destructor: bool) -> Option<Work> {
+    let State { endpoint, handlers, objects, .. } = state;
+    if prefers_destructor && let Some(object) = handlers.released_objects.pop_front() {
+        return Some(Work::Drop(object));
+    }
+    let Some(request) = endpoint.poll_request() else {
+        handlers.overload.record_idle();
+        return handlers.released_objects.pop_front().map(Work::Drop);
+    };
+    if let Request { is_refusable: true, later_call_count: 1.., deadline: Some(deadline), arrived_at, .. } = request
+        && let Err(delay) =
+            handlers.overload.admit_call(WaitingCall { arrived_at, deadline }, endpoint.queued_call_count(), now)
+    {
+        return Some(Work::Refuse(request, delay));
+    }
+    // Only a stopped node lacks the object.
+    let object = objects.find(request.object)?;
+    handlers.start(&request);
+    Some(Work::Start(request, object))
+}
+
+fn run_destructor(node: &Node, object: Arc<HostedObject>, start: Time) {
+    let interface = MethodName::from(object.interface_name());
+    request::drop_object(object);
+    let duration = node.shared().now() - start;
+    if duration >= BLOCKING_THRESHOLD {
+        request::log_blocking(node, &interface, "Drop::drop", duration);
     }
 }
 
 /// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
 /// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
+const REFERENCE_YIELD_COUNT: usize = 2;
+
 fn count_yields(event: &Event) -> usize {
     match event {
-        Event::Request(Request { message, .. }) | Event::CallEnded { result: Ok(message), .. }
-            if !message.references.is_empty() =>
-        {
-            2
-        }
-        Event::CallEnded { .. } | Event::ReferenceChanged(_) | Event::StreamReady(_) => 1,
-        _ => 0,
+        Event::CallEnded { result: Ok(message), .. } if !message.references.is_empty() => REFERENCE_YIELD_COUNT,
+        Event::ObjectReleased(_) => 0,
+        _ => 1,
     }
 }

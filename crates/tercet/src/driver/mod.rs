@@ -1,322 +1,287 @@
-//! The task that connects a node's endpoint to sockets, timers and handlers.
+//! The task that connects one partition's endpoint to its socket, timer and handlers.
 //!
-//! Each iteration receives datagrams, runs handlers, sends datagrams and performs a few handshakes. An idle driver waits
-//! without periodic wake-ups. TCP connections have tasks of their own.
+//! Each iteration serves, in this order and each within a bound, so that none starves:
+//!
+//! 1. Received datagrams and timers: acknowledgements, liveness and replies.
+//! 2. Calls of established sessions, which the endpoint orders fairly, and then destructors.
+//! 3. Datagrams to send.
+//! 4. Handshakes.
+//!
+//! Bulk data moves on the tasks of TCP connections, between iterations.
 
-mod action;
+mod bulk;
 mod connection;
 mod datagram;
 mod dispatch;
+mod event;
+mod executor;
+mod handlers;
+mod handshake;
 mod listener;
-mod offload;
+mod mailbox;
+mod objects;
+mod overload;
+pub mod platform;
 mod request;
-mod resolver;
-mod send_queue;
 mod spare_keys;
 mod spin;
-mod udp;
+mod supervisor;
+mod timer;
+mod watchdog;
 
 use std::future::poll_fn;
-use std::net::IpAddr;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tercet_proto::{IoEvent, Time};
+use tercet_proto::{HandshakeJob, IoEvent, SessionId, Time};
 use tokio::task::yield_now;
-use tokio::time::Sleep;
-use tokio_util::sync::DropGuard;
 
-pub(crate) use self::action::deliver_final_events;
+pub(crate) use self::bulk::BulkGate;
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
-use self::datagram::DatagramSocket;
+use self::datagram::{SendQueue, receive_datagrams};
 use self::dispatch::Dispatcher;
-pub(crate) use self::listener::Sockets;
-use self::offload::Job;
+pub(crate) use self::event::deliver_final_events;
+pub(crate) use self::executor::Executor;
+pub(crate) use self::handlers::Handlers;
+use self::handshake::HandshakePool;
+pub(crate) use self::mailbox::Mailbox;
+pub(crate) use self::objects::ObjectTable;
+use self::platform::{BoxFuture, DatagramSocket};
 use self::spare_keys::SpareKeySchedule;
 use self::spin::SpinBudget;
-use crate::Node;
+pub use self::supervisor::ShutdownReport;
+pub(crate) use self::supervisor::Supervisor;
+use self::timer::Timer;
+use self::watchdog::Heartbeat;
+use crate::node::WeakNode;
 use crate::shared::{Phase, Shared, State};
 
 /// A timer that fires this late indicates that the process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
-/// A timer that would fire earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
-const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
-/// The longest that a busy driver runs without letting other tasks run.
-const MAX_TIME_SLICE: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
-/// Established sessions are served before handshakes, but a flood of datagrams must not starve those.
-const MAX_BATCHES_BETWEEN_JOBS: usize = 8;
-/// The driver's share of its thread while handshakes wait. They have a deadline, and streams do not.
-const HANDSHAKE_WEIGHT: u32 = 3;
+/// While calls wait, more are read: the endpoint's queues are fair, and the socket's is not.
+const MAX_BATCHES_WHILE_CALLS_WAIT: usize = 8;
+/// A busy driver gets this many times as much of its thread as all other tasks together, however many they are.
+const THREAD_SHARE: u32 = 3;
+/// The longest that a busy driver runs without letting other tasks run.
+const MAX_RUN_DURATION: Duration = Duration::from_millis(20);
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
-
-/// Starts the tasks of `node`.
-pub(crate) fn spawn_driver(node: &Node, sockets: Sockets) {
-    let shared = node.shared().clone();
-    let acceptor =
-        sockets.listener.map(|listener| tokio::spawn(listener::accept_connections(shared.clone(), listener)));
-    let stop_guard = StopGuard { shared: shared.clone(), _stopped: shared.stopped.clone().drop_guard() };
-    let driver = Driver {
-        dispatcher: Dispatcher::new(node),
-        socket: sockets.datagram_socket,
-        source_ip: sockets.local_address.map(|address| address.ip()),
-        timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-        timer_deadline: None,
-        expired_deadline: None,
-        slice_end: Time::ZERO,
-        spare_keys: SpareKeySchedule::start(Time::ZERO),
-        spin_budget: SpinBudget::new(shared.settings.config.max_spin_duration),
-        shared,
-    };
-    let driver = tokio::spawn(driver.run());
-    tokio::spawn(async move {
-        if driver.await.is_err_and(|error| error.is_panic()) {
-            tracing::error!("the node's driver panicked; the node stops");
-        }
-        if let Some(acceptor) = acceptor {
-            acceptor.abort();
-            _ = acceptor.await;
-        }
-        drop(stop_guard);
-    });
-}
-
-/// Ends everything that still waits, also when the runtime drops the driver while other threads use the node.
-struct StopGuard {
-    shared: Arc<Shared>,
-    _stopped: DropGuard,
-}
-
-impl Drop for StopGuard {
-    fn drop(&mut self) {
-        self.shared.update(|state| {
-            state.phase = Phase::Stopped;
-            state.connections.clear();
-            state.endpoint.close();
-        });
-    }
-}
 
 struct Driver {
     shared: Arc<Shared>,
+    /// Weak, so that a driver which user code blocks does not keep the port of a stopped node.
+    socket: Weak<dyn DatagramSocket>,
+    heartbeat: Heartbeat,
     dispatcher: Dispatcher,
-    socket: DatagramSocket,
-    /// The source address of outgoing connections.
-    source_ip: Option<IpAddr>,
-    timer: Pin<Box<Sleep>>,
-    /// When `timer` fires, which can be before the endpoint's current deadline.
-    timer_deadline: Option<Time>,
-    /// A deadline that had already passed when the endpoint reported it.
-    expired_deadline: Option<Time>,
-    /// Until when the driver works off a backlog without yielding.
-    slice_end: Time,
+    handshakes: HandshakePool,
+    /// Datagrams remain here after an iteration only if the socket was full.
+    unsent: SendQueue,
+    /// When the next iteration is due without further input.
+    deadline: Option<Time>,
+    timer: Timer,
+    /// Until when a busy driver runs without yielding.
+    run_end: Time,
     spare_keys: SpareKeySchedule,
     spin_budget: SpinBudget,
 }
 
+/// What an iteration does after it has sent its datagrams.
+enum NextStep {
+    RunHandshakes(Vec<HandshakeJob>),
+    /// The endpoint has work left.
+    Repeat,
+    Wait,
+}
+
 impl Driver {
+    fn new(node: WeakNode, socket: &Arc<dyn DatagramSocket>, handshakes: HandshakePool, heartbeat: Heartbeat) -> Self {
+        let shared = node.shared().clone();
+        let max_spin =
+            if shared.runtime.is_simulated() { Duration::ZERO } else { shared.settings.config.max_spin_duration };
+        Self {
+            socket: Arc::downgrade(socket),
+            heartbeat,
+            dispatcher: Dispatcher::new(node),
+            handshakes,
+            unsent: SendQueue::default(),
+            deadline: None,
+            timer: Timer::new(),
+            run_end: Time::ZERO,
+            spare_keys: SpareKeySchedule::start(shared.now()),
+            spin_budget: SpinBudget::new(max_spin),
+            shared,
+        }
+    }
+
+    /// Runs until the endpoint has closed or the watchdog has replaced this driver.
     async fn run(mut self) {
-        let mut full_batch_count = 0;
-        loop {
-            let has_datagrams = self.socket.receive_batch(&self.shared);
-            let fired_deadline = self.timer_deadline.take_if(|_| self.timer.is_elapsed());
-            if let Some(deadline) = fired_deadline.into_iter().chain(self.expired_deadline).min() {
-                self.handle_timeout(deadline).await;
-            }
-            self.dispatcher.dispatch_events().await;
-            self.socket.send_batch(&self.shared);
-            let (phase, is_dirty) = self.finish_iteration(has_datagrams);
-            if phase == Phase::Stopped {
-                return;
-            }
-            full_batch_count = if has_datagrams { (full_batch_count + 1) % MAX_BATCHES_BETWEEN_JOBS } else { 0 };
-            let has_jobs = full_batch_count == 0 && self.socket.offload.run_jobs(!has_datagrams && !is_dirty);
-            if has_datagrams || has_jobs {
-                self.share_thread(if has_jobs { HANDSHAKE_WEIGHT } else { 1 }).await
-            } else {
-                self.wait_for_work().await
-            }
-        }
+        let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        self.shared.mailbox.set_driver_waker(|| self.heartbeat.record_progress().then_some(waker));
+        self.run_iterations().await;
+        // The next driver must send what this one has left, and register with the socket again.
+        self.shared.update(|_| {});
+        self.shared.mailbox.wake_driver();
     }
 
-    async fn handle_timeout(&mut self, deadline: Time) {
-        // Packets that arrived during a stall must be read first, or their senders would appear silent.
-        if self.shared.now() > deadline + STALL_THRESHOLD {
-            yield_now().await;
-            for _ in 0..MAX_BATCHES_AFTER_STALL {
-                if !self.socket.receive_batch(&self.shared) {
-                    break;
+    async fn run_iterations(&mut self) -> Option<()> {
+        let mut has_calls = false;
+        while self.heartbeat.record_progress() {
+            self.shared.runtime.record_driver_thread();
+            let has_datagrams = self.receive_input(has_calls).await?;
+            has_calls = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat).await;
+            let is_busy = has_datagrams || has_calls;
+            match self.send_output(is_busy)? {
+                NextStep::RunHandshakes(jobs) => {
+                    self.handshakes.run_jobs(&self.shared, jobs, is_busy);
+                    // The results leave before other tasks run.
+                    has_calls = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat).await;
+                    self.send_datagrams()?;
+                    self.share_thread().await;
                 }
+                NextStep::Wait if !is_busy => self.wait_for_work().await,
+                NextStep::Wait | NextStep::Repeat => self.share_thread().await,
             }
         }
-        self.shared.lock_and_set_time().0.endpoint.handle_timeout();
+        None
     }
 
-    /// Performs the endpoint's I/O requests, advances a shutdown, queues handshakes and arms the timer. Also returns
-    /// whether the endpoint has work left.
-    fn finish_iteration(&mut self, has_datagrams: bool) -> (Phase, bool) {
+    /// Handles datagrams and expired timers. Returns whether the socket may have more datagrams, or `None` if it is closed.
+    async fn receive_input(&mut self, has_calls: bool) -> Option<bool> {
+        let now = self.shared.now();
+        let lateness = self.deadline.filter(|&deadline| deadline <= now).map(|deadline| now - deadline);
+        let mut batch_count = if has_calls { MAX_BATCHES_WHILE_CALLS_WAIT } else { 1 };
+        // Packets that arrived during a stall must be read first, or their senders would appear silent.
+        if lateness > Some(STALL_THRESHOLD) {
+            yield_now().await;
+            batch_count = MAX_BATCHES_AFTER_STALL;
+        }
+        let has_datagrams = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
+        if lateness.is_some() {
+            self.shared.lock_and_set_time().0.endpoint.handle_timeout();
+        }
+        Some(has_datagrams)
+    }
+
+    fn send_datagrams(&mut self) -> Option<()> {
+        let socket = self.socket.upgrade()?;
+        self.unsent.fill(&mut self.shared.lock().endpoint, socket.max_segments());
+        self.unsent.flush(&*socket);
+        Some(())
+    }
+
+    /// Sends datagrams and performs the endpoint's I/O requests. Returns `None` if the endpoint or the socket is closed.
+    fn send_output(&mut self, is_busy: bool) -> Option<NextStep> {
+        let socket = self.socket.upgrade()?;
         let mut tasks = Vec::new();
-        let mut state = self.shared.lock();
+        let (mut state, now) = self.shared.lock_and_set_time();
+        self.unsent.fill(&mut state.endpoint, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
-            tasks.extend(self.handle_io_event(&mut state, event));
+            tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
-        let drain_deadline = self.advance_shutdown(&mut state);
-        // Each new session adds to a backlog of datagrams, so a node without spare cores then admits them one by one.
-        let offload = &self.socket.offload;
-        let is_throttled = !offload.has_threads() && (has_datagrams || state.is_dirty);
-        let capacity = if is_throttled { usize::from(!offload.is_active()) } else { offload.get_capacity().1 };
-        let handshakes = std::iter::from_fn(|| state.endpoint.poll_handshake().map(Job::Handshake));
-        let handshakes: Vec<_> = handshakes.take(capacity).collect();
-        if !handshakes.is_empty() {
-            self.spare_keys = SpareKeySchedule::start(state.time);
+        let jobs = HandshakePool::take_jobs(&mut state.endpoint, is_busy);
+        if is_busy || !jobs.is_empty() {
+            self.spare_keys = SpareKeySchedule::start(now);
         }
-        let spare_key_deadline = self.spare_keys.compute_due_keys(&mut state);
-        let deadline = if self.socket.is_send_blocked() {
-            Some(state.time + SEND_RETRY_DELAY)
-        } else {
-            state.endpoint.poll_timeout().into_iter().chain(drain_deadline).chain(spare_key_deadline).min()
-        };
-        // The endpoint returns its current time when it has work left, which must not wait for a timer tick.
-        self.expired_deadline = deadline.filter(|&deadline| deadline <= state.time);
-        state.is_dirty |= self.expired_deadline.is_some();
-        let result = (state.phase, state.is_dirty);
+        let spare_key_deadline = self.spare_keys.compute_due_keys(&mut state.endpoint, now);
+        self.deadline = state.endpoint.poll_timeout().into_iter().chain(spare_key_deadline).min();
+        let phase = state.phase;
+        let is_closed = phase == Phase::Stopped || (phase == Phase::Closing && state.endpoint.is_closed());
         drop(state);
-        if !handshakes.is_empty() {
-            self.socket.offload.submit(handshakes);
-        }
 
-        for task in tasks {
-            tokio::spawn(task);
+        self.unsent.flush(&*socket);
+        tasks.into_iter().for_each(|task| drop(self.shared.spawn(task)));
+        if phase == Phase::Draining {
+            self.dispatcher.node().supervisor().report_progress();
         }
-        // A deadline that moves slightly later, as it does with every call, leaves the timer to fire early once.
-        if let Some(deadline) = deadline
-            && self.expired_deadline.is_none()
-            && self.timer_deadline.is_none_or(|armed| deadline < armed || deadline - armed > MAX_TIMER_LEAD)
-        {
-            // `reset` would keep the earlier entry in the runtime's timer wheel.
-            self.timer.set(tokio::time::sleep_until(self.shared.to_instant(deadline)));
-            self.timer_deadline = Some(deadline);
+        if !self.unsent.is_empty() {
+            self.deadline = Some(now + SEND_RETRY_DELAY);
         }
-        result
+        match self.deadline {
+            _ if !jobs.is_empty() => Some(NextStep::RunHandshakes(jobs)),
+            Some(deadline) if deadline <= now => Some(NextStep::Repeat),
+            _ => (!is_closed).then_some(NextStep::Wait),
+        }
     }
 
-    /// Returns the task that `event` requires, if any.
-    fn handle_io_event(&self, state: &mut State, event: IoEvent) -> Option<Pin<Box<dyn Future<Output = ()> + Send>>> {
-        match event {
-            IoEvent::Connect { connection, address } => {
-                let connection = Connection::register(&self.shared, state, connection);
-                return Some(Box::pin(connection.run(connection::dial(address, self.source_ip))));
-            }
-            IoEvent::Resolve { session, host, port } => {
-                return Some(Box::pin(resolver::resolve_host(self.shared.clone(), session, host, port)));
-            }
-            IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
-            IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
-            IoEvent::Abort(id) => _ = state.connections.remove(&id),
-            IoEvent::AcceptReady => self.shared.accept_ready.notify_one(),
-        }
-        None
-    }
-
-    /// Moves to the next phase of a shutdown if the current one is complete, and otherwise returns its deadline.
-    fn advance_shutdown(&self, state: &mut State) -> Option<Time> {
-        match state.phase {
-            Phase::Draining { deadline } if !state.endpoint.is_drained() && self.shared.now() < deadline => {
-                return Some(deadline);
-            }
-            Phase::Draining { .. } => {
-                state.endpoint.close();
-                state.phase = Phase::Closing;
-                state.is_dirty = true;
-            }
-            // Another thread may still be sending the last packets.
-            Phase::Closing if self.socket.offload.is_active() => return Some(state.time + SEND_RETRY_DELAY),
-            Phase::Closing if !state.is_dirty && state.endpoint.is_closed() => state.phase = Phase::Stopped,
-            _ => {}
-        }
-        None
-    }
-
-    /// Gives a driver with a backlog `weight` times as much time as all other tasks together, however many they are.
-    /// Yielding also makes the runtime poll the socket, so established sessions are served before further handshakes.
-    async fn share_thread(&mut self, weight: u32) {
+    /// Yields once the driver has had its share. That also makes the runtime poll the socket.
+    async fn share_thread(&mut self) {
         let start = self.shared.now();
-        // Only an idle driver polls its timer.
-        let overdue_deadline = self.timer_deadline.take_if(|deadline| *deadline <= start);
-        self.expired_deadline = overdue_deadline.into_iter().chain(self.expired_deadline).min();
-        if start >= self.slice_end {
+        if start >= self.run_end || self.shared.runtime.is_simulated() {
             yield_now().await;
             let now = self.shared.now();
-            self.slice_end = now + (weight * (now - start)).min(MAX_TIME_SLICE);
+            self.run_end = now + (THREAD_SHARE * (now - start)).min(MAX_RUN_DURATION);
         }
     }
 
-    /// Suspends at least once, so that a busy driver does not starve other tasks.
+    /// Suspends at least once, so that the driver does not starve other tasks.
     async fn wait_for_work(&mut self) {
         if self.has_work().await {
-            return reschedule_task(&self.shared).await;
+            return self.shared.runtime.reschedule_task().await;
         }
         // Unlike the runtime's clock, this one advances when a test has paused time.
         let start = Instant::now();
-        let (mut now, spin_end) = (start, start + self.spin_budget.get_limit());
-        loop {
+        let (mut now, spin_end) = (start, start + self.spin_budget.limit());
+        let mut has_work = false;
+        while now < spin_end && !has_work {
             // A yield polls the runtime's sockets and timers without sleeping.
-            if now < spin_end {
-                yield_now().await
-            } else {
-                suspend_task(|_| {}).await
-            }
-            let has_slept = now >= spin_end;
-            now = Instant::now();
-            if has_slept || self.has_work().await {
-                return self.spin_budget.record_idle_period(now - start);
-            }
+            yield_now().await;
+            (now, has_work) = (Instant::now(), self.has_work().await);
         }
+        if !has_work {
+            poll_fn(|context| self.poll_work(context)).await;
+            now = Instant::now();
+        }
+        self.spin_budget.record_idle_period(now - start);
     }
 
-    /// Registers the task for a wake-up if it returns false.
     async fn has_work(&mut self) -> bool {
         poll_fn(|context| Poll::Ready(self.poll_work(context).is_ready())).await
     }
 
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        if (self.timer_deadline.is_some() && self.timer.as_mut().poll(context).is_ready())
-            || self.socket.poll_ready(context).is_ready()
-            || self.socket.offload.poll_outputs(context.waker()).is_ready()
-        {
-            return Poll::Ready(());
+        let Shared { mailbox, runtime, .. } = &*self.shared;
+        // The heartbeat comes last: a replaced driver that has taken the socket's waker must not wait with it.
+        let is_idle = self.socket.upgrade().is_some_and(|socket| socket.poll_readable(context).is_pending())
+            && mailbox.try_become_idle()
+            && self.deadline.is_none_or(|deadline| self.timer.poll_deadline(context, runtime, deadline).is_pending())
+            && self.heartbeat.record_progress();
+        if is_idle {
+            return Poll::Pending;
         }
-        let mut state = self.shared.lock();
-        if state.is_dirty {
-            return Poll::Ready(());
-        }
-        state.driver_waker = Some(context.waker().clone());
-        Poll::Pending
+        mailbox.become_busy();
+        Poll::Ready(())
     }
 }
 
-/// Moves the task to the end of its thread's run queue.
-async fn reschedule_task(shared: &Shared) {
-    // A task that wakes itself needs no system call, but it also wakes an idle worker thread, which then steals it.
-    if shared.thread_count > 1 {
-        return yield_now().await;
+/// Returns the task that `event` requires, if any.
+fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> Option<BoxFuture<()>> {
+    match event {
+        IoEvent::Connect { connection, address } => {
+            let (connection, shared) = (Connection::register(shared, state, connection), shared.clone());
+            let source_ip = shared.settings.local_address.map(|address| address.ip());
+            return Some(Box::pin(
+                connection.run(async move { shared.runtime.platform().dial(address, source_ip).await }),
+            ));
+        }
+        IoEvent::Resolve { session, host, port } => {
+            return Some(Box::pin(resolve_host(shared.clone(), session, host, port)));
+        }
+        IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
+        IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
+        IoEvent::Abort(id) => _ = state.connections.remove(&id),
+        IoEvent::AcceptReady => shared.accept_ready.notify_one(),
     }
-    suspend_task(Waker::wake_by_ref).await;
+    None
 }
 
-/// Passes the task's waker to `prepare`, and suspends the task until its next wake-up.
-async fn suspend_task(prepare: impl Fn(&Waker)) {
-    let mut has_suspended = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_suspended, true) {
-            return Poll::Ready(());
-        }
-        prepare(context.waker());
-        Poll::Pending
-    })
-    .await;
+async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
+    let lookup = shared.runtime.platform().resolve(&host);
+    let Ok(result) = tokio::time::timeout(shared.settings.config.handoff_timeout, lookup).await else { return };
+    let ips = result.inspect_err(|error| tracing::debug!(?host, %error, "cannot resolve host name"));
+    let addresses = ips.into_iter().flatten().map(|ip| SocketAddr::new(ip, port)).collect();
+    shared.update(|state| state.endpoint.handle_resolved(session, addresses));
 }

@@ -1,38 +1,115 @@
 //! Runs one incoming call.
 //!
-//! A handler is first polled on the driver's task. That starts handlers in order, and those that finish without waiting
-//! cost no task.
+//! A handler is first polled by the task that took its request. Handlers that finish without waiting cost no task.
 
 use std::any::Any;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tercet_proto::{Request, RequestId};
+use tercet_proto::{MethodName, Request, RequestId, log_limited};
 use tokio_util::sync::CancellationToken;
 
+use super::event::Notification;
 use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject};
-use crate::payload::Attachments;
+use crate::payload::{Attachments, Received};
 use crate::shared::State;
 use crate::{Node, RequestError};
 
-/// On a multi-threaded runtime, an object whose handlers compute for longer on average runs them on other tasks.
-const SLOW_POLL_THRESHOLD_NS: u32 = 25_000;
-/// Limits the effect of one poll, so that an object returns to the driver's task soon after a preemption.
-const MAX_POLL_SAMPLE: Duration = Duration::from_micros(250);
+/// User code that holds its thread for this long is logged.
+pub(super) const BLOCKING_THRESHOLD: Duration = Duration::from_millis(250);
+
+/// A request after the first poll of its handler.
+pub(super) enum Outcome {
+    Finished(Reply),
+    Suspended { id: RequestId, handler: Handler, cancellation: Option<CancellationToken> },
+}
+
+/// What remains to be done for an [`Outcome`] without the lock.
+pub(super) enum Continuation {
+    StartStreams(Box<Attachments>),
+    SpawnHandler(RequestId, HandlerFuture),
+}
 
 pub(super) struct Reply {
     id: RequestId,
     result: HandlerResult,
 }
 
+/// The object and method of a handler.
+pub(super) struct HandlerName {
+    pub object: Arc<HostedObject>,
+    pub method: MethodName,
+}
+
+#[inline]
+pub(super) fn start_request(node: &Node, request: Request, object: &HostedObject) -> Outcome {
+    let id = request.id;
+    let mut cancellation = request.is_cancelled.then(CancellationToken::new).inspect(CancellationToken::cancel);
+    let mut handler = match catch_panic(|| object.start(node, request, &mut cancellation)).flatten() {
+        Ok(handler) => handler,
+        Err(error) => return Outcome::Finished(Reply { id, result: Err(error) }),
+    };
+    match poll_handler(node, &mut handler.future, &mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => Outcome::Finished(Reply { id, result }),
+        Poll::Pending => Outcome::Suspended { id, handler, cancellation },
+    }
+}
+
+#[cold]
+pub(super) fn refuse_request(node: &Node, request: Request, delay: Duration) -> Outcome {
+    log_limited!(INFO, node = node.name(), peer = %request.caller, ?delay, "overloaded; refusing the calls of a peer");
+    drop(Received::new(node, request.message));
+    Outcome::Finished(Reply { id: request.id, result: Err(RequestError::Overloaded { delay }) })
+}
+
+pub(super) fn drop_object(object: Arc<HostedObject>) {
+    _ = catch_panic(|| drop(object));
+}
+
+/// Polls a suspended handler to its end on a task of its own, and sends its reply.
+pub(super) fn spawn_handler(node: &Node, id: RequestId, mut future: HandlerFuture, name: HandlerName) {
+    let (shared, node) = (node.shared(), node.clone());
+    shared.spawn(async move {
+        let shared = node.shared();
+        let result = poll_fn(|context| {
+            let start = shared.now();
+            let result = poll_handler(&node, &mut future, context);
+            name.check_duration(&node, shared.now() - start);
+            result
+        });
+        let reply = Reply { id, result: result.await };
+        drop(name);
+        if let Some(attachments) = shared.update(|state| reply.submit(state)) {
+            attachments.start_streams(shared);
+        }
+    });
+}
+
+impl Outcome {
+    #[inline]
+    pub fn submit(self, state: &mut State, notifications: &mut Vec<Notification>) -> Option<Continuation> {
+        match self {
+            Self::Finished(reply) => reply.submit(state).map(Continuation::StartStreams),
+            Self::Suspended { id, handler, cancellation } => {
+                notifications.extend(state.handlers.suspend(id, cancellation).map(Notification::Cancel));
+                state.endpoint.mark_started(id);
+                if handler.is_concurrent {
+                    state.endpoint.unblock_queue(id);
+                }
+                Some(Continuation::SpawnHandler(id, handler.future))
+            }
+        }
+    }
+}
+
 impl Reply {
     /// Finishes the request. The caller must start the returned value's streams after it releases the lock.
     #[inline]
-    pub(super) fn submit(self, state: &mut State) -> Option<Box<Attachments>> {
+    fn submit(self, state: &mut State) -> Option<Box<Attachments>> {
+        state.handlers.finish(self.id);
         let (message, attachments) = match self.result {
             Ok(encoded) => encoded.into_message(&mut state.endpoint),
             Err(error) => {
@@ -46,93 +123,28 @@ impl Reply {
         state.endpoint.finish_request(self.id, Ok(message));
         attachments
     }
+}
 
-    fn send(self, node: &Node) {
-        let attachments = node.shared().update(|state| {
-            state.cancellations.remove(&self.id);
-            self.submit(state)
-        });
-        if let Some(attachments) = attachments {
-            attachments.start_streams(node.shared());
+impl HandlerName {
+    /// Logs the handler if `duration`, for which it has held its thread, is too long.
+    #[inline]
+    pub fn check_duration(&self, node: &Node, duration: Duration) {
+        if duration >= BLOCKING_THRESHOLD {
+            log_blocking(node, self.object.interface_name(), &self.method, duration);
         }
     }
 }
 
-/// Returns the reply if the handler finished at once. Otherwise a task sends it.
-pub(super) fn start_request(
-    node: &Node,
-    request: Request,
-    object: Arc<HostedObject>,
-    is_multi_threaded: bool,
-) -> Option<Reply> {
-    let cancellation = request.is_cancelled.then(CancellationToken::new).inspect(CancellationToken::cancel);
-    if !is_multi_threaded {
-        return start_handler(node, request, &object, cancellation);
-    }
-    // The first calls on a received reference must be made before the driver sends its handshake.
-    if object.mean_poll_ns.load(Relaxed) < SLOW_POLL_THRESHOLD_NS || !request.message.references.is_empty() {
-        return start_timed_handler(node, request, &object, cancellation);
-    }
-    offload_request(node.clone(), request, object, cancellation.unwrap_or_default());
-    None
-}
-
-/// Order holds, because the endpoint starts the reference's next call only after this handler's first poll.
-fn offload_request(node: Node, request: Request, object: Arc<HostedObject>, cancellation: CancellationToken) {
-    let mut state = node.shared().lock();
-    state.cancellations.insert(request.id, cancellation.clone());
-    state.offloaded_request_count += 1;
-    drop(state);
-    tokio::spawn(async move {
-        let reply = start_timed_handler(&node, request, &object, Some(cancellation));
-        node.shared().update(|state| state.offloaded_request_count -= 1);
-        if let Some(reply) = reply {
-            reply.send(&node);
-        }
-    });
-}
-
-fn start_timed_handler(
-    node: &Node,
-    request: Request,
-    object: &HostedObject,
-    cancellation: Option<CancellationToken>,
-) -> Option<Reply> {
-    let start = Instant::now();
-    let reply = start_handler(node, request, object, cancellation);
-    let sample_ns = start.elapsed().min(MAX_POLL_SAMPLE).subsec_nanos();
-    object.mean_poll_ns.store((7 * object.mean_poll_ns.load(Relaxed) + sample_ns) / 8, Relaxed);
-    reply
-}
-
-fn start_handler(
-    node: &Node,
-    request: Request,
-    object: &HostedObject,
-    mut cancellation: Option<CancellationToken>,
-) -> Option<Reply> {
-    let id = request.id;
-    let Handler { is_concurrent, mut future } =
-        match catch_panic(|| object.start(node, request, &mut cancellation)).flatten() {
-            Ok(handler) => handler,
-            Err(error) => return Some(Reply { id, result: Err(error) }),
-        };
-    if let Poll::Ready(result) = poll_handler(node, &mut future, &mut Context::from_waker(Waker::noop())) {
-        return Some(Reply { id, result });
-    }
-
-    node.shared().update(|state| {
-        state.cancellations.extend(cancellation.map(|token| (id, token)));
-        if is_concurrent {
-            state.endpoint.unblock_queue(id);
-        }
-    });
-    let node = node.clone();
-    tokio::spawn(async move {
-        let result = poll_fn(|context| poll_handler(&node, &mut future, context)).await;
-        Reply { id, result }.send(&node);
-    });
-    None
+#[cold]
+pub(super) fn log_blocking(node: &Node, interface: &str, method: &str, duration: Duration) {
+    log_limited!(
+        WARN,
+        node = node.name(),
+        interface,
+        method,
+        ?duration,
+        "user code blocks its thread; use `spawn_blocking`"
+    );
 }
 
 fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {

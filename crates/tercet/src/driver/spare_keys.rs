@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_proto::Time;
-
-use crate::shared::State;
+use tercet_proto::{Endpoint, Time};
 
 /// The time without a handshake before the first batch, so that a refill never competes with a burst.
 const START_DELAY: Duration = Duration::from_millis(50);
@@ -22,11 +20,11 @@ impl SpareKeySchedule {
     }
 
     /// Computes at most one batch, and returns when the next one is due.
-    pub fn compute_due_keys(&mut self, state: &mut State) -> Option<Time> {
-        if self.next_batch_at <= state.time && state.endpoint.needs_spare_keys() {
-            (0..BATCH_SIZE).for_each(|_| state.endpoint.compute_spare_key());
-            self.next_batch_at = state.time + BATCH_INTERVAL;
+    pub fn compute_due_keys(&mut self, endpoint: &mut Endpoint, now: Time) -> Option<Time> {
+        if self.next_batch_at <= now && endpoint.needs_spare_keys() {
+            (0..BATCH_SIZE).for_each(|_| endpoint.compute_spare_key());
+            self.next_batch_at = now + BATCH_INTERVAL;
         }
-        state.endpoint.needs_spare_keys().then_some(self.next_batch_at)
+        endpoint.needs_spare_keys().then_some(self.next_batch_at)
     }
 }

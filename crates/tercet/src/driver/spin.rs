@@ -19,13 +19,13 @@ impl SpinBudget {
     }
 
     /// Returns how long the next idle period may spin.
-    pub fn get_limit(&self) -> Duration {
+    pub fn limit(&self) -> Duration {
         if self.balance >= self.max_spin { self.max_spin } else { Duration::ZERO }
     }
 
     /// Accounts for an idle period of `duration`.
     pub fn record_idle_period(&mut self, duration: Duration) {
-        let limit = self.get_limit();
+        let limit = self.limit();
         let credit = match duration {
             _ if duration < limit => SLEEP_COST,
             _ if duration < 2 * self.max_spin => PROBE_ALLOWANCE,
@@ -44,7 +44,7 @@ mod tests {
         let (mut budget, gap) = (SpinBudget::new(Duration::from_micros(max_spin_us)), Duration::from_micros(gap_us));
         let spins: Vec<_> = (0..2000)
             .map(|_| {
-                let spin = budget.get_limit().min(gap);
+                let spin = budget.limit().min(gap);
                 budget.record_idle_period(gap);
                 spin
             })

@@ -2,13 +2,13 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Deserializer};
-use tercet::{Config, Remote};
+use tercet::{Config, Node, Paths, Remote};
 use tokio::task::block_in_place;
 
 use crate::support::*;
@@ -96,6 +96,102 @@ async fn concurrent_handshakes_give_each_client_its_own_session() -> Result<()> 
 }
 
 #[tercet::interface]
+trait Blocker {
+    async fn block_thread(&self, is_after_await: bool);
+}
+
+/// Blocks its thread in a method, and in its destructor, until the sender of `release` is dropped.
+struct ThreadBlocker {
+    block_count: Arc<AtomicUsize>,
+    release: Mutex<mpsc::Receiver<()>>,
+}
+
+impl ThreadBlocker {
+    fn host(node: &Node) -> (BlockerRef, Arc<AtomicUsize>, mpsc::Sender<()>) {
+        let ((sender, receiver), block_count) = (mpsc::channel(), Arc::<AtomicUsize>::default());
+        (
+            BlockerRef::new(node, Self { block_count: block_count.clone(), release: receiver.into() }),
+            block_count,
+            sender,
+        )
+    }
+
+    fn wait_for_release(&self) {
+        self.block_count.fetch_add(1, SeqCst);
+        _ = self.release.lock().unwrap().recv();
+    }
+}
+
+impl Blocker for ThreadBlocker {
+    async fn block_thread(&self, is_after_await: bool) {
+        if is_after_await {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        self.wait_for_release();
+    }
+}
+
+impl Drop for ThreadBlocker {
+    fn drop(&mut self) {
+        self.wait_for_release();
+    }
+}
+
+/// Runs `test` on a runtime of its own, with a host on two other threads.
+fn run_with_threaded_host(test: impl AsyncFnOnce(Node) -> Result<()>) -> Result<()> {
+    let host_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let host = host_runtime.block_on(start_node());
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(run_with_paths(Paths::Auto, test(host)))
+}
+
+#[test]
+fn blocked_handler_or_destructor_stops_no_other_call() -> Result<()> {
+    run_with_threaded_host(async |host| {
+        let client = start_node().await;
+        for is_after_await in [Some(false), Some(true), None] {
+            let (local, block_count, _release) = ThreadBlocker::host(&host);
+            let blocker = connect(&client, &host, &{ local }).await;
+            let service: ServiceRef = client.connect(&publish_server(&host)).await?;
+            // The first and the last call share a packet with the one that blocks.
+            let earlier_call = service.append(1);
+            is_after_await.map(|is_after_await| blocker.block_thread(is_after_await).detach()).transpose()?;
+            drop(blocker);
+            tokio::try_join!(earlier_call, service.append(2))?;
+            wait_until(|| block_count.load(SeqCst) == 1).await;
+
+            assert_eq!(service.append(3).await?, 3);
+            let other: ServiceRef = start_node().await.connect(&publish_server(&host)).await?;
+            assert!(read_to_end(other.download(1_000_000).await?).await? == generate_bytes(1_000_000));
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn blocked_handler_delays_neither_a_revocation_nor_a_shutdown() -> Result<()> {
+    run_with_threaded_host(async |host| {
+        let client = start_node().await;
+        let (local, block_count, _release) = ThreadBlocker::host(&host);
+        let blocked_call = connect(&client, &host, &local).await.block_thread(false);
+        let service: ServiceRef = client.connect(&publish_server(&host)).await?;
+        let (revocable, revoker) = service.revocable();
+        let gift: ServiceRef = client.redeem(revocable.issue_certificate(client.id()).await?);
+        gift.ready().await?;
+        wait_until(|| block_count.load(SeqCst) == 1).await;
+
+        revoker.revoke().await?;
+        assert_eq!(service.append(1).await?, 1);
+        assert_eq!(host.shutdown_within(Duration::ZERO).await.incoming_call_count, 1);
+        expect_unknown(blocked_call.await);
+        wait_until(|| std::net::UdpSocket::bind(host.local_address().unwrap()).is_ok()).await;
+        Ok(())
+    })
+}
+
+#[tercet::interface]
 trait Tally {
     async fn increment(&self);
 }
@@ -123,7 +219,7 @@ async fn revocation_does_not_wait_for_the_backlog_of_other_references() -> Resul
     Ok(())
 }
 
-/// A burst of handshakes and sends completes with threads, without them, and while the blocking pool is full.
+/// A burst of handshakes completes with threads, without them, and while the blocking pool is full.
 #[test]
 fn offloaded_jobs_do_not_depend_on_the_blocking_pool() -> Result<()> {
     for (max_offload_threads, blocking_thread_count) in [(7, 64), (7, 1), (0, 1)] {

@@ -1,0 +1,57 @@
+//! Splits the handling of an event into a table look-up with the lock, and a notification without it.
+
+use std::task::Waker;
+
+use parking_lot::MutexGuard;
+use tercet_proto::Event;
+use tokio_util::sync::CancellationToken;
+
+use super::request::drop_object;
+use crate::node::WeakNode;
+use crate::shared::State;
+use crate::waiters;
+
+pub(super) enum Notification {
+    Cancel(CancellationToken),
+    Wake(Waker),
+    Waiter(waiters::Notification),
+}
+
+impl Notification {
+    #[inline]
+    pub fn deliver(self, node: &WeakNode) {
+        match self {
+            Self::Cancel(token) => token.cancel(),
+            Self::Wake(waker) => waker.wake(),
+            Self::Waiter(notification) => notification.deliver(node),
+        }
+    }
+}
+
+#[inline]
+pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notification> {
+    match event {
+        Event::RequestCancelled(id) => state.handlers.cancel(id).map(Notification::Cancel),
+        Event::StreamReady(id) => state.stream_wakers.remove(&id).map(Notification::Wake),
+        Event::ObjectReleased(key) => {
+            state.handlers.released_objects.extend(state.objects.remove(key));
+            None
+        }
+        event => state.waiters.handle_event(event).map(Notification::Waiter),
+    }
+}
+
+/// Does the driver's work for a stopped node, so that each operation ends in its error and no object is retained.
+#[cold]
+pub(crate) fn deliver_final_events(node: &WeakNode, mut state: MutexGuard<'_, State>) {
+    let mut notifications = Vec::new();
+    while let Some(event) = state.endpoint.poll_event() {
+        notifications.extend(convert_event(&mut state, event));
+    }
+    notifications.extend(state.handlers.cancel_all().map(Notification::Cancel));
+    let mut objects = state.objects.remove_all();
+    objects.extend(state.handlers.released_objects.drain(..));
+    drop(state);
+    notifications.into_iter().for_each(|notification| notification.deliver(node));
+    objects.into_iter().for_each(drop_object);
+}

@@ -1,0 +1,119 @@
+//! The runtime, platform and clock of a node.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+use tercet_proto::Time;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use super::platform::{Platform, System};
+
+#[derive(Clone)]
+pub(crate) struct Executor {
+    handle: Handle,
+    thread_count: usize,
+    platform: Arc<dyn Platform>,
+    is_simulated: bool,
+    /// The platform's clock at `Time::ZERO`.
+    origin: Instant,
+    /// The thread on which a current-thread runtime last ran the driver.
+    driver_thread: Option<Arc<AtomicUsize>>,
+}
+
+impl Executor {
+    /// Uses the current runtime, and the operating system unless there is a `simulated_platform`.
+    pub(crate) fn new(simulated_platform: Option<Arc<dyn Platform>>) -> Self {
+        let (handle, is_simulated) = (Handle::current(), simulated_platform.is_some());
+        let platform = simulated_platform.unwrap_or_else(|| Arc::new(System::new()));
+        Self {
+            thread_count: handle.metrics().num_workers(),
+            driver_thread: (handle.runtime_flavor() == RuntimeFlavor::CurrentThread).then(Arc::default),
+            origin: platform.now(),
+            handle,
+            platform,
+            is_simulated,
+        }
+    }
+
+    pub(crate) fn platform(&self) -> &dyn Platform {
+        &*self.platform
+    }
+
+    /// Whether the node must not use threads or the system's clock.
+    pub(crate) fn is_simulated(&self) -> bool {
+        self.is_simulated
+    }
+
+    pub(crate) fn thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    pub(crate) fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    pub(crate) fn spawn(&self, task: impl Future + Send + 'static) -> JoinHandle<()> {
+        let task = async { _ = task.await };
+        if self.is_simulated {
+            self.handle.spawn(self.platform.wrap_task(Box::pin(task)))
+        } else {
+            self.handle.spawn(task)
+        }
+    }
+
+    #[inline]
+    pub(crate) fn now(&self) -> Time {
+        Time::ZERO + (self.platform.now() - self.origin)
+    }
+
+    pub(crate) fn to_instant(&self, time: Time) -> Instant {
+        self.platform.to_runtime_instant(self.origin + (time - Time::ZERO))
+    }
+
+    /// Whether this is the thread of a current-thread runtime.
+    pub(crate) fn is_only_thread(&self) -> bool {
+        self.driver_thread.as_ref().is_some_and(|thread| thread.load(Relaxed) == identify_thread())
+            && Handle::try_current().is_ok_and(|handle| handle.id() == self.handle.id())
+    }
+
+    pub(super) fn record_driver_thread(&self) {
+        if let Some(thread) = &self.driver_thread {
+            thread.store(identify_thread(), Relaxed);
+        }
+    }
+
+    /// Lets other threads run the task that this thread woke last. Tokio keeps that task in a slot from which it cannot
+    /// be stolen, until another one replaces it.
+    pub(super) fn share_woken_task(&self) {
+        if self.thread_count > 1 {
+            self.handle.spawn(async {});
+        }
+    }
+
+    /// Moves the task to the end of its thread's run queue.
+    pub(super) async fn reschedule_task(&self) {
+        // A task that wakes itself needs no system call, but it also wakes an idle worker thread, which then steals it.
+        if self.thread_count > 1 {
+            return tokio::task::yield_now().await;
+        }
+        let mut has_suspended = false;
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut has_suspended, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+/// Returns a nonzero number that no other running thread has.
+fn identify_thread() -> usize {
+    thread_local!(static MARKER: u8 = const { 0 });
+    MARKER.with(|marker| std::ptr::from_ref(marker).addr())
+}

@@ -1,0 +1,77 @@
+//! The user code that one partition runs or is about to run.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tercet_proto::{MethodName, ObjectKey, Request, RequestId};
+use tokio_util::sync::CancellationToken;
+
+use super::overload::OverloadDetector;
+use crate::object::HostedObject;
+
+#[derive(Default)]
+pub(crate) struct Handlers {
+    /// The handlers in their first poll: at most one for each thread.
+    starting: Vec<StartingHandler>,
+    /// The suspended handlers that can observe cancellation.
+    cancellations: FxHashMap<RequestId, CancellationToken>,
+    /// Objects whose destructors have yet to run.
+    pub(super) released_objects: VecDeque<Arc<HostedObject>>,
+    pub(super) overload: OverloadDetector,
+}
+
+#[derive(Clone)]
+pub(super) struct StartingHandler {
+    pub id: RequestId,
+    pub object: ObjectKey,
+    pub method: MethodName,
+    is_cancelled: bool,
+}
+
+impl Handlers {
+    #[inline]
+    pub(super) fn start(&mut self, request: &Request) {
+        let Request { id, object, is_cancelled, .. } = *request;
+        self.starting.push(StartingHandler { id, object, method: request.method.clone(), is_cancelled });
+    }
+
+    /// Records the end of a first poll. Returns `cancellation` if the request was cancelled during it.
+    pub(super) fn suspend(
+        &mut self,
+        id: RequestId,
+        cancellation: Option<CancellationToken>,
+    ) -> Option<CancellationToken> {
+        if self.remove_starting(id).is_some_and(|handler| handler.is_cancelled) {
+            return cancellation;
+        }
+        self.cancellations.insert(id, cancellation?)
+    }
+
+    #[inline]
+    pub(super) fn finish(&mut self, id: RequestId) {
+        if self.remove_starting(id).is_none() {
+            self.cancellations.remove(&id);
+        }
+    }
+
+    /// Returns the token to cancel without the lock.
+    pub(super) fn cancel(&mut self, id: RequestId) -> Option<CancellationToken> {
+        self.starting.iter_mut().for_each(|handler| handler.is_cancelled |= handler.id == id);
+        self.cancellations.remove(&id)
+    }
+
+    pub(super) fn cancel_all(&mut self) -> impl Iterator<Item = CancellationToken> {
+        self.starting.iter_mut().for_each(|handler| handler.is_cancelled = true);
+        self.cancellations.drain().map(|(_, token)| token)
+    }
+
+    pub(super) fn starting(&self) -> &[StartingHandler] {
+        &self.starting
+    }
+
+    #[inline]
+    fn remove_starting(&mut self, id: RequestId) -> Option<StartingHandler> {
+        Some(self.starting.remove(self.starting.iter().rposition(|handler| handler.id == id)?))
+    }
+}

@@ -1,0 +1,100 @@
+//! Decides which calls an overloaded partition refuses (`journal/overload.md`).
+//!
+//! The endpoint shares time equally between sessions, so only those that ask for more than their share build a queue.
+//! Only their calls are refused. A long queue alone is no overload: a batch or a deep pipeline has one, and completes.
+
+use std::time::Duration;
+
+use tercet_proto::Time;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// The number of consecutive intervals in which more calls must arrive than start.
+const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+/// The longest that a call waits during an overload, which bounds the time to recover from it.
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_millis(400);
+/// A call needs this fraction of the time that it has waited, and at most `INTERVAL`, to run and to be answered.
+const SLACK_DIVISOR: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct OverloadDetector {
+    interval_end: Time,
+    /// The queue's length at the start of the interval, less the calls that were refused since.
+    balanced_call_count: usize,
+    /// The consecutive intervals in which the partition was never idle and more calls arrived than started.
+    excess_interval_count: u32,
+}
+
+/// A call that may be refused, and has later calls of its session behind it.
+pub(super) struct WaitingCall {
+    /// When the kernel received it.
+    pub arrived_at: Time,
+    pub deadline: Time,
+}
+
+impl OverloadDetector {
+    /// Records that no call is ready to start.
+    #[inline]
+    pub fn record_idle(&mut self) {
+        self.excess_interval_count = 0;
+    }
+
+    /// Returns how long `call` has waited if it must be refused.
+    #[inline]
+    pub fn admit_call(&mut self, call: WaitingCall, queued_call_count: usize, now: Time) -> Result<(), Duration> {
+        if now >= self.interval_end {
+            let has_excess = queued_call_count > self.balanced_call_count;
+            self.excess_interval_count = if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 };
+            (self.interval_end, self.balanced_call_count) = (now + INTERVAL, queued_call_count);
+        }
+        let delay = now - call.arrived_at;
+        let is_overloaded = self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT;
+        let slack = call.deadline - now;
+        if (is_overloaded && delay > MAX_OVERLOAD_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
+            self.balanced_call_count = self.balanced_call_count.saturating_sub(1);
+            return Err(delay);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Serves one call a millisecond for 10 s. `count_arrivals` gets the millisecond and the queue's length. Returns the
+    /// numbers of started, refused and remaining calls.
+    fn simulate_queue(timeout_s: u64, count_arrivals: impl Fn(u64, usize) -> usize) -> (usize, usize, usize) {
+        let (mut detector, mut queue) = (OverloadDetector::default(), VecDeque::new());
+        let (mut started_count, mut refused_count) = (0, 0);
+        for millisecond in 0..10_000 {
+            let now = Time::ZERO + Duration::from_millis(millisecond);
+            queue.extend(std::iter::repeat_n(now, count_arrivals(millisecond, queue.len())));
+            while let Some(arrived_at) = queue.pop_front() {
+                let deadline = arrived_at + Duration::from_secs(timeout_s);
+                if detector.admit_call(WaitingCall { arrived_at, deadline }, queue.len(), now).is_ok() {
+                    assert!(deadline - now > Duration::from_millis(100), "a call started just before its deadline");
+                    started_count += 1;
+                    break;
+                }
+                refused_count += 1;
+            }
+        }
+        (started_count, refused_count, queue.len())
+    }
+
+    #[test]
+    fn batches_and_deep_pipelines_are_not_refused() {
+        assert_eq!(simulate_queue(30, |millisecond, _| if millisecond < 1000 { 10 } else { 0 }), (10_000, 0, 0));
+        assert_eq!(simulate_queue(30, |_, length| 5000 - length), (10_000, 0, 4999));
+    }
+
+    #[test]
+    fn overload_keeps_the_goodput_and_leaves_a_short_queue() {
+        for (timeout_s, factor) in [(1, 2), (1, 10), (30, 2), (30, 10)] {
+            let outcome = simulate_queue(timeout_s, |millisecond, _| if millisecond < 9000 { factor } else { 0 });
+            assert!(matches!(outcome, (9000.., 1.., 0)), "{outcome:?} for timeout_s={timeout_s}, factor={factor}");
+        }
+    }
+}

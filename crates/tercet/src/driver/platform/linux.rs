@@ -1,0 +1,92 @@
+//! Operations on UDP sockets that only Linux has.
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+use nix::libc;
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmsg, sendmmsg, setsockopt,
+    sockopt,
+};
+use tercet_proto::DatagramError;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const IPV4_AND_UDP_HEADER_BYTES: usize = 28;
+const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
+
+/// `quinn-udp` requests control messages that the endpoint does not use. A failure to disable them costs only time.
+pub(super) fn disable_unused_metadata(socket: &UdpSocket, reports_local_ip: bool) {
+    _ = setsockopt(socket, sockopt::IpRecvTos, &false);
+    if !reports_local_ip {
+        _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+        _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
+    }
+}
+
+/// Sends datagrams, given as destination and length, in one system call. Returns how many were sent.
+pub(super) fn send_datagrams(
+    socket: &UdpSocket,
+    source_ip: Option<IpAddr>,
+    datagrams: impl Iterator<Item = (SocketAddr, usize)>,
+    mut contents: &[u8],
+) -> io::Result<usize> {
+    let describe_datagram = |(destination, length)| {
+        (Some(SockaddrStorage::from(destination)), [IoSlice::new(contents.split_off(..length).unwrap_or_default())])
+    };
+    let (addresses, slices): (Vec<_>, Vec<_>) = datagrams.map(describe_datagram).unzip();
+    let send = |control: &[ControlMessage<'_>], control_buffer| {
+        let mut headers = MultiHeaders::preallocate(slices.len(), control_buffer);
+        Ok(sendmmsg(socket.as_raw_fd(), &mut headers, &slices, &addresses, control, MsgFlags::empty())?.count())
+    };
+    match source_ip {
+        None => send(&[], None),
+        Some(IpAddr::V4(ip)) => {
+            let address = libc::in_addr { s_addr: ip.to_bits().to_be() };
+            let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: address, ipi_addr: address };
+            send(&[ControlMessage::Ipv4PacketInfo(&info)], Some(nix::cmsg_space!(libc::in_pktinfo)))
+        }
+        Some(IpAddr::V6(ip)) => {
+            let info = libc::in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: libc::in6_addr { s6_addr: ip.octets() } };
+            send(&[ControlMessage::Ipv6PacketInfo(&info)], Some(nix::cmsg_space!(libc::in6_pktinfo)))
+        }
+    }
+}
+
+/// Returns the next ICMP error that concerns the endpoint, with the destination of the datagram that caused it.
+pub(super) async fn wait_for_icmp_error(socket: &AsyncFd<UdpSocket>) -> io::Result<(SocketAddr, DatagramError)> {
+    loop {
+        if let Some(error) = socket.async_io(Interest::ERROR, read_error_queue).await? {
+            return Ok(error);
+        }
+    }
+}
+
+/// `quinn-udp` reads the same queue, but returns the sender of the ICMP message and not the destination.
+fn read_error_queue(socket: &UdpSocket) -> io::Result<Option<(SocketAddr, DatagramError)>> {
+    let mut control = [0; 512];
+    let message = recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut [], Some(&mut control), MsgFlags::MSG_ERRQUEUE)?;
+    let error = message.cmsgs().into_iter().flatten().find_map(|control| match control {
+        ControlMessageOwned::Ipv4RecvErr(error, _) | ControlMessageOwned::Ipv6RecvErr(error, _) => Some(error),
+        _ => None,
+    });
+    Ok(error.zip(message.address).and_then(|(error, address)| decode_error(&error, &address)))
+}
+
+fn decode_error(error: &libc::sock_extended_err, address: &SockaddrStorage) -> Option<(SocketAddr, DatagramError)> {
+    let mut destination = match address.as_sockaddr_in() {
+        Some(&address) => SocketAddr::from(address),
+        None => SocketAddr::from(*address.as_sockaddr_in6()?),
+    };
+    destination.set_ip(destination.ip().to_canonical());
+    let header_bytes = if destination.is_ipv4() { IPV4_AND_UDP_HEADER_BYTES } else { IPV6_AND_UDP_HEADER_BYTES };
+    let error = match error.ee_errno.cast_signed() {
+        // A local error has no port, and the send has already returned it.
+        _ if error.ee_origin == libc::SO_EE_ORIGIN_LOCAL => return None,
+        libc::ECONNREFUSED => DatagramError::PortClosed,
+        libc::EMSGSIZE => DatagramError::TooBig { max_bytes: (error.ee_info as usize).saturating_sub(header_bytes) },
+        _ => return None,
+    };
+    Some((destination, error))
+}

@@ -1,0 +1,130 @@
+//! What the driver needs from the operating system. The simulator implements the same traits.
+//!
+//! This module is not part of the stable API. Each dynamic call on a socket stands for a system call.
+
+mod interfaces;
+#[cfg(target_os = "linux")]
+mod linux;
+mod resolver;
+mod system;
+mod udp;
+
+use std::fmt::Debug;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::BufMut;
+use tercet_proto::{DatagramError, Transmit};
+use tokio::time::Instant;
+
+pub(crate) use self::interfaces::list_interface_ips;
+pub(crate) use self::system::System;
+use crate::Config;
+
+/// A future that can be spawned.
+pub type BoxFuture<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+/// The network, name service, randomness and clock of one node.
+pub trait Platform: Debug + Send + Sync {
+    /// Binds at most `socket_count` datagram sockets and a listener to `address`. Without an address, binds one
+    /// datagram socket to an ephemeral port.
+    fn bind(&self, address: Option<SocketAddr>, socket_count: usize, config: &Config) -> io::Result<Sockets>;
+
+    /// Connects to `address`, from `source_ip` if that can reach it.
+    fn dial(&self, address: SocketAddr, source_ip: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>>;
+
+    /// Looks up the addresses of `host`.
+    fn resolve(&self, host: &str) -> BoxFuture<io::Result<Vec<IpAddr>>>;
+
+    /// Returns the seed of the node's random values.
+    fn generate_seed(&self) -> [u8; 32];
+
+    /// Returns how many descriptors the process may open.
+    fn descriptor_limit(&self) -> usize;
+
+    /// Wraps each task of the node before it is spawned.
+    fn wrap_task(&self, task: BoxFuture<()>) -> BoxFuture<()> {
+        task
+    }
+
+    /// Reads the node's monotonic clock.
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    /// Returns the reading of the runtime's clock at which the node's clock reads `instant`.
+    fn to_runtime_instant(&self, instant: Instant) -> Instant {
+        instant
+    }
+}
+
+/// The sockets of a node, which share one port.
+pub struct Sockets {
+    /// One socket for each partition.
+    pub datagram_sockets: Vec<Box<dyn DatagramSocket>>,
+    /// Absent if the node does not listen.
+    pub listener: Option<Box<dyn Listener>>,
+    /// The address of `listener`.
+    pub local_address: Option<SocketAddr>,
+}
+
+/// A UDP socket.
+pub trait DatagramSocket: Send + Sync {
+    /// Ready when `receive` may deliver a datagram. Only the most recent waker is woken.
+    fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()>;
+
+    /// Passes at most one batch to `deliver`, and returns whether the socket may have more.
+    fn receive(&self, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool;
+
+    /// Sends or drops a prefix of `transmits`, whose bytes are consecutive in `contents`, and returns its length. The
+    /// length is zero only if the send buffer is full.
+    fn send(&self, transmits: &[Transmit], contents: &[u8]) -> usize;
+
+    /// Returns the most datagrams in one [`Transmit`].
+    fn max_segments(&self) -> usize {
+        1
+    }
+
+    /// Waits until a sent datagram is reported as undeliverable, and returns its destination.
+    fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
+        Box::pin(std::future::pending())
+    }
+}
+
+/// Consecutive datagrams from one source.
+pub struct Datagram<'a> {
+    /// The sender.
+    pub source: SocketAddr,
+    /// The destination address, if the socket is bound to all interfaces.
+    pub local_ip: Option<IpAddr>,
+    /// The time since the kernel received the first datagram.
+    pub age: Duration,
+    /// The size of each datagram; the last one may be shorter.
+    pub segment_size: usize,
+    /// The payloads.
+    pub contents: &'a mut [u8],
+}
+
+/// A TCP listener.
+pub trait Listener: Send + Sync {
+    /// Returns the next connection and its source.
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Box<dyn StreamSocket>, SocketAddr)>>;
+}
+
+/// A TCP connection.
+pub trait StreamSocket: Send + Sync {
+    /// Ready when `try_read` may succeed.
+    fn poll_readable(&self, context: &mut Context<'_>) -> Poll<io::Result<()>>;
+
+    /// Appends to `buffer`. Returns 0 at the end of the stream, and [`io::ErrorKind::WouldBlock`] without data.
+    fn try_read(&self, buffer: &mut dyn BufMut) -> io::Result<usize>;
+
+    /// Writes a prefix of `bytes`, and returns its length.
+    fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>>;
+
+    /// Closes the write half.
+    fn shutdown(&self) -> io::Result<()>;
+}

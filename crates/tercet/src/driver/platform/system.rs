@@ -1,0 +1,175 @@
+//! The operating system as a [`Platform`].
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::BufMut;
+use rustix::process::{Resource, getrlimit};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use super::resolver::{Resolver, look_up_host};
+use super::udp::UdpSocket;
+use super::{BoxFuture, DatagramSocket, Listener, Platform, Sockets, StreamSocket};
+use crate::Config;
+
+const ACCEPT_QUEUE_LENGTH: i32 = 4096;
+/// An ephemeral TCP port can be in use for UDP.
+const MAX_BIND_ATTEMPTS: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct System {
+    descriptor_limit: usize,
+    resolver: Arc<Resolver>,
+}
+
+impl System {
+    pub(crate) fn new() -> Self {
+        let limit = getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok());
+        let descriptor_limit = limit.unwrap_or(usize::MAX);
+        Self { descriptor_limit, resolver: Arc::new(Resolver::new(descriptor_limit, look_up_host)) }
+    }
+}
+
+impl Platform for System {
+    fn bind(&self, address: Option<SocketAddr>, socket_count: usize, config: &Config) -> io::Result<Sockets> {
+        let Some(address) = address else { return bind_client(config) };
+        let retry_count = if address.port() == 0 { MAX_BIND_ATTEMPTS - 1 } else { 0 };
+        for _ in 0..retry_count {
+            match bind_listener(address, socket_count, config) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                result => return result,
+            }
+        }
+        bind_listener(address, socket_count, config)
+    }
+
+    fn dial(&self, address: SocketAddr, source_ip: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>> {
+        Box::pin(async move { configure_stream(create_dialing_socket(address, source_ip)?.connect(address).await?) })
+    }
+
+    fn resolve(&self, host: &str) -> BoxFuture<io::Result<Vec<IpAddr>>> {
+        Box::pin(self.resolver.clone().resolve(host.to_owned()))
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn descriptor_limit(&self) -> usize {
+        self.descriptor_limit
+    }
+}
+
+/// Binds only a UDP socket, which is dual-stack if the system has IPv6.
+fn bind_client(config: &Config) -> io::Result<Sockets> {
+    let socket = bind_socket((Ipv6Addr::UNSPECIFIED, 0).into(), Type::DGRAM)
+        .or_else(|_| bind_socket((Ipv4Addr::UNSPECIFIED, 0).into(), Type::DGRAM))?;
+    Ok(Sockets {
+        datagram_sockets: register_sockets(vec![socket], false, config)?,
+        listener: None,
+        local_address: None,
+    })
+}
+
+/// Binds a TCP listener and UDP sockets to the same port.
+fn bind_listener(address: SocketAddr, socket_count: usize, config: &Config) -> io::Result<Sockets> {
+    let socket = bind_socket(address, Type::STREAM)?;
+    socket.listen(ACCEPT_QUEUE_LENGTH)?;
+    let listener = TcpListener::from_std(socket.into())?;
+    let local_address = listener.local_addr()?;
+    // The first socket is bound without `SO_REUSEPORT`, so that it cannot join the sockets of another process.
+    let mut sockets = vec![bind_socket(local_address, Type::DGRAM)?];
+    for _ in 1..socket_count {
+        let socket = create_socket(local_address, Type::DGRAM)?;
+        sockets[0].set_reuse_port(true)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&local_address.into())?;
+        sockets.push(socket);
+    }
+    let datagram_sockets = register_sockets(sockets, address.ip().is_unspecified(), config)?;
+    Ok(Sockets { datagram_sockets, listener: Some(Box::new(listener)), local_address: Some(local_address) })
+}
+
+fn register_sockets(
+    sockets: Vec<Socket>,
+    reports_local_ip: bool,
+    config: &Config,
+) -> io::Result<Vec<Box<dyn DatagramSocket>>> {
+    let register = |socket| Ok(Box::new(UdpSocket::new(socket, config.socket_buffer_bytes, reports_local_ip)?) as _);
+    sockets.into_iter().map(register).collect()
+}
+
+fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = create_socket(address, socket_type)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), socket_type, None)?;
+    socket.set_nonblocking(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    if socket_type == Type::STREAM {
+        // A restarted node must not wait for its old connections to leave TIME_WAIT.
+        socket.set_reuse_address(true)?;
+    }
+    Ok(socket)
+}
+
+fn create_dialing_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let is_usable = |ip: &IpAddr| {
+        !ip.is_unspecified() && ip.is_ipv4() == address.is_ipv4() && (!ip.is_loopback() || address.ip().is_loopback())
+    };
+    if let Some(ip) = source_ip.filter(is_usable) {
+        // Choosing the port in `connect` lets connections to different destinations share it.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind((ip, 0).into())?;
+    }
+    Ok(socket)
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn StreamSocket>> {
+    stream.set_nodelay(true)?;
+    // Bytes that wait in the endpoint, unlike those in the kernel, can be overtaken by small calls.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&stream).set_tcp_notsent_lowat(64 * 1024)?;
+    Ok(Box::new(stream))
+}
+
+impl Listener for TcpListener {
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<(Box<dyn StreamSocket>, SocketAddr)>> {
+        let (stream, source) = ready!(self.poll_accept(context))?;
+        Poll::Ready(Ok((configure_stream(stream)?, source)))
+    }
+}
+
+impl StreamSocket for TcpStream {
+    fn poll_readable(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_read_ready(context)
+    }
+
+    fn try_read(&self, mut buffer: &mut dyn BufMut) -> io::Result<usize> {
+        self.try_read_buf(&mut buffer)
+    }
+
+    fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.poll_write_ready(context))?;
+            match self.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn shutdown(&self) -> io::Result<()> {
+        SockRef::from(self).shutdown(Shutdown::Write)
+    }
+}

@@ -1,0 +1,231 @@
+//! System calls on a UDP socket, each for a batch of datagrams.
+
+use std::cell::RefCell;
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use arrayvec::ArrayVec;
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use rustix::io::Errno;
+use socket2::Socket;
+use tercet_proto::{DatagramError, Transmit};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{Mutex, mpsc};
+
+#[cfg(target_os = "linux")]
+use super::linux;
+use super::{Datagram, DatagramSocket};
+
+/// The kernel coalesces received datagrams up to 64 KiB. The padding puts the starts of the slots in different cache sets.
+const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
+/// A send also fails, without sending, to report an ICMP error for an earlier datagram to any destination.
+const MAX_SEND_ATTEMPTS: usize = 4;
+const MAX_QUEUED_SIZE_ERRORS: usize = 1024;
+/// Arrival timestamps come from the wall clock, so this bounds the effect of setting it.
+const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
+    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES]);
+}
+
+pub(super) struct UdpSocket {
+    /// Not registered for writing, because the kernel would report it as writable after every datagram.
+    socket: AsyncFd<std::net::UdpSocket>,
+    /// Sets the don't-fragment flag, and enables segmentation offload and arrival timestamps.
+    state: UdpSocketState,
+    is_ipv6: bool,
+    reports_local_ip: bool,
+    /// The destinations of datagrams that exceeded the MTU of the local interface.
+    size_error_sender: mpsc::Sender<SocketAddr>,
+    size_error_receiver: Mutex<mpsc::Receiver<SocketAddr>>,
+}
+
+impl UdpSocket {
+    #[allow(deprecated, reason = "`with_interest` is unsound only for types that do not own their descriptor")]
+    pub fn new(socket: Socket, buffer_bytes: usize, reports_local_ip: bool) -> io::Result<Self> {
+        // Linux clamps these sizes to its limits, and other systems refuse them. Either way the default size works.
+        _ = socket.set_recv_buffer_size(buffer_bytes);
+        _ = socket.set_send_buffer_size(buffer_bytes);
+        let socket = std::net::UdpSocket::from(socket);
+        let state = UdpSocketState::new((&socket).into())?;
+        if let Err(error) = state.enable_transport_errors((&socket).into()) {
+            tracing::debug!(%error, "cannot enable ICMP errors; only timeouts will detect dead peers");
+        }
+        #[cfg(target_os = "linux")]
+        linux::disable_unused_metadata(&socket, reports_local_ip);
+        let (size_error_sender, size_error_receiver) = mpsc::channel(MAX_QUEUED_SIZE_ERRORS);
+        Ok(Self {
+            state,
+            is_ipv6: socket.local_addr()?.is_ipv6(),
+            reports_local_ip,
+            socket: AsyncFd::with_interest(socket, Interest::READABLE | Interest::ERROR)?,
+            size_error_sender,
+            size_error_receiver: Mutex::new(size_error_receiver),
+        })
+    }
+
+    /// Returns the number of slots that the kernel filled.
+    fn receive_batch(&self, buffer: &mut [u8], deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> io::Result<usize> {
+        let mut slots: ArrayVec<_, BATCH_SIZE> =
+            buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES).map(IoSliceMut::new).collect();
+        let mut metadata = [RecvMeta::default(); BATCH_SIZE];
+        let slot_count = self.state.recv((&self.socket).into(), &mut slots, &mut metadata)?;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let mut datagrams = ArrayVec::<_, BATCH_SIZE>::new();
+        datagrams.extend(slots.iter_mut().zip(&metadata[..slot_count]).map(|(slot, metadata)| Datagram {
+            source: metadata.addr,
+            local_ip: metadata.dst_ip.filter(|_| self.reports_local_ip).map(|ip| ip.to_canonical()),
+            age: now.saturating_sub(metadata.timestamp.unwrap_or(now)).min(MAX_DATAGRAM_AGE),
+            segment_size: metadata.stride,
+            contents: &mut slot[..metadata.len],
+        }));
+        deliver(&mut datagrams);
+        Ok(slot_count)
+    }
+
+    fn try_send(&self, transmits: &[Transmit], contents: &[u8]) -> io::Result<usize> {
+        let first = &transmits[0];
+        let source_ip = first.source_ip.map(|ip| self.map_ip(ip));
+        #[cfg(target_os = "linux")]
+        {
+            let is_batchable = |next: &&Transmit| next.length <= next.segment_size && next.source_ip == first.source_ip;
+            if let count @ 2.. = transmits.iter().take_while(is_batchable).count() {
+                let datagrams = transmits[..count].iter().map(|next| (self.map_address(next.destination), next.length));
+                return linux::send_datagrams(self.socket.get_ref(), source_ip, datagrams, contents);
+            }
+        }
+        let transmit = quinn_udp::Transmit {
+            destination: self.map_address(first.destination),
+            contents: &contents[..first.length],
+            segment_size: (first.segment_size < first.length).then_some(first.segment_size),
+            ecn: None,
+            src_ip: source_ip,
+        };
+        self.state.try_send((&self.socket).into(), &transmit).map(|()| 1)
+    }
+
+    fn map_address(&self, mut address: SocketAddr) -> SocketAddr {
+        address.set_ip(self.map_ip(address.ip()));
+        address
+    }
+
+    /// Converts an IPv4 address to its mapped form for a dual-stack socket.
+    fn map_ip(&self, ip: IpAddr) -> IpAddr {
+        match ip {
+            IpAddr::V4(ip) if self.is_ipv6 => ip.to_ipv6_mapped().into(),
+            _ => ip,
+        }
+    }
+}
+
+impl DatagramSocket for UdpSocket {
+    fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.socket.poll_read_ready(context).map(drop)
+    }
+
+    fn receive(&self, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+        let result = self.socket.try_io(Interest::READABLE, |_| {
+            let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, deliver))?;
+            // A partial batch shows that the socket is empty, without another system call.
+            if slot_count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        });
+        // Any other error reports an ICMP message, and datagrams may wait behind it.
+        !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    fn send(&self, transmits: &[Transmit], contents: &[u8]) -> usize {
+        let destination = transmits[0].destination;
+        for attempt in 1..=MAX_SEND_ATTEMPTS {
+            match self.try_send(transmits, contents) {
+                Ok(count) => return count,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return 0,
+                Err(_) if attempt < MAX_SEND_ATTEMPTS => {}
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::MSGSIZE) => {
+                    _ = self.size_error_sender.try_send(destination);
+                }
+                Err(error) => tracing::debug!(%destination, %error, "cannot send datagram"),
+            }
+        }
+        1
+    }
+
+    fn max_segments(&self) -> usize {
+        self.state.max_gso_segments()
+    }
+
+    fn wait_for_error(&self) -> Pin<Box<dyn Future<Output = (SocketAddr, DatagramError)> + Send + '_>> {
+        #[cfg(target_os = "linux")]
+        let icmp_error = linux::wait_for_icmp_error(&self.socket);
+        #[cfg(not(target_os = "linux"))]
+        let icmp_error = std::future::pending::<io::Result<_>>();
+        Box::pin(async {
+            let mut size_errors = self.size_error_receiver.lock().await;
+            tokio::select! {
+                Ok(error) = icmp_error => error,
+                Some(destination) = size_errors.recv() => (destination, DatagramError::TooBig { max_bytes: 0 }),
+            }
+        })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    fn bind_socket(address: &str) -> (UdpSocket, u16) {
+        let socket = std::net::UdpSocket::bind(address).unwrap();
+        let port = socket.local_addr().unwrap().port();
+        (UdpSocket::new(socket.into(), 1 << 20, true).unwrap(), port)
+    }
+
+    async fn bind_peer() -> (tokio::net::UdpSocket, SocketAddr) {
+        let peer = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let address = peer.local_addr().unwrap();
+        (peer, address)
+    }
+
+    #[tokio::test]
+    async fn closed_port_is_reported_and_fails_no_other_send() {
+        let ((socket, _), (peer, open_address)) = (bind_socket("127.0.0.1:0"), bind_peer().await);
+        // A connected socket keeps its port reserved, but closed for every other source.
+        let (reserved, closed_address) = bind_peer().await;
+        reserved.connect(open_address).await.unwrap();
+        for destination in [closed_address, open_address] {
+            assert_eq!(socket.send(&[Transmit::new(destination, 4)], b"data"), 1);
+        }
+        assert_eq!(peer.recv(&mut [0; 8]).await.unwrap(), 4);
+        assert_eq!(socket.wait_for_error().await, (closed_address, DatagramError::PortClosed));
+    }
+
+    #[tokio::test]
+    async fn oversized_datagram_is_reported() {
+        let ((socket, _), (_peer, address)) = (bind_socket("127.0.0.1:0"), bind_peer().await);
+        assert_eq!(socket.send(&[Transmit::new(address, 65_530)], &[0; 65_530]), 1);
+        assert_eq!(socket.wait_for_error().await, (address, DatagramError::TooBig { max_bytes: 0 }));
+    }
+
+    #[tokio::test]
+    async fn replies_leave_from_the_dialled_address() {
+        let ((socket, port), (peer, _)) = (bind_socket("0.0.0.0:0"), bind_peer().await);
+        let dialled_address = SocketAddr::from(([127, 0, 0, 2], port));
+        peer.send_to(b"call", dialled_address).await.unwrap();
+        poll_fn(|context| socket.poll_readable(context)).await;
+        let mut reply = None;
+        socket.receive(&mut |datagrams| {
+            reply.insert(Transmit::new(datagrams[0].source, 1)).source_ip = datagrams[0].local_ip;
+        });
+        for count in [1, 3] {
+            assert_eq!(socket.send(&vec![reply.unwrap(); count], b"abc"), count);
+            for _ in 0..count {
+                assert_eq!(peer.recv_from(&mut [0; 8]).await.unwrap(), (1, dialled_address));
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Starts the tasks of a node, replaces blocked drivers, and shuts the node down.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tercet_proto::Endpoint;
+use tokio::sync::{Notify, SetOnce};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::Driver;
+use super::handshake::HandshakePool;
+use super::listener::accept_connections;
+use super::platform::{DatagramSocket, Sockets};
+use super::request::{BLOCKING_THRESHOLD, log_blocking};
+use super::watchdog::{Heartbeat, Monitor};
+use crate::node::WeakNode;
+use crate::shared::{Phase, Shared, State};
+use crate::{Node, Statistics};
+
+/// What was still in progress when a node stopped, as returned by [`Node::shutdown_within`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ShutdownReport {
+    /// Calls to this node's objects that were queued or running.
+    pub incoming_call_count: usize,
+    /// Calls of this node that had no reply.
+    pub outgoing_call_count: usize,
+    /// Byte streams and large messages in transfer.
+    pub stream_count: usize,
+}
+
+impl ShutdownReport {
+    /// Whether the shutdown interrupted nothing.
+    pub fn is_clean(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// The partitions of a node.
+pub(crate) struct Supervisor {
+    partitions: Vec<Arc<Shared>>,
+    shutdown_deadline: SetOnce<Instant>,
+    /// Notified after each iteration of a driver while the node drains, and when it has stopped.
+    progressed: Notify,
+    report: OnceLock<ShutdownReport>,
+}
+
+impl Supervisor {
+    pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
+        Self { partitions, shutdown_deadline: SetOnce::new(), progressed: Notify::new(), report: OnceLock::new() }
+    }
+
+    /// Starts the tasks of `node`.
+    pub(crate) fn spawn_tasks(node: &Node, sockets: Sockets) {
+        let (shared, supervisor) = (node.shared(), node.supervisor().clone());
+        let acceptor = sockets.listener.map(|listener| shared.spawn(accept_connections(supervisor.clone(), listener)));
+        let (handshakes, partition_ended) = (HandshakePool::new(shared), CancellationToken::new());
+        let spawn_partition = |(index, socket): (_, Box<dyn DatagramSocket>)| {
+            let (guard, node, handshakes) =
+                (partition_ended.clone().drop_guard(), node.downgrade().with_partition(index), handshakes.clone());
+            shared.spawn(async move {
+                let (_guard, socket) = (guard, Arc::from(socket));
+                tokio::select! {
+                    biased;
+                    () = run_drivers(&node, &socket, handshakes) => {}
+                    () = report_datagram_errors(node.supervisor(), &*socket) => {}
+                }
+            })
+        };
+        let partition_tasks: Vec<_> = sockets.datagram_sockets.into_iter().enumerate().map(spawn_partition).collect();
+        let stop_guard = StopGuard(supervisor.clone());
+        shared.spawn(async move {
+            let _stop_guard = stop_guard;
+            // A partition ends early only if its driver panics.
+            partition_ended.run_until_cancelled(supervisor.wait_for_shutdown()).await;
+            supervisor.close_endpoints(Phase::Closing);
+            for task in partition_tasks {
+                _ = task.await;
+            }
+            if let Some(acceptor) = acceptor {
+                acceptor.abort();
+                _ = acceptor.await;
+            }
+        });
+    }
+
+    #[inline]
+    pub(crate) fn partitions(&self) -> &[Arc<Shared>] {
+        &self.partitions
+    }
+
+    pub(crate) fn update_partitions(&self, mut change: impl FnMut(&mut State)) {
+        self.partitions.iter().for_each(|shared| shared.update(&mut change));
+    }
+
+    pub(crate) fn collect_statistics(&self) -> Statistics {
+        self.partitions[0].lock().endpoint.statistics()
+    }
+
+    pub(crate) fn start_drain(&self) {
+        self.update_partitions(|state| {
+            state.phase = state.phase.max(Phase::Draining);
+            state.endpoint.start_drain();
+        });
+    }
+
+    /// Has no effect on a shutdown that has already started.
+    pub(crate) fn start_shutdown(&self, timeout: Duration) {
+        if self.shutdown_deadline.initialized() {
+            return;
+        }
+        self.update_partitions(|state| {
+            state.phase = state.phase.max(Phase::Draining);
+            state.endpoint.start_shutdown();
+        });
+        _ = self.shutdown_deadline.set(self.partitions[0].to_instant(self.partitions[0].now() + timeout));
+    }
+
+    pub(crate) async fn wait_until_stopped(&self) -> ShutdownReport {
+        self.partitions[0].stopped.cancelled().await;
+        self.report.get().cloned().unwrap_or_default()
+    }
+
+    /// Waits until `condition` holds in every partition of a draining node, or the node closes.
+    pub(crate) async fn wait_for_partitions(&self, condition: impl Fn(&Endpoint) -> bool) {
+        let is_finished = |shared: &Arc<Shared>| {
+            let state = shared.lock();
+            state.phase > Phase::Draining || condition(&state.endpoint)
+        };
+        loop {
+            let progressed = self.progressed.notified();
+            if self.partitions.iter().all(is_finished) {
+                return;
+            }
+            progressed.await;
+        }
+    }
+
+    pub(super) fn report_progress(&self) {
+        self.progressed.notify_waiters();
+    }
+
+    /// Waits for the start of a shutdown, and then for the work in progress.
+    async fn wait_for_shutdown(&self) {
+        let deadline = *self.shutdown_deadline.wait().await;
+        if tokio::time::timeout_at(deadline, self.wait_for_partitions(Endpoint::is_drained)).await.is_err() {
+            let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = self.collect_statistics();
+            tracing::warn!(
+                node = self.partitions[0].settings.telemetry.name,
+                incoming_call_count,
+                outgoing_call_count,
+                stream_count,
+                "the shutdown timed out, and interrupts the work in progress"
+            );
+            _ = self.report.set(ShutdownReport { incoming_call_count, outgoing_call_count, stream_count });
+        }
+    }
+
+    fn close_endpoints(&self, phase: Phase) {
+        self.update_partitions(|state| {
+            if std::mem::replace(&mut state.phase, phase) < Phase::Closing {
+                state.endpoint.close();
+            }
+        });
+        self.report_progress();
+    }
+}
+
+/// Ends everything that still waits, also when the runtime drops the node's tasks while other threads use the node.
+struct StopGuard(Arc<Supervisor>);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        let _stopped = self.0.partitions[0].stopped.drop_guard_ref();
+        self.0.close_endpoints(Phase::Stopped);
+        for shared in &self.0.partitions {
+            shared.update(|state| std::mem::take(&mut state.connections));
+        }
+    }
+}
+
+/// Keeps one driver running for the partition of `node`, until its endpoint has closed.
+async fn run_drivers(node: &WeakNode, socket: &Arc<dyn DatagramSocket>, handshakes: HandshakePool) {
+    let shared = node.shared();
+    let spawn_driver = |heartbeat| shared.spawn(Driver::new(node.clone(), socket, handshakes.clone(), heartbeat).run());
+    let Some(monitor) = Monitor::start(shared.clone()) else {
+        return join_driver(spawn_driver(Heartbeat::unmonitored())).await;
+    };
+    for generation in 0.. {
+        let driver = spawn_driver(monitor.create_heartbeat(generation));
+        tokio::select! {
+            () = join_driver(driver) => {}
+            () = monitor.wait_until_vacant() => {}
+        }
+        if !monitor.is_vacant() {
+            return;
+        }
+        watch_blocked_handler(node);
+    }
+}
+
+async fn join_driver(driver: JoinHandle<()>) {
+    if driver.await.is_err_and(|error| error.is_panic()) {
+        tracing::error!("the node's driver panicked; the node stops");
+    }
+}
+
+/// Logs the handler that a replaced driver runs if it stays blocked, since it may never return.
+fn watch_blocked_handler(node: &WeakNode) {
+    let Some(handler) = node.shared().lock().handlers.starting().last().cloned() else { return };
+    let (shared, node) = (node.shared(), node.clone());
+    shared.spawn(async move {
+        tokio::time::sleep(BLOCKING_THRESHOLD).await;
+        let mut state = node.shared().lock();
+        let is_blocked = state.handlers.starting().iter().any(|starting| starting.id == handler.id);
+        let object = if is_blocked { state.objects.find(handler.object) } else { None };
+        drop(state);
+        if let Some(object) = object {
+            log_blocking(&node.upgrade(), object.interface_name(), &handler.method, BLOCKING_THRESHOLD);
+        }
+    });
+}
+
+/// The kernel reports an error on any socket of the port, so every partition learns of it.
+async fn report_datagram_errors(supervisor: &Supervisor, socket: &dyn DatagramSocket) {
+    loop {
+        let (destination, error) = socket.wait_for_error().await;
+        supervisor.update_partitions(|state| state.endpoint.handle_datagram_error(destination, error));
+    }
+}
