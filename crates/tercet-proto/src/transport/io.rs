@@ -1,6 +1,6 @@
 //! The values that the transport exchanges with its driver.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use crate::wire::{Malformed, Wire};
 
@@ -32,6 +32,8 @@ pub struct ConnectionId(pub(crate) u64);
 pub struct Transmit {
     /// The receiver.
     pub destination: SocketAddr,
+    /// The local address to send from, if the socket has several and the receiver expects this one.
+    pub source_ip: Option<IpAddr>,
     /// The number of bytes appended.
     pub length: usize,
     /// The size of each datagram; the last one may be shorter.
@@ -41,7 +43,7 @@ pub struct Transmit {
 impl Transmit {
     /// Describes one datagram of `length` bytes.
     pub fn new(destination: SocketAddr, length: usize) -> Self {
-        Self { destination, length, segment_size: length }
+        Self { destination, source_ip: None, length, segment_size: length }
     }
 }
 

@@ -206,7 +206,7 @@ impl Transport {
         let transmit = loop {
             if let Some((destination, packet)) = self.context.datagrams.pop_front() {
                 buffer.extend_from_slice(&packet);
-                break Transmit { destination, length: packet.len(), segment_size: packet.len() };
+                break Transmit { destination, source_ip: None, length: packet.len(), segment_size: packet.len() };
             }
             if let Some(id) = self.urgent_session.take()
                 && let Some(transmit) = self.poll_session(id, buffer, max_segments.max(1))

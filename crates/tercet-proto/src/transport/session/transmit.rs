@@ -63,7 +63,7 @@ impl Session {
         }
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
-        (length > 0).then_some(Transmit { destination, length, segment_size: segment_size.min(length) })
+        (length > 0).then_some(Transmit { destination, source_ip: None, length, segment_size: segment_size.min(length) })
     }
 
     pub fn has_record(&self, now: Time) -> bool {
