@@ -18,9 +18,11 @@ const SLACK_DIVISOR: u32 = 4;
 #[derive(Default)]
 pub(super) struct OverloadDetector {
     interval_end: Time,
-    /// The queue's length at the start of the interval, less the calls that were refused since.
-    balanced_call_count: usize,
+    /// The queue's length at the start of the interval.
+    initial_call_count: usize,
+    refused_call_count: usize,
     /// The consecutive intervals in which the partition was never idle and more calls arrived than started.
+    /// An overload also continues while calls are refused.
     excess_interval_count: u32,
 }
 
@@ -42,18 +44,26 @@ impl OverloadDetector {
     #[inline]
     pub fn admit_call(&mut self, call: WaitingCall, queued_call_count: usize, now: Time) -> Result<(), Duration> {
         if now >= self.interval_end {
-            let has_excess = queued_call_count > self.balanced_call_count;
-            self.excess_interval_count = if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 };
-            (self.interval_end, self.balanced_call_count) = (now + INTERVAL, queued_call_count);
+            let has_excess = queued_call_count + self.refused_call_count > self.initial_call_count
+                || (self.is_overloaded() && self.refused_call_count > 0);
+            *self = Self {
+                interval_end: now + INTERVAL,
+                initial_call_count: queued_call_count,
+                refused_call_count: 0,
+                excess_interval_count: if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 },
+            };
         }
         let delay = now - call.arrived_at;
-        let is_overloaded = self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT;
         let slack = call.deadline - now;
-        if (is_overloaded && delay > MAX_OVERLOAD_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
-            self.balanced_call_count = self.balanced_call_count.saturating_sub(1);
+        if (self.is_overloaded() && delay > MAX_OVERLOAD_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
+            self.refused_call_count += 1;
             return Err(delay);
         }
         Ok(())
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT
     }
 }
 
