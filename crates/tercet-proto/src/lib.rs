@@ -36,15 +36,9 @@ pub use error::*;
 pub use handshake::PeerFilter;
 pub use identity::{NodeId, NodeKey, ObjectId};
 pub use log::LogLimiter;
-pub use rpc::Endpoint;
-pub use rpc::certificate::Certificate;
-pub use rpc::event::{
-    Event, Gift, IncomingMessage, MethodName, OutgoingCall, OutgoingMessage, Request, RequestError, TraceContext,
-};
 #[cfg(feature = "fuzzing")]
 pub use rpc::fuzzing;
-pub use rpc::grant::Grant;
-pub use rpc::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId};
+pub use rpc::public::*;
 pub use statistics::{Counters, PeerStatistics, Statistics};
 pub use text::ParseError;
 pub use time::Time;
