@@ -14,7 +14,9 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::driver::{BulkGate, ConnectionState, Executor, Handlers, Mailbox, ObjectTable, deliver_final_events};
+use crate::driver::{
+    BulkGate, ConnectionState, Executor, Handlers, Mailbox, ObjectTable, ReplyPressure, deliver_final_events,
+};
 use crate::node::WeakNode;
 use crate::telemetry::Telemetry;
 use crate::waiters::Waiters;
@@ -25,6 +27,7 @@ pub(crate) struct Shared {
     pub mailbox: Mailbox,
     pub settings: Arc<Settings>,
     pub runtime: Executor,
+    pub reply_pressure: ReplyPressure,
     pub bulk_gate: Arc<BulkGate>,
     /// Notified when the connection pool has room again.
     pub accept_ready: tokio::sync::Notify,
@@ -83,6 +86,7 @@ impl Shared {
                 mailbox,
                 settings: settings.clone(),
                 runtime: runtime.clone(),
+                reply_pressure: ReplyPressure::default(),
                 bulk_gate: bulk_gate.clone(),
                 accept_ready: tokio::sync::Notify::new(),
                 stopped: stopped.clone(),

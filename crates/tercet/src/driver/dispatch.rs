@@ -101,6 +101,7 @@ impl Dispatcher {
                 }
             }
             let has_more_work = state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty();
+            shared.reply_pressure.update(&state.endpoint);
             drop(state);
 
             let has_woken_tasks = !self.notifications.is_empty() || continuation.is_some();
@@ -187,6 +188,8 @@ fn take_work(state: &mut State, now: Time, prefers_destructor: bool) -> Option<W
         return handlers.released_objects.pop_front().map(Work::Drop);
     };
     if let Request { is_refusable: true, later_call_count: 1.., deadline: Some(deadline), arrived_at, .. } = request
+        // Disabled until the endpoint fails the gifts behind a refused call.
+        && cfg!(any())
         && let Err(delay) =
             handlers.overload.admit_call(WaitingCall { arrived_at, deadline }, endpoint.queued_call_count(), now)
     {

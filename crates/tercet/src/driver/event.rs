@@ -32,6 +32,7 @@ impl Notification {
 pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notification> {
     match event {
         Event::RequestCancelled(id) => state.handlers.cancel(id).map(Notification::Cancel),
+        Event::RequestResumed(id) => state.handlers.throttled.remove(&id).map(Notification::Wake),
         Event::StreamReady(id) => state.stream_wakers.remove(&id).map(Notification::Wake),
         Event::ObjectReleased(key) => {
             state.handlers.released_objects.extend(state.objects.remove(key));
@@ -49,6 +50,7 @@ pub(crate) fn deliver_final_events(node: &WeakNode, mut state: MutexGuard<'_, St
         notifications.extend(convert_event(&mut state, event));
     }
     notifications.extend(state.handlers.cancel_all().map(Notification::Cancel));
+    notifications.extend(state.handlers.throttled.drain().map(|(_, waker)| Notification::Wake(waker)));
     let mut objects = state.objects.remove_all();
     objects.extend(state.handlers.released_objects.drain(..));
     drop(state);

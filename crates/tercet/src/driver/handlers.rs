@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use tercet_proto::{MethodName, ObjectKey, Request, RequestId};
+use tercet_proto::{Endpoint, MethodName, ObjectKey, Request, RequestId};
 use tokio_util::sync::CancellationToken;
 
 use super::overload::OverloadDetector;
@@ -16,6 +19,8 @@ pub(crate) struct Handlers {
     starting: Vec<StartingHandler>,
     /// The suspended handlers that can observe cancellation.
     cancellations: FxHashMap<RequestId, CancellationToken>,
+    /// The suspended handlers that wait until there is room for their result.
+    pub(super) throttled: FxHashMap<RequestId, Waker>,
     /// Objects whose destructors have yet to run.
     pub(super) released_objects: VecDeque<Arc<HostedObject>>,
     pub(super) overload: OverloadDetector,
@@ -73,5 +78,20 @@ impl Handlers {
     #[inline]
     fn remove_starting(&mut self, id: RequestId) -> Option<StartingHandler> {
         Some(self.starting.remove(self.starting.iter().rposition(|handler| handler.id == id)?))
+    }
+}
+
+/// Whether the result of some handler may have to wait for room. Handlers read it without the lock.
+#[derive(Default)]
+pub(crate) struct ReplyPressure(AtomicBool);
+
+impl ReplyPressure {
+    #[inline]
+    pub(super) fn update(&self, endpoint: &Endpoint) {
+        self.0.store(endpoint.has_reply_backlog(), Relaxed);
+    }
+
+    pub(super) fn is_high(&self) -> bool {
+        self.0.load(Relaxed)
     }
 }

@@ -45,7 +45,7 @@ use self::datagram::{SendQueue, receive_datagrams};
 use self::dispatch::Dispatcher;
 pub(crate) use self::event::deliver_final_events;
 pub(crate) use self::executor::Executor;
-pub(crate) use self::handlers::Handlers;
+pub(crate) use self::handlers::{Handlers, ReplyPressure};
 use self::handshake::HandshakePool;
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::objects::ObjectTable;

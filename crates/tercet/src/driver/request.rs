@@ -6,7 +6,7 @@ use std::any::Any;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tercet_proto::{MethodName, Request, RequestId, log_limited};
@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::event::Notification;
 use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject};
 use crate::payload::{Attachments, Received};
-use crate::shared::State;
+use crate::shared::{Phase, Shared, State};
 use crate::{Node, RequestError};
 
 /// User code that holds its thread for this long is logged.
@@ -75,6 +75,7 @@ pub(super) fn spawn_handler(node: &Node, id: RequestId, mut future: HandlerFutur
     shared.spawn(async move {
         let shared = node.shared();
         let result = poll_fn(|context| {
+            ready!(poll_reply_capacity(shared, id, context.waker()));
             let start = shared.now();
             let result = poll_handler(&node, &mut future, context);
             name.check_duration(&node, shared.now() - start);
@@ -82,10 +83,29 @@ pub(super) fn spawn_handler(node: &Node, id: RequestId, mut future: HandlerFutur
         });
         let reply = Reply { id, result: result.await };
         drop(name);
-        if let Some(attachments) = shared.update(|state| reply.submit(state)) {
+        let attachments = shared.update(|state| {
+            let attachments = reply.submit(state);
+            shared.reply_pressure.update(&state.endpoint);
+            state.handlers.throttled.remove(&id);
+            attachments
+        });
+        if let Some(attachments) = attachments {
             attachments.start_streams(shared);
         }
     });
+}
+
+/// A handler allocates its own result, so only not polling it bounds the memory of many large ones.
+fn poll_reply_capacity(shared: &Shared, id: RequestId, waker: &Waker) -> Poll<()> {
+    if !shared.reply_pressure.is_high() {
+        return Poll::Ready(());
+    }
+    let (mut state, _) = shared.lock_and_set_time();
+    if state.phase >= Phase::Closing || state.endpoint.poll_reply_capacity(id).is_ready() {
+        return Poll::Ready(());
+    }
+    state.handlers.throttled.insert(id, waker.clone());
+    Poll::Pending
 }
 
 impl Outcome {

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::interfaces::list_interface_ips;
 pub(crate) use self::system::System;
+pub use self::system::observe_sockets;
 use crate::Config;
 
 /// A future that can be spawned.

@@ -2,7 +2,8 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
-use std::sync::Arc;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
@@ -18,6 +19,17 @@ use crate::Config;
 const ACCEPT_QUEUE_LENGTH: i32 = 4096;
 /// An ephemeral TCP port can be in use for UDP.
 const MAX_BIND_ATTEMPTS: usize = 64;
+
+static SOCKET_OBSERVER: OnceLock<fn(BorrowedFd<'_>)> = OnceLock::new();
+
+/// Calls `observer` for each socket that any node of this process opens, so that a forked child can close them.
+pub fn observe_sockets(observer: fn(BorrowedFd<'_>)) {
+    _ = SOCKET_OBSERVER.set(observer);
+}
+
+fn report_socket(socket: &impl AsFd) {
+    SOCKET_OBSERVER.get().inspect(|observer| observer(socket.as_fd()));
+}
 
 #[derive(Debug)]
 pub(crate) struct System {
@@ -110,6 +122,7 @@ fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
 
 fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), socket_type, None)?;
+    report_socket(&socket);
     socket.set_nonblocking(true)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
@@ -123,6 +136,7 @@ fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
 
 fn create_dialing_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    report_socket(&socket);
     let is_usable = |ip: &IpAddr| {
         !ip.is_unspecified() && ip.is_ipv4() == address.is_ipv4() && (!ip.is_loopback() || address.ip().is_loopback())
     };
@@ -136,6 +150,7 @@ fn create_dialing_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn StreamSocket>> {
+    report_socket(&stream);
     stream.set_nodelay(true)?;
     // Bytes that wait in the endpoint, unlike those in the kernel, can be overtaken by small calls.
     #[cfg(target_os = "linux")]
