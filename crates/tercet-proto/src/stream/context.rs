@@ -54,6 +54,8 @@ pub(crate) trait StreamLink {
     fn count_stream_bytes(&self) -> HeldBytes;
     fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
     fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
+    fn finish_channel(&mut self, channel: ChannelId);
+    fn request_ack(&mut self);
     fn open_channel(&mut self, key: ChannelKey);
     fn close_channel(&mut self, key: ChannelKey);
 }
@@ -106,6 +108,14 @@ impl StreamLink for LinkHandle<'_> {
 
     fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
         self.write_channel(channel, bytes);
+    }
+
+    fn finish_channel(&mut self, channel: ChannelId) {
+        self.finish_send_channel(channel);
+    }
+
+    fn request_ack(&mut self) {
+        self.request_ack();
     }
 
     fn open_channel(&mut self, key: ChannelKey) {

@@ -6,6 +6,7 @@
 #![allow(dead_code, unused_imports, reason = "the RPC layer is moving to this module")]
 
 mod buffer;
+mod channels;
 mod context;
 mod frame;
 mod recv;

@@ -110,24 +110,24 @@ impl RecvStreams {
         self.timers.next_deadline()
     }
 
-    pub fn set_timeout(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, timeout: Duration) {
+    pub fn set_timeout(&mut self, context: &mut StreamContext, channel: ChannelId, timeout: Duration) {
         self.update(context, channel, |stream, _| stream.report_interval = compute_report_interval(timeout));
     }
 
     /// Returns the next bytes, or `None` after the last one.
-    pub fn read(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) -> Poll<Option<Bytes>> {
+    pub fn read(&mut self, context: &mut StreamContext, channel: ChannelId) -> Poll<Option<Bytes>> {
         self.update(context, channel, RecvStream::read).expect("the application's open handle names a stream")
     }
 
     /// Records that the application has used part of a chunk that it read earlier.
-    pub fn record_progress(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) {
+    pub fn record_progress(&mut self, context: &mut StreamContext, channel: ChannelId) {
         let now = context.link.now();
         self.update(context, channel, |stream, _| Some(*stream.reader.as_mut()?.unreported_since.get_or_insert(now)));
     }
 
     pub fn handle_data(
         &mut self,
-        context: &mut StreamContext<'_, '_>,
+        context: &mut StreamContext,
         channel: ChannelId,
         bytes: Bytes,
     ) -> Result<(), DataError> {
@@ -150,7 +150,7 @@ impl RecvStreams {
 
     pub fn handle_end(
         &mut self,
-        context: &mut StreamContext<'_, '_>,
+        context: &mut StreamContext,
         channel: ChannelId,
         length: u64,
     ) -> Result<(), &'static str> {
@@ -165,12 +165,12 @@ impl RecvStreams {
         result.unwrap_or(Ok(()))
     }
 
-    pub fn handle_blocked(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, offset: u64) {
+    pub fn handle_blocked(&mut self, context: &mut StreamContext, channel: ChannelId, offset: u64) {
         self.update(context, channel, |stream, _| stream.initial_end = Some(offset.min(INITIAL_CREDIT_BYTES as u64)));
     }
 
     /// Grants the credit that reads have made due. `path_window` is the size that an earlier stream needed.
-    pub fn send_credit(&mut self, context: &mut StreamContext<'_, '_>, path_window: &mut usize) {
+    pub fn send_credit(&mut self, context: &mut StreamContext, path_window: &mut usize) {
         for channel in std::mem::take(&mut self.credit_queue) {
             let (budget, is_alone) = (self.compute_budget(context), self.streams.len() == 1);
             self.update(context, channel, |stream, context| {
@@ -189,7 +189,7 @@ impl RecvStreams {
     }
 
     /// Reports slow progress, and takes back credit that was not used.
-    pub fn handle_timeout(&mut self, context: &mut StreamContext<'_, '_>) {
+    pub fn handle_timeout(&mut self, context: &mut StreamContext) {
         let now = context.link.now();
         while let Some(channel) = self.timers.pop_expired(now) {
             let budget = self.compute_budget(context);
@@ -213,7 +213,7 @@ impl RecvStreams {
         compare_counts("promised", self.usage.promised, streams().map(|stream| stream.compute_usage().promised).sum())
     }
 
-    fn compute_budget(&self, context: &StreamContext<'_, '_>) -> Budget {
+    fn compute_budget(&self, context: &StreamContext) -> Budget {
         Budget {
             share: context.compute_stream_share(),
             committed_bytes: self.usage.buffered + self.usage.promised,
@@ -224,9 +224,9 @@ impl RecvStreams {
     /// Applies `change` to an open stream, and keeps the totals, the credit queue and the timers consistent.
     fn update<T>(
         &mut self,
-        context: &mut StreamContext<'_, '_>,
+        context: &mut StreamContext,
         channel: ChannelId,
-        change: impl FnOnce(&mut RecvStream, &mut StreamContext<'_, '_>) -> T,
+        change: impl FnOnce(&mut RecvStream, &mut StreamContext) -> T,
     ) -> Option<T> {
         let stream = self.streams.get_mut(&channel)?;
         let before = stream.compute_usage();
@@ -259,7 +259,7 @@ impl Usage {
     }
 
     /// A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
-    fn admit_uncredited(self, context: &StreamContext<'_, '_>, byte_count: usize) -> Result<(), LimitError> {
+    fn admit_uncredited(self, context: &StreamContext, byte_count: usize) -> Result<(), LimitError> {
         if self.uncredited + byte_count <= SESSION_INITIAL_CREDIT_BYTES {
             return Ok(());
         }
@@ -270,7 +270,7 @@ impl Usage {
 }
 
 impl RecvStream {
-    fn read(&mut self, context: &mut StreamContext<'_, '_>) -> Poll<Option<Bytes>> {
+    fn read(&mut self, context: &mut StreamContext) -> Poll<Option<Bytes>> {
         if self.length == Some(self.consumed) {
             return Poll::Ready(None);
         }
@@ -320,14 +320,14 @@ impl RecvStream {
             .map_or(Time::MAX, |at| at + self.report_interval)
     }
 
-    fn compute_shrink_time(&self, context: &StreamContext<'_, '_>) -> Time {
+    fn compute_shrink_time(&self, context: &StreamContext) -> Time {
         let reader =
             self.reader.as_ref().filter(|_| self.length.is_none() && self.compute_usage().promised > MIN_WINDOW_BYTES);
         reader.map_or(Time::MAX, |reader| reader.window.resized_at() + context.compute_credit_lifetime())
     }
 
     /// Returns the limit that the new size allows.
-    fn resize_window(&mut self, context: &StreamContext<'_, '_>, budget: &Budget, min_demand: usize) -> u64 {
+    fn resize_window(&mut self, context: &StreamContext, budget: &Budget, min_demand: usize) -> u64 {
         let Usage { buffered, promised, .. } = self.compute_usage();
         let Some(reader) = &mut self.reader else { return self.limit };
         let (now, config) = (context.link.now(), context.link.config());
@@ -349,7 +349,7 @@ impl RecvStream {
         self.consumed + size as u64
     }
 
-    fn send_limit(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, limit: u64) {
+    fn send_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {
         (self.limit, self.max_limit) = (limit, self.max_limit.max(limit));
         let is_progress = self.reader.as_mut().and_then(|reader| reader.unreported_since.take()).is_some();
         context.send_frame(StreamFrame::Credit { channel, limit, is_progress });

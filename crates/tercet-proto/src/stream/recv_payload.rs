@@ -84,7 +84,7 @@ impl RecvPayloads {
     /// Returns whether the payload is complete.
     pub fn handle_data(
         &mut self,
-        context: &mut StreamContext<'_, '_>,
+        context: &mut StreamContext,
         channel: ChannelId,
         bytes: &[u8],
         timeout: Duration,
@@ -107,7 +107,7 @@ impl RecvPayloads {
     }
 
     /// Grants credit to the first blocked payload if there is memory for it, and returns its channel.
-    pub fn grant_next(&mut self, context: &mut StreamContext<'_, '_>) -> Option<ChannelId> {
+    pub fn grant_next(&mut self, context: &mut StreamContext) -> Option<ChannelId> {
         let (now, channel) = (context.link.now(), *self.blocked.first()?);
         let length = self.payloads[&channel].length;
         let maximum = context.link.config().max_buffered_bytes_per_peer;
@@ -133,7 +133,7 @@ impl RecvPayloads {
         Some(channel)
     }
 
-    pub fn handle_timeout(&mut self, context: &mut StreamContext<'_, '_>) {
+    pub fn handle_timeout(&mut self, context: &mut StreamContext) {
         if self.compute_window_expiry().is_some_and(|expiry| expiry <= context.link.now()) {
             self.send_window(context, INITIAL_PAYLOAD_WINDOW_BYTES);
         }
@@ -144,7 +144,7 @@ impl RecvPayloads {
         compare_counts("incoming payloads", self.allocated_bytes, buffers.map(Vec::capacity).sum())
     }
 
-    fn admit_uncredited(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) -> Result<(), DataError> {
+    fn admit_uncredited(&mut self, context: &mut StreamContext, channel: ChannelId) -> Result<(), DataError> {
         if self.blocked.contains(&channel) {
             return Err(DataError::Violation("payload data precedes its credit"));
         }
@@ -163,12 +163,12 @@ impl RecvPayloads {
         (self.extra_window > 0).then(|| self.window_used_at + self.window_lifetime)
     }
 
-    fn send_window(&mut self, context: &mut StreamContext<'_, '_>, byte_count: usize) {
+    fn send_window(&mut self, context: &mut StreamContext, byte_count: usize) {
         self.extra_window = byte_count - INITIAL_PAYLOAD_WINDOW_BYTES;
         context.send_frame(StreamFrame::PayloadWindow(byte_count));
     }
 
-    fn allocate(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, uses_window: bool) {
+    fn allocate(&mut self, context: &mut StreamContext, channel: ChannelId, uses_window: bool) {
         let Some(payload) = self.payloads.get_mut(&channel) else { return };
         (payload.buffer, payload.uses_window) = (Some(Vec::with_capacity(payload.length)), uses_window);
         self.allocated_bytes += payload.length;

@@ -76,10 +76,6 @@ impl SendStreams {
         self.streams.len()
     }
 
-    pub fn has_waiters(&self) -> bool {
-        !self.waiters.is_empty()
-    }
-
     pub fn is_unfinished(&self, channel: ChannelId) -> bool {
         self.streams.get(&channel).is_some_and(|stream| !stream.is_finished)
     }
@@ -90,22 +86,16 @@ impl SendStreams {
     }
 
     /// Returns how many bytes the streams may pass to a link that has `held` of theirs.
-    pub fn compute_room(&self, context: &StreamContext<'_, '_>, held: HeldBytes) -> usize {
+    pub fn compute_room(&self, context: &StreamContext, held: HeldBytes) -> usize {
         let read_ahead = if context.link.slot_limit().is_some() { MIN_WINDOW_BYTES } else { READ_AHEAD_BYTES };
         if held.unsent + self.reserved_bytes >= read_ahead || context.link.is_suspect() {
             return 0;
         }
-        let share = context.compute_stream_share().min(context.link.config().max_buffered_bytes_per_peer / 2);
         // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
-        share.max(MIN_WINDOW_BYTES).saturating_sub(held.unacknowledged + self.reserved_bytes).min(read_ahead)
+        compute_share(context).saturating_sub(held.unacknowledged + self.reserved_bytes).min(read_ahead)
     }
 
-    pub fn poll_capacity(
-        &mut self,
-        context: &mut StreamContext<'_, '_>,
-        channel: ChannelId,
-        room: usize,
-    ) -> Poll<usize> {
+    pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, room: usize) -> Poll<usize> {
         let stream = find_stream(&mut self.streams, channel);
         let credit = stream.count_credit(self.initial_bytes);
         stream.offered_bytes = credit.min(room).max(stream.reserved_bytes);
@@ -132,7 +122,7 @@ impl SendStreams {
     /// Sends a non-empty prefix of `chunk`.
     pub fn write(
         &mut self,
-        context: &mut StreamContext<'_, '_>,
+        context: &mut StreamContext,
         channel: ChannelId,
         chunk: &mut Bytes,
         room: usize,
@@ -150,11 +140,12 @@ impl SendStreams {
         Poll::Ready(())
     }
 
-    pub fn finish(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) {
+    pub fn finish(&mut self, context: &mut StreamContext, channel: ChannelId) {
         let stream = find_stream(&mut self.streams, channel);
         self.reserved_bytes -= std::mem::take(&mut stream.reserved_bytes);
         if !std::mem::replace(&mut stream.is_finished, true) {
             context.send_frame(StreamFrame::End { channel, length: stream.offset });
+            context.link.finish_channel(channel);
         }
     }
 
@@ -167,8 +158,13 @@ impl SendStreams {
         }
     }
 
-    /// Wakes, in order, only as many waiting streams as `room` suffices for.
-    pub fn wake_waiters(&mut self, context: &mut StreamContext<'_, '_>, mut room: usize) {
+    /// Wakes, in order, only as many waiting streams as the session has room for.
+    pub fn advance(&mut self, context: &mut StreamContext, held: HeldBytes) {
+        // A small share would otherwise be sent only once in each acknowledgement delay.
+        if held.unacknowledged > MIN_WINDOW_BYTES / 2 && held.unacknowledged > compute_share(context) / 2 {
+            context.link.request_ack();
+        }
+        let mut room = self.compute_room(context, held);
         while room > 0
             && let Some(channel) = self.waiters.pop_front()
         {
@@ -204,6 +200,11 @@ impl SendStream {
         };
         limit.saturating_sub(self.offset).try_into().unwrap_or(usize::MAX)
     }
+}
+
+/// Returns how many unacknowledged bytes the session's streams may have. They leave half of its limit to messages.
+fn compute_share(context: &StreamContext) -> usize {
+    context.compute_stream_share().min(context.link.config().max_buffered_bytes_per_peer / 2).max(MIN_WINDOW_BYTES)
 }
 
 fn find_stream(streams: &mut BTreeMap<ChannelId, SendStream>, channel: ChannelId) -> &mut SendStream {

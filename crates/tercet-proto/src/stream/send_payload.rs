@@ -36,12 +36,13 @@ enum State {
 }
 
 impl SendPayloads {
-    pub fn insert(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
+    pub fn insert(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
         let length = bytes.len();
         self.byte_count += length;
         let state = if self.window_bytes + length <= INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window {
             self.window_bytes += length;
             context.link.write_channel(channel, bytes);
+            context.link.finish_channel(channel);
             State::InWindow
         } else {
             context.send_frame(StreamFrame::Blocked { channel, offset: 0 });
@@ -88,11 +89,12 @@ impl SendPayloads {
             .filter(|_| matches!(self.payloads.get(&channel), Some(SendPayload { state: State::Blocked(_), .. })))
     }
 
-    pub fn handle_credit(&mut self, context: &mut StreamContext<'_, '_>, channel: ChannelId) {
+    pub fn handle_credit(&mut self, context: &mut StreamContext, channel: ChannelId) {
         if let Some(payload) = self.payloads.get_mut(&channel)
             && let State::Blocked(bytes) = &mut payload.state
         {
             context.link.write_channel(channel, std::mem::take(bytes));
+            context.link.finish_channel(channel);
             (payload.state, self.queue_limit) = (State::Credited, None);
         }
     }

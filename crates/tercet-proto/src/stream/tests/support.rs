@@ -80,6 +80,10 @@ impl StreamLink for MockLink {
         self.output.push((channel, bytes));
     }
 
+    fn finish_channel(&mut self, _: ChannelId) {}
+
+    fn request_ack(&mut self) {}
+
     fn open_channel(&mut self, key: ChannelKey) {
         assert!(self.channels.insert(key));
     }
@@ -108,7 +112,7 @@ impl End {
         Self { link, account: MemoryAccount::new(&quota), quota, table, streams, payload_lengths, errors }
     }
 
-    pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<()>, &mut StreamContext<'_, '_>) -> R) -> R {
+    pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<()>, &mut StreamContext) -> R) -> R {
         let Self { link, account, table, streams, .. } = self;
         operation(
             streams,
