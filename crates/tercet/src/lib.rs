@@ -98,9 +98,8 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 /// # Methods
 ///
 /// Each method is an `async fn` that takes `&self`, optionally a [`Context`], and owned serde values. References and
-/// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. Use [`Bytes`] for binary
-/// data; serde encodes a `Vec<u8>` one element at a time. As in JSON, `Some(None)` and `Some(())` arrive as `None`.
-/// A panic fails only its own call.
+/// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. A value arrives equal, or
+/// its call fails. [`Bytes`] is the fastest type for binary data. A panic fails only its own call.
 ///
 /// # Order
 ///

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::payload::attachment::Attachment;
+use crate::payload::attachment::resolve_attachment;
 use crate::{ByteStream, Reference};
 
 /// Any value that a call can carry: MessagePack data, references and streams.
@@ -21,12 +21,12 @@ use crate::{ByteStream, Reference};
 /// ```
 #[derive(Debug, Default)]
 pub enum Value {
-    /// `None` or `()`.
+    /// `None` or `()`, also inside `Some`.
     #[default]
     Null,
     /// A Boolean.
     Bool(bool),
-    /// An integer. Only values from `i64::MIN` to `u64::MAX` can be sent.
+    /// An integer.
     Integer(i128),
     /// A floating-point number.
     Float(f64),
@@ -103,7 +103,7 @@ impl Serialize for Value {
             Self::Integer(value) => match (u64::try_from(*value), i64::try_from(*value)) {
                 (Ok(unsigned), _) => serializer.serialize_u64(unsigned),
                 (_, Ok(signed)) => serializer.serialize_i64(signed),
-                _ => Err(ser::Error::custom(format_args!("integer {value} does not fit in 64 bits"))),
+                _ => serializer.serialize_i128(*value),
             },
             Self::Float(value) => serializer.serialize_f64(*value),
             Self::String(value) => serializer.serialize_str(value),
@@ -148,12 +148,24 @@ impl<'de> Visitor<'de> for ValueVisitor {
         visit_bytes(&[u8])
     );
 
+    fn visit_i128<E: de::Error>(self, value: i128) -> Result<Value, E> {
+        Ok(Value::Integer(value))
+    }
+
+    fn visit_u128<E: de::Error>(self, value: u128) -> Result<Value, E> {
+        value.try_into().map(Value::Integer).map_err(|_| E::custom(format_args!("integer {value} exceeds i128::MAX")))
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        Value::deserialize(deserializer)
+    }
+
     fn visit_unit<E: de::Error>(self) -> Result<Value, E> {
         Ok(Value::Null)
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        Attachment::deserialize(deserializer)?.resolve()
+        resolve_attachment(deserializer)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Value, A::Error> {

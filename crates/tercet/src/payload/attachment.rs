@@ -4,17 +4,15 @@
 //! parameter, so the tables of the message that is being converted are thread-local.
 
 use std::cell::RefCell;
+use std::fmt;
 use std::thread::LocalKey;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-use serde_bytes::ByteArray;
 use tercet_proto::{ReferenceId, StreamId};
 
 use super::Attachments;
+use super::format::{ATTACHMENT_NAME, REFERENCE_TYPE, STREAM_TYPE};
 use crate::{ByteStream, Node, Reference, Value};
-
-const REFERENCE_TYPE: i8 = 1;
-const STREAM_TYPE: i8 = 2;
 
 thread_local! {
     /// Present while a message is being encoded. Its first reference or stream allocates the inner value.
@@ -79,42 +77,48 @@ impl<T> Drop for Scope<T> {
     }
 }
 
-/// A MessagePack extension value; `rmp-serde` recognizes the name.
-#[derive(Serialize, Deserialize)]
-#[serde(rename = "_ExtStruct", expecting = "a reference or a stream")]
-struct Extension(Attachment);
+struct AttachmentVisitor;
 
-/// An extension type and a big-endian table index.
-#[derive(Serialize, Deserialize)]
-#[serde(transparent)]
-pub(crate) struct Attachment((i8, ByteArray<4>));
+impl<'de> de::Visitor<'de> for AttachmentVisitor {
+    type Value = Value;
 
-impl Attachment {
-    /// Looks the attachment up in the message that is being decoded.
-    pub(crate) fn resolve<E: de::Error>(self) -> Result<Value, E> {
-        let (extension_type, index) = self.0;
-        let index = u32::from_be_bytes(index.into_array()) as usize;
-        let value = INCOMING.with_borrow_mut(|tables| match extension_type {
-            REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),
-            STREAM_TYPE => tables.as_mut()?.streams.get_mut(index)?.take().map(Value::Stream),
-            _ => None,
-        });
-        value.ok_or_else(|| {
-            E::custom(format_args!("the message has no reference or stream of type {extension_type} at index {index}"))
-        })
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a reference or a stream")
     }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        resolve_attachment(deserializer)
+    }
+}
+
+/// Looks an attachment up in the message that is being decoded. The decoder presents it, and no other value, as a
+/// newtype struct: an integer with the extension type above the 32 bits of the index.
+pub(crate) fn resolve_attachment<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
+    let attachment = u64::deserialize(deserializer)?;
+    let (extension_type, index) = ((attachment >> 32) as u8, attachment as u32 as usize);
+    let value = INCOMING.with_borrow_mut(|tables| match extension_type {
+        REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),
+        STREAM_TYPE => tables.as_mut()?.streams.get_mut(index)?.take().map(Value::Stream),
+        _ => None,
+    });
+    value.ok_or_else(|| {
+        de::Error::custom(format_args!(
+            "the message has no reference or stream of type {extension_type} at index {index}"
+        ))
+    })
 }
 
 fn serialize_attachment<S: Serializer>(
     serializer: S,
-    extension_type: i8,
+    extension_type: u8,
     insert: impl FnOnce(&mut Attachments) -> Result<usize, &'static str>,
 ) -> Result<S::Ok, S::Error> {
     const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call; \
         use `issue_certificate` to store a reference";
     let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?.get_or_insert_default()));
     let index = u32::try_from(index.map_err(ser::Error::custom)?).map_err(ser::Error::custom)?;
-    Extension(Attachment((extension_type, ByteArray::new(index.to_be_bytes())))).serialize(serializer)
+    let [a, b, c, d] = index.to_be_bytes();
+    serializer.serialize_newtype_struct(ATTACHMENT_NAME, serde_bytes::Bytes::new(&[extension_type, a, b, c, d]))
 }
 
 impl Serialize for Reference {
@@ -137,7 +141,7 @@ impl Serialize for ByteStream {
 
 impl<'de> Deserialize<'de> for Reference {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Extension::deserialize(deserializer)?.0.resolve()? {
+        match deserializer.deserialize_any(AttachmentVisitor)? {
             Value::Reference(reference) => Ok(reference),
             _ => Err(de::Error::custom("expected a reference, found a stream")),
         }
@@ -146,7 +150,7 @@ impl<'de> Deserialize<'de> for Reference {
 
 impl<'de> Deserialize<'de> for ByteStream {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Extension::deserialize(deserializer)?.0.resolve()? {
+        match deserializer.deserialize_any(AttachmentVisitor)? {
             Value::Stream(stream) => Ok(stream),
             _ => Err(de::Error::custom("expected a stream, found a reference")),
         }

@@ -2,7 +2,10 @@
 
 pub(crate) mod attachment;
 mod decode;
-mod structure;
+mod encode;
+mod format;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -14,10 +17,7 @@ use self::attachment::IncomingTables;
 pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{Node, Reference};
-
-/// Avoids reallocation for typical small calls.
-const INITIAL_PAYLOAD_CAPACITY: usize = 128;
+use crate::{Bytes, Node, Reference};
 
 /// An encoded value.
 pub struct Encoded {
@@ -29,10 +29,8 @@ pub struct Encoded {
 impl Encoded {
     #[inline]
     pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
-        let mut payload = Vec::with_capacity(INITIAL_PAYLOAD_CAPACITY);
-        let (result, attachments) = attachment::collect(|| rmp_serde::encode::write_named(&mut payload, value));
-        result.map_err(|error| error.to_string())?;
-        Ok(Self { payload, attachments })
+        let (payload, attachments) = attachment::collect(|| encode::encode_payload(value));
+        Ok(Self { payload: payload.map_err(|error| error.to_string())?, attachments })
     }
 
     /// Fails unless `node` holds every reference.
@@ -93,15 +91,15 @@ impl Attachments {
 /// A received message. Dropping it releases its references and streams, which must happen without the node's lock.
 #[derive(Default)]
 pub(crate) struct Received {
-    payload: Vec<u8>,
+    payload: Bytes,
     tables: Option<Box<IncomingTables>>,
 }
 
 impl Received {
     #[inline]
-    pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams }: IncomingMessage) -> Self {
+    pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams, .. }: IncomingMessage) -> Self {
         let has_tables = !references.is_empty() || !streams.is_empty();
-        Self { payload, tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
+        Self { payload: payload.into(), tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
     }
 
     /// Decodes the payload, and releases the references and streams that `T` has no field for.

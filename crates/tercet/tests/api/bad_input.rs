@@ -31,7 +31,7 @@ async fn unknown_method_and_invalid_arguments_are_not_executed() -> Result<()> {
         ("append", Value::from_fields([("entry", Value::Integer(i128::MAX))]), "does not fit in 64 bits"),
         ("append", Value::from(7), "a map of arguments"),
         ("upload", Value::from_fields([("data", reference.clone().into())]), "expected a stream, found a reference"),
-        ("store_reference", Value::from_fields([("reference", 0.into())]), "`reference`: invalid type: number"),
+        ("store_reference", Value::from_fields([("reference", 0.into())]), "`reference`: invalid type: integer"),
     ];
     for (method, arguments, expected) in cases {
         assert_contains(expect_not_executed(reference.call_dynamic(method, arguments).await), expected);

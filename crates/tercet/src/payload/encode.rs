@@ -1,0 +1,373 @@
+//! Encodes serde's data model as MessagePack, with extensions for the values that MessagePack would lose.
+
+use std::any::TypeId;
+use std::fmt;
+
+use rmp::{Marker, encode};
+use serde::ser::{self, Impossible, Serialize, Serializer};
+
+use super::format::{
+    ATTACHMENT_NAME, BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, SOME_NIL_TYPE, U128_TYPE, WrapperDepth,
+};
+
+/// Avoids reallocation for typical small calls.
+const INITIAL_CAPACITY: usize = 128;
+const NIL: u8 = Marker::Null.to_u8();
+const FIX_EXT_1: u8 = Marker::FixExt1.to_u8();
+
+type Result<T = ()> = std::result::Result<T, Error>;
+
+#[inline]
+pub(super) fn encode_payload(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut encoder = Encoder { output: Vec::with_capacity(INITIAL_CAPACITY), ..Encoder::default() };
+    value.serialize(&mut encoder)?;
+    // Each element takes a byte, so no length prefix was truncated if the total fits in one.
+    match u32::try_from(encoder.output.len()) {
+        Ok(_) => Ok(encoder.output),
+        Err(_) => Err(Error::new("the payload exceeds 4 GiB; use a `ByteStream`")),
+    }
+}
+
+/// Writing to `output` cannot fail, so the results of `rmp` are discarded.
+#[derive(Default)]
+struct Encoder {
+    output: Vec<u8>,
+    containers: ContainerDepth,
+    wrappers: WrapperDepth,
+}
+
+impl Encoder {
+    fn write_wide_integer(&mut self, extension_type: u8, bytes: [u8; 16]) -> Result {
+        self.output.extend([Marker::FixExt16.to_u8(), extension_type].into_iter().chain(bytes));
+        Ok(())
+    }
+
+    #[inline]
+    fn write_wrapped(&mut self, value: &(impl Serialize + ?Sized)) -> Result {
+        self.wrappers.enter()?;
+        value.serialize(&mut *self)?;
+        self.wrappers.leave();
+        Ok(())
+    }
+
+    #[inline]
+    fn start_container(&mut self, kind: Kind, declared_count: usize) -> Result<Container<'_>> {
+        self.containers.enter()?;
+        let start = self.output.len();
+        kind.write_header(&mut self.output, declared_count);
+        let header = start..self.output.len();
+        Ok(Container { encoder: self, kind, header, declared_count, count: 0, is_variant: false })
+    }
+
+    /// Starts the content of a map from the `variant`'s name to that content.
+    #[inline]
+    fn start_variant(&mut self, variant: &str, kind: Kind, declared_count: usize) -> Result<Container<'_>> {
+        self.start_container(Kind::Map, 1)?.write_element(variant)?;
+        Ok(Container { is_variant: true, ..self.start_container(kind, declared_count)? })
+    }
+}
+
+macro_rules! serialize_scalars {
+    ($($write:ident: $($method:ident($source:ty)),+;)+) => {$($(
+        #[inline]
+        fn $method(self, value: $source) -> Result {
+            _ = encode::$write(&mut self.output, value.into());
+            Ok(())
+        }
+    )+)+};
+}
+
+impl<'a> Serializer for &'a mut Encoder {
+    type Ok = ();
+    type Error = Error;
+    type SerializeSeq = Container<'a>;
+    type SerializeTuple = Container<'a>;
+    type SerializeTupleStruct = Container<'a>;
+    type SerializeTupleVariant = Container<'a>;
+    type SerializeMap = Container<'a>;
+    type SerializeStruct = Container<'a>;
+    type SerializeStructVariant = Container<'a>;
+
+    serialize_scalars! {
+        write_bool: serialize_bool(bool);
+        write_sint: serialize_i8(i8), serialize_i16(i16), serialize_i32(i32), serialize_i64(i64);
+        write_uint: serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64);
+        write_f32: serialize_f32(f32);
+        write_f64: serialize_f64(f64);
+        write_str: serialize_str(&str);
+    }
+
+    fn serialize_bytes(self, value: &[u8]) -> Result {
+        // Without spare capacity, a later field would double a large buffer.
+        self.output.reserve(value.len() + value.len().min(INITIAL_CAPACITY));
+        _ = encode::write_bin(&mut self.output, value);
+        Ok(())
+    }
+
+    fn serialize_i128(self, value: i128) -> Result {
+        match (u128::try_from(value), i64::try_from(value)) {
+            (Ok(unsigned), _) => self.serialize_u128(unsigned),
+            (_, Ok(narrow)) => self.serialize_i64(narrow),
+            _ => self.write_wide_integer(I128_TYPE, value.to_be_bytes()),
+        }
+    }
+
+    fn serialize_u128(self, value: u128) -> Result {
+        match u64::try_from(value) {
+            Ok(narrow) => self.serialize_u64(narrow),
+            Err(_) => self.write_wide_integer(U128_TYPE, value.to_be_bytes()),
+        }
+    }
+
+    fn serialize_char(self, value: char) -> Result {
+        self.serialize_str(value.encode_utf8(&mut [0; 4]))
+    }
+
+    #[inline]
+    fn serialize_unit(self) -> Result {
+        self.output.push(NIL);
+        Ok(())
+    }
+
+    #[inline]
+    fn serialize_none(self) -> Result {
+        self.serialize_unit()
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result {
+        let start = self.output.len();
+        self.write_wrapped(value)?;
+        match &mut self.output[start..] {
+            [NIL] => _ = self.output.splice(start.., [FIX_EXT_1, SOME_NIL_TYPE, 1]),
+            // `WrapperDepth` keeps the count within a byte.
+            [FIX_EXT_1, SOME_NIL_TYPE, count] => *count += 1,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn serialize_unit_struct(self, _: &'static str) -> Result {
+        self.serialize_unit()
+    }
+
+    fn serialize_unit_variant(self, _: &'static str, _: u32, variant: &'static str) -> Result {
+        self.serialize_str(variant)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, value: &T) -> Result {
+        let start = self.output.len();
+        self.write_wrapped(value)?;
+        if name == ATTACHMENT_NAME {
+            // Replaces the header of `bin`.
+            self.output.splice(start..start + 2, [Marker::FixExt4.to_u8()]);
+        }
+        Ok(())
+    }
+
+    fn serialize_newtype_variant<T>(self, _: &'static str, _: u32, variant: &'static str, value: &T) -> Result
+    where
+        T: Serialize + ?Sized,
+    {
+        self.collect_map([(variant, value)])
+    }
+
+    #[inline]
+    fn serialize_seq(self, count: Option<usize>) -> Result<Container<'a>> {
+        self.start_container(Kind::Array, count.unwrap_or(0))
+    }
+
+    #[inline]
+    fn serialize_tuple(self, count: usize) -> Result<Container<'a>> {
+        self.start_container(Kind::Array, count)
+    }
+
+    fn serialize_tuple_struct(self, _: &'static str, count: usize) -> Result<Container<'a>> {
+        self.start_container(Kind::Array, count)
+    }
+
+    fn serialize_tuple_variant(self, _: &str, _: u32, variant: &str, count: usize) -> Result<Container<'a>> {
+        self.start_variant(variant, Kind::Array, count)
+    }
+
+    #[inline]
+    fn serialize_map(self, count: Option<usize>) -> Result<Container<'a>> {
+        self.start_container(Kind::Map, count.unwrap_or(0))
+    }
+
+    #[inline]
+    fn serialize_struct(self, _: &'static str, count: usize) -> Result<Container<'a>> {
+        self.start_container(Kind::Map, count)
+    }
+
+    fn serialize_struct_variant(self, _: &str, _: u32, variant: &str, count: usize) -> Result<Container<'a>> {
+        self.start_variant(variant, Kind::Map, count)
+    }
+
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Result {
+        let mut elements = elements.into_iter();
+        if typeid::of::<I::Item>() != TypeId::of::<&u8>() {
+            let mut array = self.start_container(Kind::Array, elements.size_hint().0)?;
+            elements.try_for_each(|element| array.write_element(&element))?;
+            return array.finish();
+        }
+        let mut sequence = self.start_container(Kind::ByteSequence, elements.size_hint().0)?;
+        let output = &mut sequence.encoder.output;
+        // For a slice, this compiles to a copy.
+        output.extend(elements.map(|element| element.serialize(ByteExtractor).expect("the element is a `&u8`")));
+        sequence.count = output.len() - sequence.header.end;
+        sequence.finish()
+    }
+
+    /// Inside `flatten`, `tag` and `untagged`, serde always decodes the human-readable form.
+    fn is_human_readable(&self) -> bool {
+        true
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Array,
+    Map,
+    ByteSequence,
+}
+
+impl Kind {
+    #[inline]
+    fn write_header(self, output: &mut Vec<u8>, count: usize) {
+        _ = match self {
+            Self::Array => encode::write_array_len(output, count as u32),
+            Self::Map => encode::write_map_len(output, count as u32),
+            Self::ByteSequence => encode::write_ext_meta(output, count as u32, BYTE_SEQUENCE_TYPE as i8),
+        };
+    }
+}
+
+/// An array or map that is being written. Its header is corrected at the end if the count was not known.
+struct Container<'a> {
+    encoder: &'a mut Encoder,
+    kind: Kind,
+    header: std::ops::Range<usize>,
+    declared_count: usize,
+    count: usize,
+    is_variant: bool,
+}
+
+impl Container<'_> {
+    #[inline]
+    fn write_element(&mut self, element: &(impl Serialize + ?Sized)) -> Result {
+        self.count += 1;
+        element.serialize(&mut *self.encoder)
+    }
+
+    #[inline]
+    fn finish(mut self) -> Result {
+        if self.count != self.declared_count {
+            self.replace_header();
+        }
+        self.encoder.containers.leave();
+        if self.is_variant {
+            self.encoder.containers.leave();
+        }
+        Ok(())
+    }
+
+    fn replace_header(&mut self) {
+        let mut header = Vec::new();
+        self.kind.write_header(&mut header, self.count);
+        self.encoder.output.splice(self.header.clone(), header);
+    }
+}
+
+macro_rules! implement_container {
+    ($($name:ident),+ => $methods:tt) => {$(implement_container!(@one $name $methods);)+};
+    (@one $name:ident { $($methods:item)+ }) => {
+        impl ser::$name for Container<'_> {
+            type Ok = ();
+            type Error = Error;
+
+            $(#[inline] $methods)+
+
+            #[inline]
+            fn end(self) -> Result {
+                self.finish()
+            }
+        }
+    };
+}
+
+implement_container!(SerializeSeq, SerializeTuple => {
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        self.write_element(value)
+    }
+});
+
+implement_container!(SerializeTupleStruct, SerializeTupleVariant => {
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        self.write_element(value)
+    }
+});
+
+implement_container!(SerializeStruct, SerializeStructVariant => {
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, value: &T) -> Result {
+        ser::SerializeMap::serialize_entry(self, name, value)
+    }
+});
+
+implement_container!(SerializeMap => {
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result {
+        self.write_element(key)
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        value.serialize(&mut *self.encoder)
+    }
+});
+
+/// Returns the value of a `u8`, of which generic code knows only that it is `Serialize`.
+struct ByteExtractor;
+
+macro_rules! reject_values {
+    ($($method:ident$(<$generic:ident>)?($($parameter:ty),*))+) => {$(
+        fn $method$(<$generic: Serialize + ?Sized>)?(self, $(_: $parameter),*) -> std::result::Result<u8, fmt::Error> {
+            Err(fmt::Error)
+        }
+    )+};
+}
+
+macro_rules! reject_containers {
+    ($($method:ident($($parameter:ty),*) -> $container:ident)+) => {$(
+        type $container = Impossible<u8, fmt::Error>;
+
+        fn $method(self, $(_: $parameter),*) -> std::result::Result<Self::$container, fmt::Error> {
+            Err(fmt::Error)
+        }
+    )+};
+}
+
+impl Serializer for ByteExtractor {
+    type Ok = u8;
+    type Error = fmt::Error;
+
+    #[inline]
+    fn serialize_u8(self, value: u8) -> std::result::Result<u8, fmt::Error> {
+        Ok(value)
+    }
+
+    reject_values! {
+        serialize_bool(bool) serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64)
+        serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_f32(f32) serialize_f64(f64)
+        serialize_char(char) serialize_str(&str) serialize_bytes(&[u8]) serialize_none() serialize_some<T>(&T)
+        serialize_unit() serialize_unit_struct(&str) serialize_unit_variant(&str, u32, &str)
+        serialize_newtype_struct<T>(&str, &T) serialize_newtype_variant<T>(&str, u32, &str, &T)
+    }
+
+    reject_containers! {
+        serialize_seq(Option<usize>) -> SerializeSeq
+        serialize_tuple(usize) -> SerializeTuple
+        serialize_tuple_struct(&str, usize) -> SerializeTupleStruct
+        serialize_tuple_variant(&str, u32, &str, usize) -> SerializeTupleVariant
+        serialize_map(Option<usize>) -> SerializeMap
+        serialize_struct(&str, usize) -> SerializeStruct
+        serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant
+    }
+}

@@ -1,0 +1,185 @@
+//! Round trips over serde's data model, and malformed payloads.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Debug;
+use std::net::{IpAddr, SocketAddrV4};
+use std::time::Duration;
+
+use arbitrary::{Arbitrary, Unstructured};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::{Encoded, decode_payload};
+use crate::{Bytes, Value};
+
+const SEED_COUNT: u64 = 2_000;
+
+macro_rules! define_types {
+    ($($definition:item)+) => {$(#[derive(Arbitrary, Debug, Serialize, Deserialize)] $definition)+};
+}
+
+define_types! {
+    struct Unit;
+
+    struct Newtype(Option<()>);
+
+    struct Pair(Option<Option<u8>>, Vec<u8>);
+
+    /// Every type of the data model, except for the 128-bit integers, which serde cannot buffer.
+    enum Model {
+        UnitVariant,
+        Scalars(bool, i8, i16, i32, i64, u8, u16, u32, u64, f32, f64, char),
+        Text(String),
+        Binary(#[serde(with = "serde_bytes")] Vec<u8>),
+        ByteSequences(Vec<u8>, VecDeque<u8>, BTreeSet<u8>, [u8; 3], [u8; 0], Vec<Vec<u8>>),
+        Empty((), Unit, Newtype, Pair),
+        Options(Option<()>, Option<Unit>, Option<Newtype>, Option<Option<Option<()>>>, Vec<Option<Option<bool>>>),
+        StandardTypes(IpAddr, SocketAddrV4, Duration, Result<(), Option<()>>),
+        Optional(Option<Option<Box<Model>>>),
+        Sequence(Vec<Model>),
+        UnknownLength(#[serde(serialize_with = "serialize_without_length")] Vec<u16>),
+        Map(BTreeMap<(Option<Option<i8>>, IpAddr), Model>),
+        Struct {
+            #[serde(default, skip_serializing_if = "Option::is_none")]
+            skipped: Option<Option<u8>>,
+            nested: Box<Model>,
+        },
+        Flattened(Box<Flattened>),
+        Internal(Box<Internal>),
+        Adjacent(Box<Adjacent>),
+        Untagged(Option<Box<Untagged>>),
+    }
+
+    struct Fields {
+        address: IpAddr,
+        model: Model,
+    }
+
+    struct Flattened {
+        bytes: Vec<u8>,
+        #[serde(flatten)]
+        fields: Fields,
+    }
+
+    #[serde(tag = "type")]
+    enum Internal {
+        Unit,
+        Newtype(Fields),
+        Struct { model: Model },
+    }
+
+    #[serde(tag = "type", content = "content")]
+    enum Adjacent {
+        Unit,
+        Newtype(Option<Option<Model>>),
+        Tuple(IpAddr, Model),
+    }
+
+    #[serde(untagged)]
+    enum Untagged {
+        Unit,
+        Address(IpAddr),
+        Bytes(Vec<u8>),
+        Struct { model: Model },
+    }
+
+    struct Root(Vec<Model>, Model, i128, u128);
+
+    struct Recursive(Option<Box<Recursive>>);
+}
+
+fn serialize_without_length<S: Serializer>(elements: &[u16], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(elements.iter().filter(|_| true))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    Encoded::new(value).unwrap().payload
+}
+
+fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, String> {
+    decode_payload(payload, None)
+}
+
+fn generate_value(random: &mut StdRng) -> Root {
+    let entropy: Vec<u8> = random.random_iter().take(2_000).collect();
+    Root::arbitrary(&mut Unstructured::new(&entropy)).unwrap()
+}
+
+/// Compares the `Debug` forms, in which NaN equals NaN, and 0.0 differs from -0.0.
+#[track_caller]
+fn assert_round_trip<T: Serialize + DeserializeOwned + Debug>(value: &T) {
+    assert_eq!(format!("{:?}", decode::<T>(&encode(value))), format!("Ok({value:?})"));
+}
+
+#[test]
+fn random_values_arrive_equal() {
+    for seed in 0..SEED_COUNT {
+        let value = generate_value(&mut StdRng::seed_from_u64(seed));
+        assert_round_trip(&value);
+        decode::<IgnoredAny>(&encode(&value)).unwrap();
+        decode::<Value>(&encode(&(value.0, value.1, value.2))).unwrap();
+    }
+}
+
+#[test]
+fn boundary_values_arrive_equal() {
+    for integer in (0..127).flat_map(|shift| [(1 << shift) - 1, 1 << shift, -(1 << shift), -(1_i128 << shift) - 1]) {
+        assert_round_trip(&(integer, integer as u128, integer as i64, integer as u64));
+    }
+    for length in [0, 1, 2, 4, 8, 15, 16, 17, 31, 32, 255, 256, 65_535, 65_536] {
+        assert_round_trip(&(vec![200_u8; length], "x".repeat(length), Model::UnknownLength(vec![7; length])));
+    }
+}
+
+#[test]
+fn truncated_payloads_are_refused_and_altered_ones_cause_no_panic() {
+    for seed in 0..SEED_COUNT {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut payload = encode(&generate_value(&mut random));
+        let index = random.random_range(..payload.len());
+        assert!(decode::<Root>(&payload[..index]).is_err(), "seed = {seed}");
+        payload[index] = random.random();
+        if let Ok(value) = decode::<Root>(&payload) {
+            assert_round_trip(&value);
+        }
+    }
+}
+
+#[test]
+fn false_lengths_and_trailing_bytes_are_refused() {
+    for marker in [0xdb, 0xc6, 0xc9, 0xdd, 0xdf] {
+        assert!(decode::<Value>(&[marker, 255, 255, 255, 255, 0]).unwrap_err().contains("ends inside a value"));
+    }
+    assert_eq!(decode::<u8>(&[1, 2]).unwrap_err(), "the payload has 1 bytes after its value");
+    for payload in [encode(&(1, 2, 3)), encode(&vec![1_u8, 2, 3])] {
+        assert!(decode::<(u8, u8)>(&payload).unwrap_err().starts_with("invalid length 3"));
+    }
+}
+
+#[test]
+fn sender_and_receiver_have_the_same_depth_limit() {
+    let nest_arrays = |depth| (0..depth).fold(Value::Null, |inner, _| Value::Array(vec![inner]));
+    assert_round_trip(&nest_arrays(64));
+    assert_eq!(Encoded::new(&nest_arrays(65)).err().unwrap(), "the payload nests more than 64 levels");
+    assert!(decode::<Value>(&[vec![0x91; 65], vec![0xc0]].concat()).unwrap_err().contains("more than 64"));
+}
+
+#[test]
+fn recursion_without_input_is_bounded() {
+    let nest_options = |depth| (0..depth).fold(Recursive(None), |inner, _| Recursive(Some(Box::new(inner))));
+    assert_round_trip(&nest_options(127));
+    assert!(Encoded::new(&nest_options(128)).is_err());
+    assert!(decode::<Recursive>(&[1]).unwrap_err().contains("more than 255"));
+}
+
+#[test]
+fn byte_vector_is_compact_and_interchangeable_with_bytes() {
+    let vector = vec![255_u8; 100_000];
+    let bytes = Bytes::from(vector.clone());
+    assert_eq!(encode(&vector).len(), vector.len() + 6);
+    assert_eq!(decode(&encode(&vector)), Ok(bytes.clone()));
+    assert_eq!(decode(&encode(&bytes)), Ok(vector));
+    assert_eq!(decode(&encode(&vec![7_u8])), Ok(Value::Array(vec![7.into()])));
+}
