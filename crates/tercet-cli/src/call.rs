@@ -1,9 +1,10 @@
 //! `tercet call`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{Call, CallError, NodeId, Reference, Value};
+use tercet::{CallError, NodeId, Reference, Remote, Value};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{build_arguments, check_argument_names};
@@ -69,9 +70,10 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
-                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments)).await
+                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments), client.timeout)
+                    .await
             }
-            None => Ok(CancelOnDrop(target.call_dynamic(&options.method, arguments)).wait_for_result().await?),
+            None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
     };
     let mut result = run_until_interrupted(call, Failure::OutcomeUnknown).await?;
@@ -87,31 +89,22 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
 }
 
 /// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
-async fn call_pipelined(target: &Reference, first: (&str, Value), second: (&str, Value)) -> Result<Value> {
+async fn call_pipelined(
+    target: &Reference,
+    first: (&str, Value),
+    second: (&str, Value),
+    timeout: Duration,
+) -> Result<Value> {
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let second_call = CancelOnDrop(reference.call_dynamic(second.0, second.1));
-    let first_result = CancelOnDrop(first_call).wait_for_result().await?;
+    let second_call = reference.with_timeout(timeout).call_dynamic(second.0, second.1).cancel_on_drop();
+    let first_result = first_call.cancel_on_drop().await?;
     if is_application_error(&first_result) {
         return Ok(first_result);
     }
-    match second_call.wait_for_result().await {
+    match second_call.await {
         // Repeating the command would repeat the first call, so its exit status must not say "not executed".
         Err(error @ CallError::NotExecuted(_)) => Err(error).context("--then").context(Failure::IncompleteResult),
         result => result.context("--then"),
-    }
-}
-
-struct CancelOnDrop(Call<Value>);
-
-impl CancelOnDrop {
-    async fn wait_for_result(mut self) -> Result<Value, CallError> {
-        (&mut self.0).await
-    }
-}
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.cancel();
     }
 }
 

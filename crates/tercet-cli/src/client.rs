@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tercet::{Config, Node, NodeKey, Reference};
+use tercet::{Config, Node, NodeKey, Reference, Remote};
 
 use crate::target::{Target, read_argument};
 
@@ -15,8 +15,8 @@ const SHUTDOWN_TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(300);
 pub struct ClientOptions {
     /// URI or certificate. Use @FILE or env:NAME to keep a URI's secret off the command line
     target: String,
-    /// Time without progress after which a call or stream fails [default: 30s]
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    /// Time without progress after which a call or stream fails, or "none" [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     timeout: Option<Duration>,
     /// Time within which the host must confirm the reference [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -31,12 +31,14 @@ pub struct ClientOptions {
 
 pub struct Client {
     pub node: Node,
+    /// The timeout of each call.
+    pub timeout: Duration,
     target: Target,
 }
 
 impl Client {
     pub async fn connect(&self) -> Result<Reference> {
-        self.target.acquire_reference(&self.node).await
+        Ok(self.target.acquire_reference(&self.node).await?.with_timeout(self.timeout))
     }
 }
 
@@ -46,12 +48,12 @@ impl ClientOptions {
         let target = Target::parse(&read_argument(&self.target)?)?;
         let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
         let mut config = load_config(self.config.as_deref())?;
-        config.call_timeout = self.timeout.unwrap_or(config.call_timeout);
+        let timeout = self.timeout.unwrap_or(config.call_timeout);
         config.handoff_timeout = self.connect_timeout.unwrap_or(config.handoff_timeout);
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let result = runtime.block_on(async {
-            let client = Client { node: Node::builder().key(key).config(config).start().await?, target };
+            let client = Client { node: Node::builder().key(key).config(config).start().await?, timeout, target };
             let result = command(&client).await;
             let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
             // If this times out, the host releases the session when its lease ends.
@@ -70,6 +72,10 @@ pub fn load_key(path: &Path) -> Result<NodeKey> {
 
 pub fn load_config(path: Option<&Path>) -> Result<Config> {
     Ok(path.map(Config::load).transpose()?.unwrap_or_default())
+}
+
+fn parse_timeout(text: &str) -> Result<Duration> {
+    if text == "none" { Ok(Duration::MAX) } else { parse_duration(text) }
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration> {

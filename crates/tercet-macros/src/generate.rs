@@ -14,7 +14,9 @@ pub(crate) fn generate_interface(interface: &Interface) -> TokenStream {
     let reference = format_ident!("{name}Ref");
     let documentation = format!("A reference to a local or remote object that implements [`{name}`].");
     let argument_structs = methods.iter().map(generate_argument_struct);
-    let stubs = methods.iter().map(generate_stub);
+    let stubs = methods.iter().map(|method| generate_stub(name, method));
+    let summary =
+        methods.iter().fold(name.unraw().to_string(), |text, method| format!("{text}\n{}", method.name.unraw()));
     let dispatcher = generate_dispatcher(interface);
     quote! {
         #definition
@@ -24,9 +26,11 @@ pub(crate) fn generate_interface(interface: &Interface) -> TokenStream {
         #[serde(crate = "::tercet::__private::serde", transparent)]
         #visibility struct #reference(::tercet::Reference);
 
-        #[allow(dead_code, deprecated, non_camel_case_types, unused_imports, clippy::all)]
+        #[allow(dead_code, deprecated, non_camel_case_types, unused_imports, unused_mut, clippy::all)]
         const _: () = {
             use ::tercet::__private::PlainResult as _;
+
+            const __SUMMARY: &str = #summary;
 
             #(#argument_structs)*
             #dispatcher
@@ -34,13 +38,15 @@ pub(crate) fn generate_interface(interface: &Interface) -> TokenStream {
             impl #reference {
                 /// Hosts `object` on `node`. The object is dropped when its last reference is released.
                 pub fn new(node: &::tercet::Node, object: impl #name) -> Self {
-                    Self(::tercet::__private::host_object(node, __Dispatcher(object)))
+                    Self(::tercet::__private::host_object(node, __Dispatcher(object), __SUMMARY))
                 }
 
                 #(#stubs)*
             }
 
             impl ::tercet::Remote for #reference {
+                const __SUMMARY: &'static str = __SUMMARY;
+
                 fn from_reference(reference: ::tercet::Reference) -> Self {
                     Self(reference)
                 }
@@ -104,7 +110,9 @@ fn generate_argument_struct(method: &Method) -> TokenStream {
     }
 }
 
-fn generate_stub(method: &Method) -> TokenStream {
+fn generate_stub(interface_name: &Ident, method: &Method) -> TokenStream {
+    let interface_name = interface_name.unraw().to_string();
+    let has_context = method.context.is_some();
     let Method { name, parameters, result_type, .. } = method;
     let attributes = select_attributes(&method.attributes, &["cfg", "doc", "deprecated", "allow"]);
     let wire_name = name.unraw().to_string();
@@ -116,9 +124,13 @@ fn generate_stub(method: &Method) -> TokenStream {
         pub fn #name(&self, #(#names: #types),*) -> ::tercet::Call<#result_type> {
             ::tercet::__private::start_call::<#result_type>(
                 &self.0,
-                #wire_name,
+                ::tercet::__private::Method {
+                    interface: #interface_name,
+                    name: ::tercet::__private::MethodName::const_new(#wire_name),
+                    returns_reference: <::tercet::__private::ResultType<#result_type>>::RETURNS_REFERENCE,
+                    reads_deadline: #has_context,
+                },
                 &#struct_name { #(#names),* },
-                <::tercet::__private::ResultType<#result_type>>::RETURNS_REFERENCE,
             )
         }
     }
@@ -129,6 +141,7 @@ fn generate_dispatcher(interface: &Interface) -> TokenStream {
     let arms = interface.methods.iter().map(|method| generate_dispatch_arm(name, method));
     let wire_name = name.unraw().to_string();
     let documentation = generate_documentation(&interface.attributes);
+    let type_collection = interface.methods.iter().map(generate_type_collection);
     let descriptions = interface.methods.iter().map(generate_method_description);
     quote! {
         struct __Dispatcher<__Object>(__Object);
@@ -144,15 +157,18 @@ fn generate_dispatcher(interface: &Interface) -> TokenStream {
                 }
             }
 
-            fn interface_name(&self) -> &str {
-                #wire_name
+            fn summary(&self) -> &str {
+                __SUMMARY
             }
 
             fn describe(&self) -> ::tercet::InterfaceDescription {
+                let mut types = ::tercet::__private::TypeCollector::default();
+                #(#type_collection)*
                 ::tercet::InterfaceDescription {
                     name: #wire_name.into(),
                     documentation: #documentation,
                     methods: ::std::vec![#(#descriptions),*],
+                    types: types.finish(),
                 }
             }
         }
@@ -197,6 +213,18 @@ fn generate_method_description(method: &Method) -> TokenStream {
             ],
             return_type: #result_type.into(),
             is_concurrent: #is_concurrent,
+        }
+    }
+}
+
+fn generate_type_collection(method: &Method) -> TokenStream {
+    let conditions = select_attributes(&method.attributes, &["cfg"]);
+    let (struct_name, result_type) = (format_argument_struct_name(method), &method.result_type);
+    quote! {
+        #(#conditions)*
+        {
+            types.add_arguments::<#struct_name>();
+            types.add::<#result_type>();
         }
     }
 }

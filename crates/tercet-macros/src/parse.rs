@@ -47,8 +47,9 @@ impl Parameter {
 }
 
 pub(crate) fn parse_interface(options: TokenStream, item: TokenStream) -> Result<Interface> {
-    if !options.is_empty() {
-        return Err(Error::new_spanned(options, "`#[tercet::interface]` takes no options"));
+    let has_concurrent_option = syn::parse2::<Ident>(options.clone()).is_ok_and(|option| option == "concurrent");
+    if !options.is_empty() && !has_concurrent_option {
+        return Err(Error::new_spanned(options, "the only option of `#[tercet::interface]` is `concurrent`"));
     }
     let item = match syn::parse2(item)? {
         Item::Trait(item) => item,
@@ -62,11 +63,15 @@ pub(crate) fn parse_interface(options: TokenStream, item: TokenStream) -> Result
     if let Some(keyword) = item.unsafety {
         return Err(Error::new_spanned(keyword, "an interface cannot be `unsafe`"));
     }
-    let methods = item.items.into_iter().map(parse_method).collect::<Result<_>>()?;
+    if let Some(attribute) = item.attrs.iter().find(|attribute| attribute.path().is_ident("concurrent")) {
+        return Err(Error::new_spanned(attribute, "write `#[tercet::interface(concurrent)]` for a whole interface"));
+    }
+    let methods =
+        item.items.into_iter().map(|item| parse_method(item, has_concurrent_option)).collect::<Result<_>>()?;
     Ok(Interface { attributes: item.attrs, visibility: item.vis, name: item.ident, methods })
 }
 
-fn parse_method(item: TraitItem) -> Result<Method> {
+fn parse_method(item: TraitItem, is_interface_concurrent: bool) -> Result<Method> {
     let TraitItem::Fn(function) = item else {
         return Err(Error::new_spanned(item, "an interface can contain only `async fn` methods"));
     };
@@ -104,7 +109,7 @@ fn parse_method(item: TraitItem) -> Result<Method> {
     Ok(Method {
         attributes,
         name: function.sig.ident,
-        is_concurrent: !concurrent.is_empty(),
+        is_concurrent: is_interface_concurrent || !concurrent.is_empty(),
         context,
         parameters,
         result_type,

@@ -24,7 +24,7 @@ pub enum Health {
         /// The value of the setting.
         maximum: usize,
     },
-    /// The node refuses new work and finishes the calls in progress.
+    /// The node is draining or shutting down: it takes no new work, and finishes the work in progress.
     ShuttingDown,
     /// The node has closed its sockets.
     Stopped,
@@ -42,8 +42,12 @@ impl fmt::Display for Health {
 }
 
 /// The interface that [`Node::publish_administration`] publishes, and that `tercet top` uses.
+///
+/// It also answers while the node drains.
 #[crate::interface]
 pub trait Administration {
+    /// Returns the node's name.
+    async fn name(&self) -> String;
     /// Returns the node's table sizes and counters.
     async fn statistics(&self) -> Statistics;
     /// Returns what the peer of each session holds.
@@ -55,6 +59,10 @@ pub trait Administration {
 }
 
 impl Administration for WeakNode {
+    async fn name(&self) -> String {
+        self.upgrade().name().to_owned()
+    }
+
     async fn statistics(&self) -> Statistics {
         self.upgrade().statistics()
     }

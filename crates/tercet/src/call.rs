@@ -1,23 +1,24 @@
 //! Outgoing calls.
 
-use std::fmt;
 use std::marker::PhantomData;
 use std::pin::Pin;
-use std::task::{self, Poll, Waker, ready};
+use std::task::{self, Poll, ready};
 use std::time::Duration;
+use std::{fmt, mem};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_proto::{CallId, Endpoint, MethodName, OutgoingCall};
+use tercet_proto::{CallId, MethodName, OutgoingCall};
 
+use crate::context::ParentWatch;
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
-use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
+use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason, held_call};
 
 /// A call in progress. Await it for the result.
 ///
 /// The call took its position in the order of its reference when the method was called. Dropping a `Call` discards the
-/// outcome, but does not retract or cancel the call.
+/// outcome, but does not retract or cancel the call, except after [`cancel_on_drop`](Self::cancel_on_drop).
 ///
 /// ```
 /// # tercet::__doctest!(|node, counter| {
@@ -33,43 +34,60 @@ pub struct Call<T> {
     result_type: PhantomData<fn() -> T>,
 }
 
+/// What a caller knows about the method that it calls.
+pub struct Method {
+    /// The name of the interface, which is empty for a dynamic call.
+    pub interface: &'static str,
+    /// The name of the method.
+    pub name: MethodName,
+    /// Whether the result can be pipelined.
+    pub returns_reference: bool,
+    /// Whether the handler is expected to take a [`Context`](crate::Context).
+    pub reads_deadline: bool,
+}
+
 impl<T> Call<T> {
-    pub(crate) fn start(
-        target: &Reference,
-        method: MethodName,
-        arguments: &impl Serialize,
-        returns_reference: bool,
-    ) -> Self {
-        Self {
-            inner: UntypedCall::start(target, method, Encoded::new(arguments), returns_reference),
-            result_type: PhantomData,
-        }
+    pub(crate) fn start(target: &Reference, method: Method, arguments: &impl Serialize) -> Self {
+        Self { inner: UntypedCall::start(target, method, Encoded::new(arguments)), result_type: PhantomData }
     }
 
     /// Replaces [`Config::call_timeout`](crate::Config::call_timeout) for this call. For a call with streams, it limits
-    /// the time without progress.
+    /// the time without progress. [`Duration::MAX`] means no timeout.
     ///
-    /// A call that times out ends as [`CallError::OutcomeUnknown`], and may still run.
-    pub fn timeout(self, timeout: Duration) -> Self {
-        self.inner.update_call(|endpoint, id| endpoint.set_call_timeout(id, timeout));
+    /// The call is already queued. If it has also been sent, its handler sees no
+    /// [`deadline`](crate::Context::deadline), or the one that [`Remote::with_timeout`] has fixed before the call.
+    pub fn timeout(mut self, timeout: Duration) -> Self {
+        self.inner.set_timeout(timeout);
+        self
+    }
+
+    /// Makes dropping this `Call` [`cancel`](Self::cancel) it, for example when it loses a `select!`.
+    pub fn cancel_on_drop(mut self) -> Self {
+        self.inner.cancels_on_drop = true;
         self
     }
 
     /// Lets the call proceed without waiting for its outcome.
+    ///
+    /// If a detached call cannot start within its timeout, its reference breaks, so that no later call runs without it.
     ///
     /// # Errors
     ///
     /// Returns [`CallError::NotExecuted`] if the call was refused at once and has no position in the order, for example
     /// because the reference is broken or its queue is full. See [`Remote::writable`].
     pub fn detach(mut self) -> Result<(), CallError> {
-        self.inner.refusal.take().map_or(Ok(()), |reason| Err(CallError::NotExecuted(*reason)))
+        self.inner.cancels_on_drop = false;
+        match &self.inner.stage {
+            Stage::Refused(_) => self.inner.finish(Err(self.inner.describe_refusal()), |_| Ok(())),
+            _ => Ok(()),
+        }
     }
 
     /// Signals the handler through its [`Context`](crate::Context), and stops waiting for it.
     ///
     /// Unless it has already ended, the call ends as [`CallError::OutcomeUnknown`].
     pub fn cancel(&self) {
-        self.inner.update_call(Endpoint::cancel_call);
+        self.inner.cancel();
     }
 
     pub(crate) fn pipelined_reference(&self) -> Reference {
@@ -99,95 +117,182 @@ impl<T: DeserializeOwned> Future for Call<T> {
     type Output = Result<T, CallError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut task::Context<'_>) -> Poll<Self::Output> {
-        let result = ready!(self.inner.poll_reply(context.waker())).and_then(|reply| {
-            reply.decode().map_err(|message| CallError::OutcomeUnknown(UnknownReason::InvalidResult(message)))
-        });
-        if let Some(observation) = self.inner.observation.take() {
-            observation.finish_call(result.as_ref().err());
-        }
-        Poll::Ready(result)
+        let reply = ready!(self.inner.poll_reply(context));
+        Poll::Ready(self.inner.finish(reply, Received::decode))
     }
 }
 
 impl<T> fmt::Debug for Call<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Call").field("refusal", &self.inner.refusal).finish_non_exhaustive()
+        formatter.debug_struct("Call").field("stage", &self.inner.stage).finish_non_exhaustive()
     }
 }
 
 /// The part of a [`Call`] that is compiled once for all result types.
 struct UntypedCall {
     node: Node,
-    /// `None` for a refused call.
-    id: Option<CallId>,
-    /// The index in the [`CallTable`], until the outcome is taken.
-    slot_index: Option<usize>,
-    refusal: Option<Box<RejectReason>>,
+    stage: Stage,
     pipelined: Option<Reference>,
+    parent: Option<ParentWatch>,
     observation: Option<Box<Observation>>,
+    cancels_on_drop: bool,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Refused(Box<RejectReason>),
+    Pending {
+        id: CallId,
+        /// The index in the node's `CallTable`.
+        slot_index: usize,
+        /// Whether the endpoint expects that [`Call::timeout`] may follow, which it does until the first poll.
+        is_provisional: bool,
+    },
+    Ended,
 }
 
 impl UntypedCall {
-    fn start(
-        target: &Reference,
-        method: MethodName,
-        arguments: Result<Encoded, String>,
-        returns_reference: bool,
-    ) -> Self {
-        let node = target.node();
-        let observation = Observation::start_call(node, &method);
-        let trace = observation.as_ref().and_then(|observation| observation.encode_trace_context());
-        let arguments =
-            arguments.and_then(|arguments| arguments.check_holder(node)).map_err(RejectReason::InvalidArguments);
-        let mut attachments = None;
-        let started = arguments.and_then(|arguments| {
-            node.shared().update(|state| {
-                let message;
-                (message, attachments) = arguments.into_message(&mut state.endpoint);
-                let call = OutgoingCall { method, message, returns_reference, trace, ..OutgoingCall::default() };
-                let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
-                Ok((id, state.waiters.calls.insert(id), pipelined))
-            })
-        });
-        if let Some(attachments) = attachments {
-            attachments.start_streams(node.shared());
-        }
-
-        let mut call =
-            Self { node: node.clone(), id: None, slot_index: None, refusal: None, pipelined: None, observation };
-        match started {
-            Ok((id, slot_index, pipelined)) => {
-                (call.id, call.slot_index) = (Some(id), Some(slot_index));
-                call.pipelined = pipelined.map(|id| Reference::new(node, id));
-            }
-            Err(reason) => call.refusal = Some(Box::new(reason)),
-        }
+    fn start(target: &Reference, method: Method, arguments: Result<Encoded, String>) -> Self {
+        let parent = target.call_options().parent.as_ref().map(ParentWatch::new);
+        let (node, cancels_on_drop) = (target.node().clone(), parent.is_some());
+        let observation = Observation::for_call(&node, &method, &target.call_options().metadata);
+        let mut call = Self { node, stage: Stage::Ended, pipelined: None, parent, observation, cancels_on_drop };
+        call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| Stage::Refused(Box::new(reason)));
         call
     }
 
-    fn poll_reply(&mut self, waker: &Waker) -> Poll<Result<Received, CallError>> {
-        let Some(slot_index) = self.slot_index else {
-            let reason = self.refusal.take().expect("`Call` polled after completion");
-            return Poll::Ready(Err(CallError::NotExecuted(*reason)));
+    fn submit(
+        &mut self,
+        target: &Reference,
+        method: Method,
+        arguments: Result<Encoded, String>,
+    ) -> Result<Stage, RejectReason> {
+        let (node, shared) = (target.node(), target.node().shared());
+        held_call::flush();
+        let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
+        let arguments = arguments.and_then(|arguments| arguments.check_holder(node));
+        let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
+        if self.parent.as_ref().is_some_and(ParentWatch::has_ended) {
+            return Err(RejectReason::Cancelled);
+        }
+
+        let timeout = self.limit_timeout(target.call_options().timeout);
+        let is_provisional = timeout.is_none();
+        let is_held = is_provisional && method.reads_deadline && !shared.is_driver_thread();
+        let mut attachments = None;
+        let started = shared.update(|state| {
+            let message;
+            (message, attachments) = arguments.into_message(&mut state.endpoint);
+            let call = OutgoingCall {
+                method: method.name,
+                message,
+                timeout,
+                returns_reference: method.returns_reference,
+                metadata: metadata.unwrap_or_default(),
+                is_provisional,
+                is_held,
+                ..OutgoingCall::default()
+            };
+            let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
+            Ok::<_, RejectReason>((id, state.waiters.calls.insert(id), pipelined))
+        });
+        if let Some(attachments) = attachments {
+            attachments.start_streams(shared);
+        }
+
+        let (id, slot_index, pipelined) = started?;
+        if is_held {
+            held_call::register(shared, id);
+        }
+        self.pipelined = pipelined.map(|id| Reference::new(node, id));
+        Ok(Stage::Pending { id, slot_index, is_provisional })
+    }
+
+    /// A nested call has the rest of its parent's timeout, or else a shorter one of its own.
+    fn limit_timeout(&self, timeout: Option<Duration>) -> Option<Duration> {
+        timeout.into_iter().chain(self.parent.as_ref().map(ParentWatch::compute_timeout)).min()
+    }
+
+    fn set_timeout(&mut self, timeout: Duration) {
+        let timeout = self.limit_timeout(Some(timeout)).unwrap_or(timeout);
+        if let Stage::Pending { id, is_provisional, .. } = &mut self.stage {
+            *is_provisional = false;
+            held_call::unregister(self.node.shared(), *id);
+            self.node.shared().update(|state| state.endpoint.set_call_timeout(*id, timeout));
+        }
+    }
+
+    fn cancel(&self) {
+        if let Stage::Pending { id, .. } = self.stage {
+            self.node.shared().update(|state| state.endpoint.cancel_call(id));
+        }
+    }
+
+    fn poll_reply(&mut self, context: &mut task::Context<'_>) -> Poll<Result<Received, CallError>> {
+        if self.parent.take_if(|parent| parent.poll_cancelled(context).is_ready()).is_some() {
+            self.cancel();
+        }
+        let Stage::Pending { id, slot_index, ref mut is_provisional } = self.stage else {
+            return Poll::Ready(Err(self.describe_refusal()));
         };
-        let outcome = ready!(self.node.shared().lock().waiters.calls.poll_outcome(slot_index, waker));
-        self.slot_index = None;
+        let shared = self.node.shared();
+        let mut state = shared.lock();
+        let was_held = mem::take(is_provisional) && state.endpoint.commit_call(id);
+        let outcome = state.waiters.calls.take_outcome(slot_index, context.waker());
+        drop(state);
+        if was_held {
+            held_call::unregister(shared, id);
+            shared.update(|_| {});
+        }
+        let Ok(outcome) = outcome else {
+            held_call::flush();
+            return Poll::Pending;
+        };
+        self.stage = Stage::Ended;
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
     }
 
-    fn update_call(&self, change: impl FnOnce(&mut Endpoint, CallId)) {
-        if let Some(id) = self.id {
-            self.node.shared().update(|state| change(&mut state.endpoint, id));
+    #[cold]
+    fn describe_refusal(&self) -> CallError {
+        let Stage::Refused(reason) = &self.stage else { panic!("`Call` polled after completion") };
+        CallError::NotExecuted(RejectReason::clone(reason))
+    }
+
+    #[inline]
+    fn finish<T>(
+        &mut self,
+        reply: Result<Received, CallError>,
+        decode: impl FnOnce(Received) -> Result<T, String>,
+    ) -> Result<T, CallError> {
+        let is_err = self.observation.is_some() && reply.as_ref().is_ok_and(Received::is_err);
+        let result = reply.and_then(|reply| {
+            decode(reply).map_err(|message| CallError::OutcomeUnknown(UnknownReason::InvalidResult(message)))
+        });
+        if let Some(observation) = self.observation.take() {
+            observation.finish_call(result.as_ref().err(), is_err);
         }
+        result
     }
 }
 
 impl Drop for UntypedCall {
     fn drop(&mut self) {
-        let Some(slot_index) = self.slot_index else { return };
-        let outcome = self.node.shared().lock().waiters.calls.remove(slot_index);
-        if let Some(Ok(message)) = outcome {
+        let Stage::Pending { id, slot_index, .. } = self.stage else { return };
+        held_call::unregister(self.node.shared(), id);
+        let outcome = self.node.shared().update(|state| {
+            let outcome = state.waiters.calls.remove(slot_index);
+            match outcome {
+                Ok(_) => {}
+                Err(_) if self.cancels_on_drop => state.endpoint.cancel_call(id),
+                Err(_) => state.endpoint.detach_call(id),
+            }
+            outcome
+        });
+        if let Ok(Ok(message)) = outcome {
             drop(Received::new(&self.node, message));
+        }
+        if let Some(observation) = self.observation.take() {
+            observation.finish_dropped_call();
         }
     }
 }

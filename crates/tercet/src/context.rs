@@ -1,12 +1,14 @@
 //! What a handler knows about its call.
 
-use std::time::Instant;
+use std::pin::Pin;
+use std::task::{self, Poll};
+use std::time::{Duration, Instant};
 
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Node, NodeId};
+use crate::{Metadata, Node, NodeId};
 
-/// The caller, deadline and cancellation state of a call.
+/// The caller, metadata, deadline and cancellation state of a call.
 ///
 /// A method receives it by declaring it as the first parameter after `&self`. Callers do not pass it.
 ///
@@ -30,8 +32,8 @@ use crate::{Node, NodeId};
 pub struct Context {
     pub(crate) node: Node,
     pub(crate) caller: NodeId,
-    pub(crate) deadline: Option<Instant>,
-    pub(crate) cancellation: CancellationToken,
+    pub(crate) metadata: Metadata,
+    pub(crate) lifetime: CallLifetime,
 }
 
 impl Context {
@@ -40,25 +42,69 @@ impl Context {
         self.caller
     }
 
+    /// Returns the metadata that the caller and the interceptors have set.
+    pub fn metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
     /// Returns when the caller will stop waiting, if that is known. The handler is not aborted then.
+    ///
+    /// It is never earlier than the deadline that the caller has set. It is `None` for a call with streams, for a call
+    /// without a timeout, and for one that was sent before its caller had set a timeout or awaited it.
+    /// [`Remote::with_context`](crate::Remote::with_context) passes it on.
     pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
+        self.lifetime.deadline
     }
 
     /// Returns whether the caller has stopped waiting for the result.
     ///
     /// Cancellation is advisory: the handler runs to completion unless it checks.
     pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_cancelled()
+        self.lifetime.cancellation.is_cancelled()
     }
 
     /// Waits until [`is_cancelled`](Self::is_cancelled) is true. That does not change after the handler has returned.
     pub async fn cancelled(&self) {
-        self.cancellation.cancelled().await;
+        self.lifetime.cancellation.cancelled().await;
     }
 
     /// Returns the node that hosts the object, for example to host another object.
     pub fn node(&self) -> &Node {
         &self.node
+    }
+}
+
+/// For how long the caller of a handler waits.
+#[derive(Clone, Debug)]
+pub(crate) struct CallLifetime {
+    pub deadline: Option<Instant>,
+    pub cancellation: CancellationToken,
+}
+
+/// Ties a nested call to the call whose handler made it.
+pub(crate) struct ParentWatch {
+    lifetime: Box<CallLifetime>,
+    cancelled: Pin<Box<WaitForCancellationFutureOwned>>,
+}
+
+impl ParentWatch {
+    pub(crate) fn new(lifetime: &CallLifetime) -> Self {
+        Self {
+            lifetime: Box::new(lifetime.clone()),
+            cancelled: Box::pin(lifetime.cancellation.clone().cancelled_owned()),
+        }
+    }
+
+    /// Without a deadline, the parent's cancellation ends the nested call when the parent times out.
+    pub(crate) fn compute_timeout(&self) -> Duration {
+        self.lifetime.deadline.map_or(Duration::MAX, |deadline| deadline - tokio::time::Instant::now().into_std())
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.lifetime.cancellation.is_cancelled() || self.compute_timeout().is_zero()
+    }
+
+    pub(crate) fn poll_cancelled(&mut self, context: &mut task::Context<'_>) -> Poll<()> {
+        self.cancelled.as_mut().poll(context)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::call::Method;
 use crate::object::{Handler, IncomingCall, Object, encode_result, host_object};
 use crate::{Call, Context, Node, Reference, RequestError, Value};
 
@@ -20,6 +21,21 @@ pub struct InterfaceDescription {
     pub documentation: String,
     /// The methods in declaration order.
     pub methods: Vec<MethodDescription>,
+    /// The structs and enums in arguments and results, except those with `flatten`, `tag` or `untagged`, whose
+    /// structure serde does not reveal.
+    pub types: Vec<TypeDescription>,
+}
+
+/// A struct, an enum or a variant in an [`InterfaceDescription`], with the names under which it is sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TypeDescription {
+    /// The name of the type without its module, or the name of the variant.
+    pub name: String,
+    /// The fields of a struct or variant. Unnamed ones are sent as an array, and a single unnamed one as its value.
+    pub fields: Vec<ParameterDescription>,
+    /// The variants of an enum.
+    pub variants: Vec<TypeDescription>,
 }
 
 /// One method of an [`InterfaceDescription`].
@@ -38,11 +54,11 @@ pub struct MethodDescription {
     pub is_concurrent: bool,
 }
 
-/// One parameter of a [`MethodDescription`].
+/// One parameter of a [`MethodDescription`], or one field of a [`TypeDescription`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ParameterDescription {
-    /// The key in the argument map.
+    /// The key in the map. It is empty for an unnamed field.
     pub name: String,
     /// The type as written in the source.
     pub type_name: String,
@@ -88,7 +104,10 @@ pub trait DynamicObject: Send + Sync + 'static {
 impl Reference {
     /// Hosts `object` on `node`. The object is dropped when its last reference is released.
     pub fn new_dynamic(node: &Node, object: impl DynamicObject) -> Self {
-        host_object(node, DynamicDispatcher { description: object.describe(), object })
+        let description = object.describe();
+        let summary =
+            description.methods.iter().fold(description.name.clone(), |text, method| text + "\n" + &method.name);
+        host_object(node, DynamicDispatcher { object, description, summary: summary.clone() }, summary)
     }
 
     /// Calls `method` with a map of `arguments` by parameter name.
@@ -100,14 +119,14 @@ impl Reference {
     /// # });
     /// ```
     pub fn call_dynamic(&self, method: &str, arguments: Value) -> Call<Value> {
-        Call::start(self, method.into(), &arguments, false)
+        self.start_dynamic_call(method, &arguments, false)
     }
 
     /// Like [`call_dynamic`](Self::call_dynamic), and also returns the reference that [`Call::pipeline`] would.
     ///
     /// That reference breaks unless the result is a reference, possibly inside `{"Ok": ...}`.
     pub fn call_dynamic_pipelined(&self, method: &str, arguments: Value) -> (Call<Value>, Reference) {
-        let call = Call::start(self, method.into(), &arguments, true);
+        let call = self.start_dynamic_call(method, &arguments, true);
         let reference = call.pipelined_reference();
         (call, reference)
     }
@@ -116,13 +135,22 @@ impl Reference {
     ///
     /// This is a call of the method `$describe`, which a [`Grant`](crate::Grant) with a method set must include.
     pub fn describe(&self) -> Call<InterfaceDescription> {
-        Call::start(self, DESCRIBE_METHOD.into(), &Value::Map(Vec::new()), false)
+        self.start_dynamic_call(DESCRIBE_METHOD, &Value::Map(Vec::new()), false)
+    }
+
+    fn start_dynamic_call<T>(&self, name: &str, arguments: &Value, returns_reference: bool) -> Call<T> {
+        Call::start(
+            self,
+            Method { interface: "", name: name.into(), returns_reference, reads_deadline: true },
+            arguments,
+        )
     }
 }
 
 struct DynamicDispatcher<T> {
     object: T,
     description: InterfaceDescription,
+    summary: String,
 }
 
 impl<T: DynamicObject> Object for DynamicDispatcher<T> {
@@ -141,8 +169,8 @@ impl<T: DynamicObject> Object for DynamicDispatcher<T> {
         self.description.clone()
     }
 
-    fn interface_name(&self) -> &str {
-        &self.description.name
+    fn summary(&self) -> &str {
+        &self.summary
     }
 }
 

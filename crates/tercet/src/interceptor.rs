@@ -9,11 +9,28 @@ use crate::{CallError, Metadata, NodeId, RequestError};
 
 /// Observes, annotates or refuses every call that a node makes or handles.
 ///
-/// Add it with `NodeBuilder::interceptor`. The `before_` methods run in the order in which interceptors were added,
+/// The `before_` methods run in the order in which the interceptors were [added](crate::NodeBuilder::interceptor),
 /// until one refuses. The `after_` methods of all interceptors then run in the reverse order.
 ///
 /// The methods are synchronous and cannot repeat a call or replace its result, so order and outcomes keep their
 /// guarantees. They must not block.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// struct RequireTenant;
+///
+/// impl Interceptor for RequireTenant {
+///     fn before_handler(&self, call: &mut CallInfo) -> Result<(), String> {
+///         call.metadata().get("tenant").map(drop).ok_or_else(|| format!("{} needs a tenant", call.method()))
+///     }
+/// }
+///
+/// let host = Node::builder().interceptor(RequireTenant).start().await?;
+/// let counter = CounterRef::new(&host, AtomicU64::new(0));
+/// assert!(matches!(counter.add(1).await, Err(CallError::NotExecuted(RejectReason::Refused(_)))));
+/// assert_eq!(counter.with_metadata("tenant", "compilers").add(1).await?, 1);
+/// # });
+/// ```
 #[allow(unused_variables)]
 pub trait Interceptor: Send + Sync + 'static {
     /// Runs on the calling task, before the call takes its position. An error ends the call as

@@ -23,7 +23,10 @@
 //! |---|---|
 //! | Define and implement an interface | [`interface`], [`Context`] |
 //! | Start a node and get a first reference | [`Node`], [`NodeBuilder`], [`Config`], [`Uri`] |
-//! | Set timeouts, cancel and pipeline | [`Call`] |
+//! | Set timeouts, cancel and pipeline | [`Call`], [`Remote::with_timeout`] |
+//! | Make calls from a handler | [`Remote::with_context`], [`NestedCallError`] |
+//! | Notice a failed host, and reconnect | [`Remote::state`], [`Reconnecting`] |
+//! | Annotate or refuse calls | [`Interceptor`], [`Metadata`] |
 //! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
 //! | Transfer large data | [`ByteStream`] |
 //! | Call without generated code | [`Reference`], [`Value`], [`DynamicObject`] |
@@ -45,19 +48,22 @@ mod driver;
 mod dynamic;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-#[allow(dead_code)]
+mod held_call;
 mod interceptor;
-#[allow(dead_code)]
 mod metadata;
+mod nested_error;
 mod node;
 mod object;
 mod options;
 mod payload;
+mod reconnecting;
 mod reference;
+mod reflection;
 mod remote;
 mod revoker;
 mod shared;
 mod stream;
+mod summary;
 mod telemetry;
 mod value;
 mod waiters;
@@ -68,10 +74,14 @@ pub use builder::{NodeBuilder, StartError};
 pub use bytes::Bytes;
 pub use call::Call;
 pub use context::Context;
-pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription};
+pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, TypeDescription};
 pub use interceptor::{CallInfo, Interceptor};
 pub use metadata::Metadata;
+/// The version of the `metrics` crate for which a recorder must be installed.
+pub use metrics;
+pub use nested_error::NestedCallError;
 pub use node::*;
+pub use reconnecting::Reconnecting;
 pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
 pub use revoker::Revoker;
@@ -104,8 +114,9 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 /// # Order
 ///
 /// A call starts when the previous call on its reference has finished, successfully or not. A `#[concurrent]` method
-/// starts in order, but lets the next call start as soon as it first waits. Calls on different references are
-/// independent. A handler that awaits a call behind its own in the same order deadlocks until that call times out.
+/// starts in order, but lets the next call start as soon as it first waits; `#[tercet::interface(concurrent)]` applies
+/// that to every method. Calls on different references are independent. A handler that awaits a call behind its own in
+/// the same order deadlocks until that call times out.
 ///
 /// Until it first waits, a handler can run on the task that serves the node's sockets. It must not block the thread,
 /// not even with `block_in_place`; use `spawn_blocking`.
@@ -124,7 +135,7 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 pub use tercet_macros::interface;
 pub use tercet_proto::{
     Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError, RejectReason,
-    RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
+    ObjectId, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError, ReferenceState,
+    RejectReason, RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
 };
 pub use value::Value;

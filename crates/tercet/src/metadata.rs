@@ -6,12 +6,17 @@ use crate::payload::{Encoded, decode_payload};
 
 /// Key-value pairs that travel with a call, such as a request ID. Together they may have 8 KiB.
 ///
-/// A caller sets them with `Remote::with_metadata` or in an [`Interceptor`](crate::Interceptor). Keys are
-/// case-sensitive. `traceparent` and `tracestate` hold the call's [`TraceContext`](crate::TraceContext).
+/// A caller sets them with [`Remote::with_metadata`](crate::Remote::with_metadata) or in an
+/// [`Interceptor`](crate::Interceptor). Keys are case-sensitive. `traceparent` and `tracestate` hold the
+/// call's [`TraceContext`](crate::TraceContext).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Metadata(BTreeMap<String, String>);
 
 impl Metadata {
+    pub(crate) const fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
     /// Returns the value of `key`.
     pub fn get(&self, key: &str) -> Option<&str> {
         self.0.get(key).map(String::as_str)

@@ -1,18 +1,24 @@
 //! Hosted objects, and the interface between the driver and generated dispatchers.
 
+use std::any::Any;
+use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_proto::{Request, Time};
+use tercet_proto::{ObjectOptions, Request, Time};
 use tokio_util::sync::CancellationToken;
 
+use crate::context::CallLifetime;
 use crate::dynamic::DESCRIBE_METHOD;
 use crate::payload::{Encoded, Received};
+use crate::summary::InterfaceSummary;
 use crate::telemetry::Observation;
-use crate::{Context, InterfaceDescription, Node, NodeId, Reference, RequestError};
+use crate::{
+    AdministrationRef, Context, InterfaceDescription, Metadata, Node, NodeId, Reference, Remote, RequestError,
+};
 
 pub(crate) type HandlerResult = Result<Encoded, RequestError>;
 pub(crate) type HandlerFuture = Pin<Box<dyn Future<Output = HandlerResult> + Send>>;
@@ -25,8 +31,8 @@ pub trait Object: Send + Sync + 'static {
     /// Returns the object's interface.
     fn describe(&self) -> InterfaceDescription;
 
-    /// Returns the name of the interface.
-    fn interface_name(&self) -> &str;
+    /// Returns the name of the interface and the names of its methods, one on each line.
+    fn summary(&self) -> &str;
 }
 
 pub(crate) struct HostedObject {
@@ -44,19 +50,31 @@ impl HostedObject {
         request: Request,
         cancellation: &mut Option<CancellationToken>,
     ) -> Result<Handler, RequestError> {
-        let Request { caller, method, message, deadline, trace, .. } = request;
+        let Request { caller, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
-        let mut handler =
-            self.dispatch(&mut IncomingCall { node, method: &method, arguments, caller, deadline, cancellation })?;
-        if let Some(observation) = Observation::start_handler(node, &method, caller, trace.as_deref()) {
-            handler.future = observation.instrument_handler(handler.future);
+        let metadata = Metadata::decode(&metadata).map_err(RequestError::InvalidArguments)?;
+        let mut call = IncomingCall { node, method: &method, arguments, caller, metadata, deadline, cancellation };
+        if Observation::is_needed(node, &call.metadata) {
+            self.dispatch_observed(&mut call)
+        } else {
+            self.dispatch(&mut call)
         }
-        Ok(handler)
     }
 
     #[allow(dead_code)]
     pub(crate) fn interface_name(&self) -> &str {
-        self.object.interface_name()
+        InterfaceSummary(self.object.summary()).name()
+    }
+
+    fn dispatch_observed(&self, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
+        let (interface, metadata) = (InterfaceSummary(self.object.summary()), std::mem::take(&mut call.metadata));
+        let mut observation = Observation::for_handler(call.node, interface, call.method, call.caller, metadata);
+        let handler = observation.start_handler().and_then(|metadata| {
+            call.metadata = metadata;
+            self.dispatch(call)
+        });
+        let handler = handler.inspect_err(|error| observation.finish_handler(Err(error)))?;
+        Ok(Handler { future: observation.instrument_handler(handler.future), ..handler })
     }
 
     #[inline]
@@ -68,11 +86,16 @@ impl HostedObject {
     }
 }
 
-/// Hosts `object` on `node`, and returns its first reference.
-pub fn host_object(node: &Node, object: impl Object) -> Reference {
+/// Hosts `object` on `node`, and returns its first reference. A node that connects to it receives `summary`.
+pub fn host_object(node: &Node, object: impl Object, summary: impl Into<Cow<'static, str>>) -> Reference {
+    let summary = summary.into();
+    let options = ObjectOptions {
+        serves_during_drain: summary == AdministrationRef::__SUMMARY,
+        interface: InterfaceSummary(&summary).abbreviate().map_or(summary, Cow::Owned),
+    };
     let hosted = Arc::new(HostedObject { object: Arc::new(object), mean_poll_ns: AtomicU32::new(0) });
     let id = node.shared().update(|state| {
-        let (key, id) = state.endpoint.create_object();
+        let (key, id) = state.endpoint.create_object_with(options);
         state.objects.insert(key, hosted);
         id
     });
@@ -81,13 +104,14 @@ pub fn host_object(node: &Node, object: impl Object) -> Reference {
 
 /// A call that is being dispatched.
 pub struct IncomingCall<'a> {
-    pub(crate) node: &'a Node,
-    pub(crate) method: &'a str,
-    pub(crate) arguments: Received,
-    pub(crate) caller: NodeId,
-    pub(crate) deadline: Option<Time>,
+    node: &'a Node,
+    method: &'a str,
+    arguments: Received,
+    caller: NodeId,
+    metadata: Metadata,
+    deadline: Option<Time>,
     /// Allocated only for handlers that can observe it.
-    pub(crate) cancellation: &'a mut Option<CancellationToken>,
+    cancellation: &'a mut Option<CancellationToken>,
 }
 
 impl<'a> IncomingCall<'a> {
@@ -104,12 +128,11 @@ impl<'a> IncomingCall<'a> {
 
     /// Creates the handler's context.
     pub fn create_context(&mut self) -> Context {
-        Context {
-            node: self.node.clone(),
-            caller: self.caller,
+        let lifetime = CallLifetime {
             deadline: self.deadline.map(|deadline| self.node.shared().to_instant(deadline).into_std()),
             cancellation: self.cancellation.get_or_insert_default().clone(),
-        }
+        };
+        Context { node: self.node.clone(), caller: self.caller, metadata: std::mem::take(&mut self.metadata), lifetime }
     }
 }
 
@@ -133,4 +156,9 @@ pub(crate) fn encode_result(result: &impl Serialize, is_pipeline_target: bool) -
         attachments.is_pipeline_target = is_pipeline_target;
     }
     Ok(encoded)
+}
+
+pub(crate) fn describe_panic(payload: &(dyn Any + Send)) -> String {
+    let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+    message.unwrap_or("the panic payload is not a string").to_owned()
 }

@@ -4,21 +4,18 @@ use std::marker::PhantomData;
 
 pub use serde;
 use serde::Serialize;
-use tercet_proto::MethodName;
+pub use tercet_proto::MethodName;
 
 pub use crate::RequestError;
+pub use crate::call::Method;
 pub use crate::object::{Handler, IncomingCall, Object, host_object};
 use crate::object::{HandlerResult, encode_result};
+pub use crate::reflection::TypeCollector;
 use crate::{Call, Pipeline, Reference};
 
 /// Queues a typed call.
-pub fn start_call<T>(
-    target: &Reference,
-    method: &'static str,
-    arguments: &impl Serialize,
-    returns_reference: bool,
-) -> Call<T> {
-    Call::start(target, MethodName::const_new(method), arguments, returns_reference)
+pub fn start_call<T>(target: &Reference, method: Method, arguments: &impl Serialize) -> Call<T> {
+    Call::start(target, method, arguments)
 }
 
 /// Joins the lines of a documentation comment.

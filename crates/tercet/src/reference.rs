@@ -1,13 +1,16 @@
 //! Untyped references.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Duration;
 
 use tercet_proto::{Endpoint, Gift, ReferenceId};
 
+use crate::context::CallLifetime;
 use crate::revoker::RevokerHandle;
-use crate::{Grant, Node, ReferenceError, Remote};
+use crate::summary::InterfaceSummary;
+use crate::{Grant, Metadata, Node, ReferenceError, Remote, held_call};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
 ///
@@ -24,20 +27,38 @@ use crate::{Grant, Node, ReferenceError, Remote};
 #[derive(Clone)]
 pub struct Reference {
     handle: Arc<Handle>,
-    restrictions: Option<Arc<Restrictions>>,
+    options: Option<Arc<ReferenceOptions>>,
 }
 
-/// The limits on gifts that are made through a reference.
+/// What distinguishes one clone of a reference from the others.
 #[derive(Clone, Default)]
-pub(crate) struct Restrictions {
+pub(crate) struct ReferenceOptions {
+    pub calls: CallOptions,
+    pub gifts: GiftOptions,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct CallOptions {
+    pub timeout: Option<Duration>,
+    pub parent: Option<CallLifetime>,
+    pub metadata: Metadata,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct GiftOptions {
     pub grant: Grant,
+    /// Present if `grant` names a method that the interface lacks.
+    pub grant_error: Option<Box<ReferenceError>>,
     pub revokers: Vec<Arc<RevokerHandle>>,
+    pub is_lazy: bool,
 }
 
 /// Releases `id` on drop.
 struct Handle {
     node: Node,
     id: ReferenceId,
+    /// Queues the tasks that wait for capacity, so that a change wakes only the first.
+    capacity_queue: OnceLock<Box<tokio::sync::Mutex<()>>>,
 }
 
 impl Reference {
@@ -48,7 +69,7 @@ impl Reference {
 
     /// Takes ownership of one handle to `id`.
     pub(crate) fn new(node: &Node, id: ReferenceId) -> Self {
-        Self { handle: Arc::new(Handle { node: node.clone(), id }), restrictions: None }
+        Self { handle: Arc::new(Handle { node: node.clone(), id, capacity_queue: OnceLock::new() }), options: None }
     }
 
     pub(crate) fn new_broken(node: &Node, error: ReferenceError) -> Self {
@@ -69,34 +90,61 @@ impl Reference {
         Arc::ptr_eq(self.node().shared(), node.shared())
     }
 
-    pub(crate) fn with_restrictions(&self, narrow: impl FnOnce(&mut Restrictions)) -> Self {
-        let mut restrictions = self.restrictions.as_deref().cloned().unwrap_or_default();
-        narrow(&mut restrictions);
-        Self { handle: self.handle.clone(), restrictions: Some(Arc::new(restrictions)) }
+    pub(crate) fn with_options<R: Remote>(&self, change: impl FnOnce(&mut ReferenceOptions)) -> R {
+        let mut options = self.options.clone().unwrap_or_default();
+        change(Arc::make_mut(&mut options));
+        R::from_reference(Self { handle: self.handle.clone(), options: Some(options) })
+    }
+
+    #[inline]
+    pub(crate) fn call_options(&self) -> &CallOptions {
+        static DEFAULT: CallOptions = CallOptions { timeout: None, parent: None, metadata: Metadata::new() };
+        self.options.as_ref().map_or(&DEFAULT, |options| &options.calls)
+    }
+
+    /// Fails if no gift can be made of this clone.
+    pub(crate) fn check_grant(&self) -> Result<(), ReferenceError> {
+        self.options.as_ref().and_then(|options| options.gifts.grant_error.as_deref().cloned()).map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn to_gift(&self) -> Gift {
+        let Some(options) = &self.options else { return self.id().into() };
+        let GiftOptions { grant, revokers, is_lazy, .. } = &options.gifts;
+        let revokers = revokers.iter().map(|revoker| revoker.id).collect();
+        Gift { reference: self.id(), grant: grant.clone(), revokers, is_lazy: *is_lazy }
     }
 
     /// Returns the gift that `node` publishes for this reference.
     pub(crate) fn to_publication(&self, node: &Node) -> Result<Gift, ReferenceError> {
+        self.check_grant()?;
         if self.is_held_by(node) { Ok(self.to_gift()) } else { Err(ReferenceError::NotLocal) }
     }
 
-    /// Waits until the host has confirmed a lookup.
+    /// Waits until the host has confirmed a lookup, and checks the object's interface.
     pub(crate) async fn finish_lookup<R: Remote>(self) -> Result<R, ReferenceError> {
         self.ready().await?;
+        if let Some(actual) = self.node().shared().lock().endpoint.interface(self.id()) {
+            InterfaceSummary(R::__SUMMARY).check_compatibility(InterfaceSummary(actual))?;
+        }
         Ok(R::from_reference(self))
     }
 
-    pub(crate) fn to_gift(&self) -> Gift {
-        let Some(restrictions) = &self.restrictions else { return self.id().into() };
-        Gift {
-            grant: restrictions.grant.clone(),
-            revokers: restrictions.revokers.iter().map(|revoker| revoker.id).collect(),
-            ..self.id().into()
+    /// Starts the handoff of a lazy gift.
+    pub(crate) fn activate(&self) {
+        let shared = self.node().shared();
+        if shared.lock().endpoint.poll_reference(self.id()).is_pending() {
+            shared.update(|state| state.endpoint.activate_reference(self.id()));
         }
+    }
+
+    pub(crate) async fn wait_for_capacity(&self) {
+        let _first_in_queue = self.handle.capacity_queue.get_or_init(Box::default).lock().await;
+        self.wait_until(Endpoint::poll_capacity).await;
     }
 
     /// Calls `poll` after each change of this reference until it is ready.
     pub(crate) async fn wait_until<T>(&self, mut poll: impl FnMut(&mut Endpoint, ReferenceId) -> Poll<T>) -> T {
+        held_call::flush();
         loop {
             let changed = {
                 let (mut state, _) = self.node().shared().lock_and_set_time();

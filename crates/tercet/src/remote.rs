@@ -1,16 +1,20 @@
 //! The operations that all reference types have.
 
 use std::task::Poll;
+use std::time::Duration;
 
-use tercet_proto::Endpoint;
-
-use crate::{Certificate, Grant, NodeId, ObjectId, Reference, ReferenceError, Revoker};
+use crate::summary::InterfaceSummary;
+use crate::{Certificate, Context, Grant, NodeId, ObjectId, Reference, ReferenceError, ReferenceState, Revoker};
 
 /// The operations of [`Reference`] and of every reference type that [`interface`](macro@crate::interface) generates.
 ///
 /// If an interface has a method with one of these names, method syntax selects the interface's method, and
 /// `Remote::ready(&reference)` selects this one.
 pub trait Remote: Clone + Send + Sync + 'static {
+    /// The name of the interface and the names of its methods, one on each line.
+    #[doc(hidden)]
+    const __SUMMARY: &'static str = "";
+
     /// Wraps an untyped reference without checking the object's interface.
     fn from_reference(reference: Reference) -> Self;
 
@@ -20,7 +24,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// Waits until the host has confirmed the reference. From then on it does not depend on its giver.
     ///
     /// Calls need not wait for this. It takes at most [`Config::handoff_timeout`](crate::Config::handoff_timeout),
-    /// which for a pipelined reference starts when its call returns.
+    /// which for a pipelined reference starts when its call returns. It also fails for a reference that was confirmed and
+    /// has broken since; [`state`](Self::state) tells the two apart.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
@@ -29,7 +34,9 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// # });
     /// ```
     fn ready(&self) -> impl Future<Output = Result<(), ReferenceError>> + Send {
-        self.as_reference().wait_until(|endpoint, id| endpoint.poll_reference(id))
+        let reference = self.as_reference();
+        reference.activate();
+        reference.wait_until(|endpoint, id| endpoint.poll_reference(id))
     }
 
     /// Waits until the reference breaks, and returns the cause. A broken reference never recovers.
@@ -46,7 +53,81 @@ pub trait Remote: Clone + Send + Sync + 'static {
         })
     }
 
-    /// Waits until the reference's queue has capacity for another call. Calls that end free their share.
+    /// Returns what this node knows about the reference and its host. It sends nothing.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// counter.ready().await?;
+    /// assert_eq!(counter.state(), ReferenceState::Healthy);
+    /// # });
+    /// ```
+    fn state(&self) -> ReferenceState {
+        let reference = self.as_reference();
+        reference.node().shared().lock().endpoint.reference_state(reference.id())
+    }
+
+    /// Waits until `condition` holds for the [`state`](Self::state), or the reference has failed or is broken, and
+    /// returns that state. It can miss a state that lasts only briefly.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// tokio::select! {
+    ///     result = counter.add(1) => assert_eq!(result?, 1),
+    ///     state = counter.wait_for_state(|state| *state == ReferenceState::Suspect) => panic!("{state:?}"),
+    /// }
+    /// # });
+    /// ```
+    fn wait_for_state(
+        &self,
+        mut condition: impl FnMut(&ReferenceState) -> bool + Send,
+    ) -> impl Future<Output = ReferenceState> + Send {
+        async move {
+            let mut state = Remote::state(self);
+            // `condition` is user code, which must not run under the node's lock.
+            while !matches!(state, ReferenceState::Failed(_) | ReferenceState::Broken(_)) && !condition(&state) {
+                let changed = self.as_reference().wait_until(|endpoint, id| match endpoint.reference_state(id) {
+                    current if current == state => Poll::Pending,
+                    current => Poll::Ready(current),
+                });
+                state = changed.await;
+            }
+            state
+        }
+    }
+
+    /// Returns a clone whose calls have `timeout` instead of [`Config::call_timeout`](crate::Config::call_timeout).
+    /// [`Duration::MAX`] means no timeout, also for the calls' streams.
+    ///
+    /// Like every clone, it shares this reference's order. Its gifts are not affected.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// counter.with_timeout(std::time::Duration::from_secs(600)).add(1).await?;
+    /// # });
+    /// ```
+    #[must_use = "only calls on the returned reference have the timeout"]
+    fn with_timeout(&self, timeout: Duration) -> Self {
+        self.as_reference().with_options(|options| options.calls.timeout = Some(timeout))
+    }
+
+    /// Returns a clone for the calls that a handler makes on behalf of its caller.
+    ///
+    /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. They are
+    /// cancelled when the handler's call is cancelled while they are awaited, and when they are dropped. After that
+    /// cancellation or the deadline, they are not executed. See [`NestedCallError`](crate::NestedCallError) for an
+    /// example.
+    #[must_use = "only calls on the returned reference have the context"]
+    fn with_context(&self, context: &Context) -> Self {
+        self.as_reference().with_options(|options| options.calls.parent = Some(context.lifetime.clone()))
+    }
+
+    /// Returns a clone whose calls have `key` in their [`Metadata`](crate::Metadata).
+    #[must_use = "only calls on the returned reference have the metadata"]
+    fn with_metadata(&self, key: impl Into<String>, value: impl Into<String>) -> Self {
+        self.as_reference().with_options(|options| _ = options.calls.metadata.insert(key, value))
+    }
+
+    /// Waits until the reference's queue has capacity for another call. Waiting tasks proceed in order.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
@@ -58,7 +139,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// # });
     /// ```
     fn writable(&self) -> impl Future<Output = ()> + Send {
-        self.as_reference().wait_until(Endpoint::poll_capacity)
+        self.as_reference().wait_for_capacity()
     }
 
     /// Returns the identity of the object, which is equal for all references to it on all nodes.
@@ -87,12 +168,19 @@ pub trait Remote: Clone + Send + Sync + 'static {
     fn issue_certificate(&self, recipient: NodeId) -> impl Future<Output = Result<Certificate, ReferenceError>> + Send {
         let reference = self.as_reference();
         let gift = reference.to_gift();
-        reference.wait_until(move |endpoint, _| endpoint.issue_certificate(&gift, recipient))
+        async move {
+            reference.check_grant()?;
+            reference.activate();
+            reference.wait_until(|endpoint, _| endpoint.issue_certificate(&gift, recipient)).await
+        }
     }
 
     /// Returns a clone whose gifts have only the rights in `grant`. The host enforces them, also on onward gifts.
     ///
     /// The clone shares this reference's order, and direct calls on it are not restricted.
+    ///
+    /// If `grant` names a method that the interface lacks, passing or publishing the clone fails. An untyped
+    /// [`Reference`] accepts any name, such as that of a method which only newer hosts have.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
@@ -105,9 +193,20 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// ```
     #[must_use = "only gifts of the returned reference are restricted"]
     fn restrict(&self, grant: Grant) -> Self {
-        Self::from_reference(
-            self.as_reference().with_restrictions(|limits| limits.grant = limits.grant.intersect(&grant)),
-        )
+        let error = InterfaceSummary(Self::__SUMMARY).check_grant(&grant).err().map(Box::new);
+        self.as_reference().with_options(|options| {
+            options.gifts.grant = options.gifts.grant.intersect(&grant);
+            options.gifts.grant_error = options.gifts.grant_error.take().or(error);
+        })
+    }
+
+    /// Returns a clone whose gifts the recipient redeems on first use: a call, [`ready`](Self::ready) or an onward gift.
+    ///
+    /// A gift that is dropped before that costs no handshake. One that is still unused after half of
+    /// [`Config::certificate_ttl`](crate::Config::certificate_ttl) is redeemed then, so that it does not expire.
+    #[must_use = "only gifts of the returned reference are lazy"]
+    fn lazy(&self) -> Self {
+        self.as_reference().with_options(|options| options.gifts.is_lazy = true)
     }
 
     /// Returns a clone, and a handle that revokes every gift made through that clone.
@@ -116,8 +215,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     #[must_use = "only gifts of the returned reference are revocable"]
     fn revocable(&self) -> (Self, Revoker) {
         let revoker = Revoker::new(self.as_reference().node());
-        let reference = self.as_reference().with_restrictions(|limits| limits.revokers.push(revoker.handle.clone()));
-        (Self::from_reference(reference), revoker)
+        (self.as_reference().with_options(|options| options.gifts.revokers.push(revoker.handle.clone())), revoker)
     }
 }
 

@@ -43,7 +43,8 @@ impl Revoker {
     /// Sends the revocation now, and returns a future of the host's confirmation.
     ///
     /// After `Ok`, no call starts through the gifts or their descendants, and their streams fail. Running handlers are
-    /// not aborted. After an error, the gifts may still work until their lifetime ends.
+    /// not aborted. The future ends within [`Config::handoff_timeout`](crate::Config::handoff_timeout). After an error,
+    /// the gifts may still work until their lifetime ends; after a timeout, the revocation stays under way.
     pub fn revoke(&self) -> impl Future<Output = Result<(), ReferenceError>> + Send + use<> {
         let RevokerHandle { node, id } = &*self.handle;
         let (sender, receiver) = oneshot::channel();

@@ -1,7 +1,7 @@
 //! The tasks that wait for a call, a reference or a revocation.
 
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -91,20 +91,22 @@ impl CallTable {
         slot_index
     }
 
-    pub(crate) fn poll_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Poll<Outcome> {
-        if let Slot::Pending { waker, .. } = &mut self.slots[slot_index] {
-            waker.clone_from(new_waker);
-            return Poll::Pending;
+    /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must be
+    /// dropped without the node's lock.
+    pub(crate) fn take_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Result<Outcome, Waker> {
+        match &mut self.slots[slot_index] {
+            Slot::Pending { waker, .. } => Err(std::mem::replace(waker, new_waker.clone())),
+            Slot::Ended(_) => self.remove(slot_index),
         }
-        self.remove(slot_index).map_or(Poll::Pending, Poll::Ready)
     }
 
-    pub(crate) fn remove(&mut self, slot_index: usize) -> Option<Outcome> {
+    /// Frees the slot, and returns the outcome, or else the waker.
+    pub(crate) fn remove(&mut self, slot_index: usize) -> Result<Outcome, Waker> {
         match self.slots.remove(slot_index) {
-            Slot::Ended(outcome) => Some(outcome),
-            Slot::Pending { id, .. } => {
+            Slot::Ended(outcome) => Ok(outcome),
+            Slot::Pending { id, waker } => {
                 self.slot_indexes.remove(id);
-                None
+                Err(waker)
             }
         }
     }

@@ -66,8 +66,9 @@ async fn show_samples(
 }
 
 async fn fetch_sample(administration: &AdministrationRef) -> Result<Sample> {
-    match tokio::try_join!(administration.statistics(), administration.peers()) {
-        Ok((statistics, peers)) => Ok(Sample { time: Instant::now(), statistics, peers }),
+    let (name, health) = (administration.name(), administration.health());
+    match tokio::try_join!(name, health, administration.statistics(), administration.peers()) {
+        Ok((name, health, statistics, peers)) => Ok(Sample { time: Instant::now(), name, health, statistics, peers }),
         Err(CallError::NotExecuted(RejectReason::UnknownMethod { .. })) => {
             bail!("the target is not an administration object; use the URI that `publish_administration` returns")
         }

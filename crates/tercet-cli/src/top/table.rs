@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use serde::Serialize;
-use tercet::{PeerStatistics, Statistics};
+use tercet::{Health, PeerStatistics, Statistics};
 use tokio::time::Instant;
 
 /// One reading of a node.
 pub struct Sample {
     pub time: Instant,
+    pub name: String,
+    pub health: Health,
     pub statistics: Statistics,
     pub peers: Vec<PeerStatistics>,
 }
@@ -26,6 +28,8 @@ pub enum SortKey {
 
 #[derive(Serialize)]
 pub struct Table<'a> {
+    name: &'a str,
+    health: &'a Health,
     statistics: &'a Statistics,
     /// Rates are `None` in the first sample.
     calls_per_s: Option<u64>,
@@ -65,6 +69,8 @@ impl<'a> Table<'a> {
 
         let (counters, earlier) = (&sample.statistics.counters, previous.map(|sample| &sample.statistics.counters));
         Self {
+            name: &sample.name,
+            health: &sample.health,
             statistics: &sample.statistics,
             calls_per_s: compute_rate(counters.calls_handled, earlier.map(|counters| counters.calls_handled)),
             handoffs_per_s: compute_rate(
@@ -78,8 +84,9 @@ impl<'a> Table<'a> {
     pub fn format_lines(&self) -> Vec<String> {
         let Statistics { session_count, connection_count, object_count, counters, .. } = self.statistics;
         let header = [
+            format!("Node:     {}", format!("{} ({})", self.name, self.health).escape_debug()),
             format!(
-                "Node:     {session_count} sessions, {connection_count} connections, {object_count} objects, {}B buffered",
+                "Tables:   {session_count} sessions, {connection_count} connections, {object_count} objects, {}B buffered",
                 format_quantity(self.statistics.buffered_bytes as u64),
             ),
             format!(
@@ -198,7 +205,13 @@ mod tests {
             });
             serde_json::from_value(peer).unwrap()
         });
-        Sample { time, statistics: Statistics::default(), peers: peers.collect() }
+        Sample {
+            time,
+            name: "shard".into(),
+            health: Health::Serving,
+            statistics: Statistics::default(),
+            peers: peers.collect(),
+        }
     }
 
     #[test]

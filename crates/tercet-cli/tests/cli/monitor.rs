@@ -1,5 +1,8 @@
 //! `tercet describe`, `ping` and `top`.
 
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::fixture::Fixture;
@@ -20,6 +23,63 @@ fn describe_methods_and_escape_the_hosts_text() {
 
     let interface = fixture.run_command(&["describe", "@service.uri", "--json"]).expect_json();
     assert_eq!(interface["methods"][0]["parameters"], json!([{ "name": "amount", "type_name": "u64" }]));
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Job {
+    job_id: JobId,
+    inputs: BTreeMap<JobId, (String, Input)>,
+    retry: Option<Box<Job>>,
+    timeout: std::time::Duration,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct JobId(u64);
+
+#[derive(Serialize, Deserialize)]
+enum Input {
+    Empty,
+    Inline(tercet::Bytes),
+    Remote { host: tercet::NodeId, queue: QueueRef },
+}
+
+#[derive(Serialize, Deserialize)]
+struct QueueFull;
+
+#[tercet::interface]
+trait Queue {
+    async fn submit(&self, _jobs: Vec<Job>) -> Result<(), QueueFull> {
+        Err(QueueFull)
+    }
+}
+
+impl Queue for () {}
+
+#[test]
+fn describe_the_fields_of_types() {
+    let fixture = Fixture::start();
+    let uri = fixture.node.publish("queue", &QueueRef::new(&fixture.node, ())).unwrap();
+    let expected = "\
+interface Queue {
+    submit(jobs: Vec<Job>) -> Result<(), QueueFull>
+}
+
+struct Duration { secs: u64, nanos: u32 }
+
+enum Input {
+    Empty,
+    Inline(Bytes),
+    Remote { host: NodeId, queue: QueueRef },
+}
+
+struct Job { jobId: JobId, inputs: BTreeMap<JobId, (String, Input)>, retry: Option<Box<Job>>, timeout: Duration }
+
+struct JobId(u64)
+
+struct QueueFull
+";
+    assert_eq!(fixture.run_command(&["describe", &uri.expose()]).expect_text(), expected);
 }
 
 #[test]

@@ -19,6 +19,9 @@ use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
 use crate::{Bytes, Node, Reference};
 
+/// The start of every `Result::Err`: a map of one entry, and its key.
+const ERR_PREFIX: &[u8] = b"\x81\xa3Err";
+
 /// An encoded value.
 pub struct Encoded {
     pub(crate) payload: Vec<u8>,
@@ -33,7 +36,11 @@ impl Encoded {
         Ok(Self { payload: payload.map_err(|error| error.to_string())?, attachments })
     }
 
-    /// Fails unless `node` holds every reference.
+    pub(crate) fn is_err(&self) -> bool {
+        self.payload.starts_with(ERR_PREFIX)
+    }
+
+    /// Fails unless `node` holds every reference, and each has a valid grant.
     #[inline]
     pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
         if let Some(attachments) = &self.attachments {
@@ -72,6 +79,7 @@ impl Attachments {
     }
 
     fn check_holder(&self, node: &Node) -> Result<(), String> {
+        self.references.iter().try_for_each(Reference::check_grant).map_err(|error| error.to_string())?;
         let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) else {
             return Ok(());
         };
@@ -100,6 +108,10 @@ impl Received {
     pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams, .. }: IncomingMessage) -> Self {
         let has_tables = !references.is_empty() || !streams.is_empty();
         Self { payload: payload.into(), tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
+    }
+
+    pub(crate) fn is_err(&self) -> bool {
+        self.payload.starts_with(ERR_PREFIX)
     }
 
     /// Decodes the payload, and releases the references and streams that `T` has no field for.

@@ -1,48 +1,31 @@
-//! Exports a node's statistics through the `metrics` facade. No label holds a peer's text, so cardinality is fixed.
+//! Exports a node's statistics through the `metrics` facade.
 
-use metrics::{Histogram, Label, counter, gauge, histogram};
+use metrics::{counter, describe_counter, describe_gauge, gauge};
+use tracing::level_filters::LevelFilter;
 
-use crate::{Node, NodeId};
-
-pub(crate) struct Histograms {
-    pub call_duration: Histogram,
-    pub handler_duration: Histogram,
-}
-
-impl Histograms {
-    pub(crate) fn register(node_id: NodeId) -> Self {
-        Self {
-            call_duration: histogram!("tercet_call_duration_seconds", create_labels(node_id)),
-            handler_duration: histogram!("tercet_handler_duration_seconds", create_labels(node_id)),
-        }
-    }
-}
+use crate::payload::{Encoded, decode_payload};
+use crate::{Node, Value};
 
 impl Node {
     /// Copies the node's [`Statistics`](crate::Statistics) to the installed [`metrics`] recorder.
     ///
-    /// Each size becomes a gauge, such as `tercet_session_count`, and each counter a counter, such as
-    /// `tercet_calls_handled_total`, with the node's ID as the label `node`. Call this before each scrape, or set
+    /// Each size becomes a gauge, such as `tercet_sessions`, and each counter a counter, such as
+    /// `tercet_calls_handled_total`, with the node's name as the label `node`. Call this before each scrape, or set
     /// [`metrics_interval`](crate::NodeBuilder::metrics_interval), which also records the histograms
-    /// `tercet_call_duration_seconds` (awaited calls) and `tercet_handler_duration_seconds`.
+    /// `tercet_call_duration_seconds` and `tercet_handler_duration_seconds` by `interface`, `method` and `outcome`.
     pub fn record_metrics(&self) {
+        report_missing_recorder();
         let statistics = self.statistics();
-        let labels = create_labels(self.id());
-        macro_rules! record {
-            (gauges: $($gauge:ident),+; counters: $($counter:ident),+) => {
-                $(gauge!(concat!("tercet_", stringify!($gauge)), labels.clone()).set(statistics.$gauge as f64);)+
-                $(counter!(concat!("tercet_", stringify!($counter), "_total"), labels.clone())
-                    .absolute(statistics.counters.$counter);)+
-            };
+        let labels = [("node", self.name().to_owned())];
+        for (field, value) in list_integer_fields(&statistics) {
+            let name = format_metric_name(&field);
+            describe_gauge!(name.clone(), format!("tercet::Statistics::{field}"));
+            gauge!(name, &labels).set(value as f64);
         }
-        record! {
-            gauges: session_count, retained_session_count, connection_count, queued_handshake_count, object_count,
-                held_reference_count, hosted_reference_count, outgoing_call_count, incoming_call_count, stream_count,
-                certificate_record_count, buffered_bytes;
-            counters: bytes_sent, bytes_received, packets_dropped, retransmissions, handshakes_completed,
-                handshakes_deferred, connections_evicted, leases_expired, calls_handled, calls_refused,
-                calls_completed, calls_not_executed, calls_unknown, certificates_issued, certificates_accepted,
-                certificates_refused
+        for (field, value) in list_integer_fields(&statistics.counters) {
+            let name = format_metric_name(&field) + "_total";
+            describe_counter!(name.clone(), format!("tercet::Counters::{field}"));
+            counter!(name, &labels).absolute(value);
         }
     }
 }
@@ -61,6 +44,34 @@ pub(crate) fn spawn_metrics_task(node: &Node) {
     });
 }
 
-fn create_labels(node_id: NodeId) -> Vec<Label> {
-    vec![Label::new("node", node_id.to_string())]
+/// Each incompatible version of `metrics` has a recorder of its own, so an exporter for another one receives nothing.
+fn report_missing_recorder() {
+    const MESSAGE: &str = "metrics are discarded: no recorder is installed for version 0.25 of the `metrics` crate; \
+        install one before the node starts, and check with `cargo tree --duplicates` that the exporter uses that version";
+    static REPORTED: std::sync::Once = std::sync::Once::new();
+    // `metrics` has no query for this, but its fallback recorder has no state.
+    if metrics::with_recorder(|recorder| size_of_val(recorder) == 0) {
+        REPORTED.call_once(|| match LevelFilter::current() {
+            LevelFilter::OFF => eprintln!("tercet: {MESSAGE}"),
+            _ => tracing::error!(target: "tercet", "{MESSAGE}"),
+        });
+    }
+}
+
+fn list_integer_fields(statistics: &impl serde::Serialize) -> impl Iterator<Item = (String, u64)> {
+    let value = Encoded::new(statistics).and_then(|encoded| decode_payload(&encoded.payload, None));
+    let Ok(Value::Map(fields)) = value else { unreachable!("statistics are a struct of plain data") };
+    fields.into_iter().filter_map(|field| match field {
+        (Value::String(name), Value::Integer(value)) => Some((name, value as u64)),
+        _ => None,
+    })
+}
+
+/// Prometheus reserves the suffix `_count` for histograms, and puts a unit last.
+fn format_metric_name(field: &str) -> String {
+    match (field.strip_suffix("_count"), field.strip_prefix("bytes_")) {
+        (Some(noun), _) => format!("tercet_{noun}s"),
+        (_, Some(participle)) => format!("tercet_{participle}_bytes"),
+        _ => format!("tercet_{field}"),
+    }
 }

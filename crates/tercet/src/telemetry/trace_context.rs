@@ -4,13 +4,10 @@ use std::fmt;
 use std::num::NonZero;
 use std::str::FromStr;
 
-use bytes::{Buf, BufMut};
+use super::trace::{CURRENT, Trace};
 
 const SAMPLED_FLAG: u8 = 1;
-
-tokio::task_local! {
-    pub(super) static CURRENT: Option<TraceContext>;
-}
+const RANDOM_TRACE_ID_FLAG: u8 = 2;
 
 /// A position in a distributed trace. Its text form is the W3C `traceparent` header.
 ///
@@ -18,7 +15,9 @@ tokio::task_local! {
 /// follows an assignment to the recipient of a handoff, and from there to the host.
 ///
 /// If the `tracing` target `tercet` is enabled at level `DEBUG`, each call has a `call` span and a `handler` span with
-/// the fields `method`, `trace_id`, `span_id`, `parent_span_id` and `error`. A call without a context starts a trace.
+/// the fields `node`, `interface`, `method`, `trace_id`, `span_id`, `parent_span_id` and `error`. A call without a
+/// context starts a trace. With the feature `opentelemetry`, a `tracing-opentelemetry` layer exports these spans as one
+/// trace. The context travels in a call's [`Metadata`](crate::Metadata), and so does a `tracestate`.
 ///
 /// ```
 /// # tercet::__doctest!(|node, counter| {
@@ -36,7 +35,8 @@ pub struct TraceContext {
 /// The text is not a W3C `traceparent` header.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "invalid traceparent {0:?}: expected 00-TRACE_ID-SPAN_ID-FLAGS with 32, 16 and 2 hexadecimal digits and nonzero IDs"
+    "invalid traceparent {0:?}: expected 00-TRACE_ID-SPAN_ID-FLAGS \
+     with 32, 16 and 2 lowercase hexadecimal digits and nonzero IDs"
 )]
 pub struct ParseTraceContextError(String);
 
@@ -48,17 +48,17 @@ impl TraceContext {
 
     /// Returns the context of the enclosing handler or [`scope`](Self::scope).
     pub fn current() -> Option<Self> {
-        CURRENT.try_with(|context| *context).ok().flatten()
+        Trace::current().map(|trace| trace.context)
     }
 
     /// Makes this the current context while `future` is polled.
     pub fn scope<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
-        CURRENT.scope(Some(self), future)
+        CURRENT.scope(Some(Trace { context: self, state: None }), future)
     }
 
     /// Carries the current context, if any, into `future`. Use it for a task that a handler spawns.
     pub fn propagate<F: Future>(future: F) -> impl Future<Output = F::Output> {
-        CURRENT.scope(Self::current(), future)
+        CURRENT.scope(Trace::current(), future)
     }
 
     /// Returns the ID that all spans of the trace share.
@@ -75,21 +75,14 @@ impl TraceContext {
         Self { span_id: rand::random(), ..self }
     }
 
-    pub(super) fn encode(&self) -> tercet_proto::TraceContext {
-        let mut bytes = tercet_proto::TraceContext::default();
-        let mut output = &mut bytes[..];
-        output.put_u128(self.trace_id());
-        output.put_u64(self.span_id());
-        output.put_u8(self.flags);
-        bytes
+    #[cfg(feature = "opentelemetry")]
+    pub(super) fn flags(&self) -> u8 {
+        self.flags
     }
 
-    pub(super) fn decode(bytes: &tercet_proto::TraceContext) -> Option<Self> {
-        let mut input = &bytes[..];
-        Self::from_parts(input.get_u128(), input.get_u64(), input.get_u8())
-    }
-
-    fn from_parts(trace_id: u128, span_id: u64, flags: u8) -> Option<Self> {
+    pub(super) fn from_parts(trace_id: u128, span_id: u64, flags: u8) -> Option<Self> {
+        // Flags that are not defined must not be passed on.
+        let flags = flags & (SAMPLED_FLAG | RANDOM_TRACE_ID_FLAG);
         Some(Self { trace_id: NonZero::new(trace_id)?, span_id: NonZero::new(span_id)?, flags })
     }
 
@@ -97,7 +90,8 @@ impl TraceContext {
         let mut fields = text.split('-');
         let mut parse_field = |digit_count: usize| {
             let field = fields.next()?;
-            let is_valid = field.len() == digit_count && field.bytes().all(|byte| byte.is_ascii_hexdigit());
+            let is_valid =
+                field.len() == digit_count && field.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
             u128::from_str_radix(field, 16).ok().filter(|_| is_valid)
         };
         let version = parse_field(2).filter(|&version| version != 0xff)?;

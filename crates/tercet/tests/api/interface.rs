@@ -47,3 +47,21 @@ const _: () = {
     require_thread_safety::<(UnusualRef, tercet::Node, tercet::Call<std::rc::Rc<u8>>, tercet::Context)>();
     require_thread_safety::<(tercet::ByteStream, tercet::ByteWriter, tercet::Value, tercet::Revoker)>();
 };
+
+#[tercet::interface(concurrent)]
+trait Rendezvous {
+    async fn arrive(&self);
+}
+
+impl Rendezvous for tokio::sync::Barrier {
+    async fn arrive(&self) {
+        self.wait().await;
+    }
+}
+
+#[tokio::test]
+async fn methods_of_a_concurrent_interface_overlap() -> anyhow::Result<()> {
+    let (_host, rendezvous) = host_remotely(|node| RendezvousRef::new(node, tokio::sync::Barrier::new(2))).await;
+    tokio::try_join!(rendezvous.arrive(), rendezvous.arrive())?;
+    Ok(())
+}

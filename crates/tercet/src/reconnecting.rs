@@ -1,0 +1,214 @@
+//! A handle that keeps a reference to a published object current.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Node, PeerDescription, ReferenceError, ReferenceState, Remote, SessionError, Uri};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Leaves time for a handshake within a second of a host's restart.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(600);
+
+/// Keeps a reference to the object behind a [`Uri`] current, across restarts and moves of its host.
+///
+/// While the reference is not [healthy](ReferenceState::Healthy), the handle connects again, at least every 600 ms and
+/// with a new DNS lookup each time. It never repeats a call. A new reference can name another object, and its calls
+/// have no order with those on the old one, which stays usable for as long as it lasts.
+///
+/// Clones share one reference. The attempts end when the last clone is dropped.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// # let uri = node.publish("counter", &counter)?;
+/// let client = Node::builder().start().await?;
+/// let counter = Reconnecting::<CounterRef>::new(&client, uri);
+/// assert_eq!(counter.ready().await?.add(1).await?, 1);
+/// # });
+/// ```
+#[derive(Clone, Debug)]
+pub struct Reconnecting<R> {
+    reference: watch::Receiver<Option<R>>,
+    last_error: Arc<parking_lot::Mutex<ReferenceError>>,
+    timeout: Duration,
+}
+
+impl<R: Remote> Reconnecting<R> {
+    /// Starts to connect to `uri` in the background.
+    pub fn new(node: &Node, uri: Uri) -> Self {
+        Self::from_fn(node, move || uri.clone())
+    }
+
+    /// Like [`new`](Self::new), but asks `find_uri` before each attempt, for service discovery without DNS.
+    pub fn from_fn(node: &Node, find_uri: impl Fn() -> Uri + Send + Sync + 'static) -> Self {
+        let (sender, reference) = watch::channel(None);
+        let last_error = Arc::new(parking_lot::Mutex::new(describe_silence(node, &find_uri())));
+        let connector = Connector { node: node.clone(), find_uri: Box::new(find_uri), last_error: last_error.clone() };
+        node.shared().spawn(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                () = connector.maintain_reference(&sender) => {}
+            }
+        });
+        Self { reference, last_error, timeout: node.config().handoff_timeout }
+    }
+
+    /// Returns the reference if it is healthy.
+    pub fn current(&self) -> Option<R> {
+        let reference = self.reference.borrow().clone();
+        reference.filter(|reference| is_healthy(&reference.state()))
+    }
+
+    /// Waits for a healthy reference.
+    ///
+    /// # Errors
+    ///
+    /// Returns the latest failure after [`Config::handoff_timeout`](crate::Config::handoff_timeout), or when the node
+    /// shuts down. The attempts continue after a timeout.
+    pub async fn ready(&self) -> Result<R, ReferenceError> {
+        let mut receiver = self.reference.clone();
+        let wait = async {
+            loop {
+                let reference = receiver.borrow_and_update().clone();
+                tokio::select! {
+                    biased;
+                    () = wait_until_healthy(reference.as_ref()) => return reference,
+                    result = receiver.changed() => result.ok()?,
+                }
+            }
+        };
+        tokio::time::timeout(self.timeout, wait).await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
+    }
+
+    /// Waits for a reference that this handle has not returned from this method: the first, or the latest replacement.
+    /// Use it to restore what a restarted host has lost. Returns `None` once the node has shut down.
+    pub async fn next_reference(&mut self) -> Option<R> {
+        self.reference.changed().await.ok()?;
+        self.reference.borrow_and_update().clone()
+    }
+}
+
+/// The background task of a [`Reconnecting`].
+struct Connector {
+    node: Node,
+    find_uri: Box<dyn Fn() -> Uri + Send + Sync>,
+    last_error: Arc<parking_lot::Mutex<ReferenceError>>,
+}
+
+impl Connector {
+    /// Returns when the node shuts down.
+    async fn maintain_reference<R: Remote>(&self, sender: &watch::Sender<Option<R>>) {
+        let mut current = None::<R>;
+        let mut backoff = Backoff::new();
+        loop {
+            tokio::select! {
+                biased;
+                () = wait_until_healthy(current.as_ref()) => {}
+                replacement = self.connect(&mut backoff) => {
+                    current = replacement;
+                    sender.send_replace(current.clone());
+                }
+            }
+            let Some(reference) = &current else { return };
+            let error = match reference.wait_for_state(|state| !is_healthy(state)).await {
+                ReferenceState::Broken(error) => error,
+                ReferenceState::Draining => ReferenceError::Session(SessionError::Draining),
+                _ => describe_silence(&self.node, &(self.find_uri)()),
+            };
+            *self.last_error.lock() = error;
+            backoff.reset_if_idle();
+        }
+    }
+
+    /// A silent address must not delay the attempt that finds the new one, and a slow host must have all of
+    /// `handoff_timeout`. So the oldest attempt runs to its end, and each further one replaces the one before it.
+    async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> Option<R> {
+        let (mut oldest, mut newest) = (None, None);
+        loop {
+            let result = tokio::select! {
+                biased;
+                result = finish_attempt(&mut oldest) => result,
+                result = finish_attempt(&mut newest) => result,
+                () = backoff.wait_for_attempt() => {
+                    let attempt = Box::pin(async { self.node.connect::<R>(&(self.find_uri)()).await });
+                    *(if oldest.is_none() { &mut oldest } else { &mut newest }) = Some(attempt);
+                    continue;
+                }
+            };
+            backoff.record_answer();
+            match result {
+                Ok(reference) => return Some(reference),
+                Err(ReferenceError::Session(SessionError::LocalShutdown)) => {
+                    *self.last_error.lock() = ReferenceError::Session(SessionError::LocalShutdown);
+                    return None;
+                }
+                Err(error) => {
+                    tercet_proto::log_limited!(INFO, node = self.node.name(), %error, "cannot reconnect");
+                    *self.last_error.lock() = error;
+                }
+            }
+        }
+    }
+}
+
+/// The times of connection attempts: exponential backoff with jitter.
+struct Backoff {
+    delay: Duration,
+    next_attempt: Instant,
+}
+
+impl Backoff {
+    fn new() -> Self {
+        Self { delay: MIN_RETRY_DELAY, next_attempt: Instant::now() }
+    }
+
+    /// A host whose references break at once keeps its long delay.
+    fn reset_if_idle(&mut self) {
+        if self.next_attempt.elapsed() > MAX_RETRY_DELAY {
+            self.delay = MIN_RETRY_DELAY;
+        }
+    }
+
+    async fn wait_for_attempt(&mut self) {
+        sleep_until(self.next_attempt).await;
+        self.next_attempt = add_jitter(MAX_RETRY_DELAY);
+    }
+
+    fn record_answer(&mut self) {
+        self.next_attempt = self.next_attempt.min(add_jitter(self.delay));
+        self.delay = (2 * self.delay).min(MAX_RETRY_DELAY);
+    }
+}
+
+/// Returns an instant in the second half of `delay` from now.
+fn add_jitter(delay: Duration) -> Instant {
+    Instant::now() + rand::random_range(delay / 2..delay)
+}
+
+/// Empties `attempt` when it ends, and never returns if it is empty.
+async fn finish_attempt<F: Future + Unpin>(attempt: &mut Option<F>) -> F::Output {
+    let Some(future) = attempt else { return pending().await };
+    let output = future.await;
+    *attempt = None;
+    output
+}
+
+async fn wait_until_healthy(reference: Option<&impl Remote>) {
+    match reference {
+        Some(reference) if is_healthy(&reference.wait_for_state(is_healthy).await) => {}
+        _ => pending().await,
+    }
+}
+
+fn is_healthy(state: &ReferenceState) -> bool {
+    *state == ReferenceState::Healthy
+}
+
+fn describe_silence(node: &Node, uri: &Uri) -> ReferenceError {
+    let host = PeerDescription::new(uri.node_id(), uri.addresses().iter().cloned());
+    ReferenceError::handoff_timeout(node.config().handoff_timeout, host)
+}

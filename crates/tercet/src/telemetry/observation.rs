@@ -1,0 +1,185 @@
+//! The interceptors, span and metrics of one call or handler.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use tracing::field::{Empty, display};
+use tracing::level_filters::LevelFilter;
+use tracing::{Span, debug_span};
+
+use super::Telemetry;
+use super::trace::{CURRENT, Trace};
+use crate::call::Method;
+use crate::object::HandlerFuture;
+use crate::payload::Encoded;
+use crate::summary::InterfaceSummary;
+use crate::{CallError, CallInfo, Interceptor, Metadata, Node, NodeId, RejectReason, RequestError};
+
+pub(crate) struct Observation {
+    node: Node,
+    call: CallInfo,
+    /// Whether the name of the method comes from this node's code, and can be the value of a label.
+    is_declared: bool,
+    span: Span,
+    trace: Option<Trace>,
+}
+
+/// The `otel` and `rpc` fields follow OpenTelemetry's conventions.
+macro_rules! create_span {
+    ($(parent: $parent:expr,)? $name:literal, $kind:literal, $node:expr, $call:expr) => {
+        debug_span!(
+            target: "tercet", $(parent: $parent,)? $name,
+            node = $node.name(), interface = $call.interface(), method = $call.method(), caller = %$call.caller(),
+            trace_id = Empty, span_id = Empty, parent_span_id = Empty, error = Empty,
+            otel.name = format!("{}/{}", $call.interface(), $call.method()), otel.kind = $kind,
+            otel.status_code = Empty, rpc.system = "tercet",
+        )
+    };
+}
+
+impl Observation {
+    #[inline]
+    pub(crate) fn for_call(node: &Node, method: &Method, metadata: &Metadata) -> Option<Box<Self>> {
+        let current = find_current_trace();
+        (current.is_some() || Self::is_needed(node, metadata)).then(|| {
+            let mut call = CallInfo::new(method.interface, &method.name, node.id(), metadata.clone());
+            let parent = Trace::extract(call.metadata_mut()).or(current);
+            Self::new(node, create_span!("call", "client", node, call), call, parent, true)
+        })
+    }
+
+    pub(crate) fn for_handler(
+        node: &Node,
+        interface: InterfaceSummary<'_>,
+        method: &str,
+        caller: NodeId,
+        metadata: Metadata,
+    ) -> Box<Self> {
+        let mut call = CallInfo::new(interface.name(), method, caller, metadata);
+        let parent = Trace::extract(call.metadata_mut());
+        let span = create_span!(parent: None, "handler", "server", node, call);
+        Self::new(node, span, call, parent, interface.has_method(method))
+    }
+
+    #[inline]
+    pub(crate) fn is_needed(node: &Node, metadata: &Metadata) -> bool {
+        // Even a disabled span costs about 150 instructions if a dependency enables the `log` feature of `tracing`.
+        !metadata.is_empty()
+            || node.shared().settings.telemetry.observes_every_call()
+            || LevelFilter::current() >= LevelFilter::DEBUG
+                && tracing::span_enabled!(target: "tercet", tracing::Level::DEBUG)
+    }
+
+    fn new(node: &Node, span: Span, mut call: CallInfo, parent: Option<Trace>, is_declared: bool) -> Box<Self> {
+        let trace = Trace::assign(&span, parent).inspect(|trace| trace.inject(call.metadata_mut()));
+        Box::new(Self { node: node.clone(), call, is_declared, span, trace })
+    }
+
+    /// Returns the encoded metadata.
+    pub(crate) fn start_call(&mut self) -> Result<Box<[u8]>, RejectReason> {
+        self.intercept(|interceptor, call| interceptor.before_call(call)).map_err(RejectReason::Refused)?;
+        self.call.metadata().encode().map_err(RejectReason::InvalidArguments)
+    }
+
+    /// `is_err` is whether the method returned an `Err` of its own.
+    pub(crate) fn finish_call(&self, error: Option<&CallError>, is_err: bool) {
+        let outcome = name_outcome(error.map(|error| matches!(error, CallError::OutcomeUnknown(_))), is_err);
+        self.record_error(error);
+        self.record_call(outcome);
+        self.telemetry().interceptors.iter().rev().for_each(|interceptor| interceptor.after_call(&self.call, error));
+    }
+
+    pub(crate) fn finish_dropped_call(&self) {
+        self.record_call("dropped");
+    }
+
+    /// Returns the metadata for the handler's context.
+    pub(crate) fn start_handler(&mut self) -> Result<Metadata, RequestError> {
+        self.intercept(|interceptor, call| interceptor.before_handler(call)).map_err(RequestError::Refused)?;
+        Ok(self.call.metadata().clone())
+    }
+
+    pub(crate) fn instrument_handler(self: Box<Self>, mut handler: HandlerFuture) -> HandlerFuture {
+        let trace = self.trace.clone();
+        let poll_handler = move |context: &mut std::task::Context<'_>| {
+            let _entered = self.span.enter();
+            let poll = catch_unwind(AssertUnwindSafe(|| handler.as_mut().poll(context))).unwrap_or_else(|panic| {
+                self.finish_handler(Err(&RequestError::HandlerPanicked(crate::object::describe_panic(&*panic))));
+                resume_unwind(panic)
+            });
+            poll.map(|result| {
+                self.finish_handler(result.as_ref());
+                result
+            })
+        };
+        Box::pin(CURRENT.scope(trace, std::future::poll_fn(poll_handler)))
+    }
+
+    pub(crate) fn finish_handler(&self, result: Result<&Encoded, &RequestError>) {
+        let error = result.err();
+        self.record_error(error);
+        if let Some(metrics) = &self.telemetry().handler_metrics {
+            let has_run =
+                |error: &_| matches!(error, RequestError::HandlerPanicked(_) | RequestError::InvalidResult(_));
+            metrics.record(
+                &self.call,
+                self.is_declared,
+                name_outcome(error.map(has_run), result.is_ok_and(Encoded::is_err)),
+            );
+        }
+        self.telemetry().interceptors.iter().rev().for_each(|interceptor| interceptor.after_handler(&self.call, error));
+    }
+
+    fn intercept(
+        &mut self,
+        hook: fn(&Arc<dyn Interceptor>, &mut CallInfo) -> Result<(), String>,
+    ) -> Result<(), String> {
+        let Self { node, call, span, .. } = self;
+        let _entered = span.enter();
+        let result =
+            node.shared().settings.telemetry.interceptors.iter().try_for_each(|interceptor| hook(interceptor, call));
+        result.inspect_err(|reason| {
+            let (node, caller, method) = (node.name(), call.caller(), call.method());
+            tercet_proto::log_limited!(INFO, node, %caller, ?method, ?reason, "an interceptor refused a call");
+        })
+    }
+
+    fn record_call(&self, outcome: &'static str) {
+        if let Some(metrics) = &self.telemetry().call_metrics {
+            metrics.record(&self.call, self.is_declared, outcome);
+        }
+    }
+
+    fn record_error(&self, error: Option<&impl std::fmt::Display>) {
+        if let Some(error) = error {
+            self.span.record("error", display(error)).record("otel.status_code", "error");
+        }
+    }
+
+    fn telemetry(&self) -> &Telemetry {
+        &self.node.shared().settings.telemetry
+    }
+}
+
+/// Returns the value of the label `outcome`. `may_have_run` is `None` for a call that has a result.
+fn name_outcome(may_have_run: Option<bool>, is_err: bool) -> &'static str {
+    match may_have_run {
+        None if is_err => "err",
+        None => "ok",
+        Some(false) => "not_executed",
+        Some(true) => "unknown",
+    }
+}
+
+#[inline]
+fn find_current_trace() -> Option<Trace> {
+    let current = Trace::current();
+    // The application's own span is the closer parent, unless `TraceContext::scope` has selected another trace.
+    #[cfg(feature = "opentelemetry")]
+    if let Some(enclosing) = super::opentelemetry::find_trace(&Span::current())
+        && current.as_ref().is_none_or(|current| current.context.trace_id() == enclosing.context.trace_id())
+    {
+        return Some(enclosing);
+    }
+    current
+}

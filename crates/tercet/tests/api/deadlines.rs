@@ -1,0 +1,140 @@
+//! Deadlines and cancellation, also of nested calls.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use tercet::{CallError, Context, NestedCallError, RejectReason, Remote};
+
+use crate::support::*;
+
+const LONG_TIMEOUT: Duration = Duration::from_secs(600);
+
+test_matrix!(
+    timeout_that_is_set_after_sending_gives_no_deadline,
+    timeout_that_is_fixed_before_the_call_reaches_the_handler,
+    call_that_is_never_polled_runs,
+    dropping_cancels_only_on_request,
+    nested_call_has_the_deadline_of_its_parent,
+    cancellation_reaches_nested_call_and_stops_further_ones,
+    nested_failure_is_a_result_of_the_outer_call,
+);
+
+#[tercet::interface]
+trait Relay {
+    async fn read_deadline(&self, context: Context, target: ServiceRef, timeout: Option<Duration>) -> Option<Duration> {
+        let call = target.with_context(&context).inspect_context();
+        timeout.into_iter().fold(call, tercet::Call::timeout).await.unwrap().1
+    }
+
+    async fn wait_for_cancellation(&self, context: Context, target: ServiceRef) {
+        let nested = target.with_context(&context);
+        nested.wait_for_cancellation().await.unwrap_err();
+        if nested.append(2).await == Err(CallError::NotExecuted(RejectReason::Cancelled)) {
+            target.append(3).await.unwrap();
+        }
+    }
+
+    async fn panic(&self, target: ServiceRef) -> Result<(), NestedCallError> {
+        Ok(target.panic(false).await?)
+    }
+}
+
+impl Relay for () {}
+
+#[track_caller]
+fn assert_near(remaining: Option<Duration>, timeout: Duration) {
+    assert!(remaining.is_some_and(|remaining| (timeout / 2..=timeout).contains(&remaining)), "{remaining:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn handler_never_sees_an_earlier_deadline() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let call_count = if cfg!(debug_assertions) { 8_000 } else { 1_000_000 };
+    let tasks = (0..16).map(|_| {
+        let service = host.service.clone();
+        tokio::spawn(async move {
+            for _ in 0..call_count / 16 {
+                let (_, remaining) = service.inspect_context().timeout(LONG_TIMEOUT).await.unwrap();
+                assert_near(remaining.or(Some(LONG_TIMEOUT)), LONG_TIMEOUT);
+            }
+        })
+    });
+    try_join_all(tasks).await?;
+    Ok(())
+}
+
+async fn timeout_that_is_set_after_sending_gives_no_deadline() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let call = host.service.inspect_context();
+    host.service.append(1).await?;
+    assert_eq!(call.timeout(LONG_TIMEOUT).await?.1, None);
+    Ok(())
+}
+
+async fn timeout_that_is_fixed_before_the_call_reaches_the_handler() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let call = host.service.with_timeout(LONG_TIMEOUT).inspect_context();
+    host.service.append(1).await?;
+    assert_near(call.await?.1, LONG_TIMEOUT);
+    assert_eq!(host.service.with_timeout(Duration::MAX).inspect_context().await?.1, None);
+    assert_eq!(host.service.inspect_context().timeout(Duration::MAX).await?.1, None);
+    Ok(())
+}
+
+async fn call_that_is_never_polled_runs() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let _call = host.service.wait_for_cancellation();
+    host.server.wait_for_log(&[0]).await;
+    Ok(())
+}
+
+async fn dropping_cancels_only_on_request() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let service = host.service.with_timeout(LONG_TIMEOUT);
+    let call = service.wait_for_cancellation().cancel_on_drop();
+    host.server.wait_for_log(&[0]).await;
+    drop(call);
+    assert_eq!(service.read_log().await?, [0, 1]);
+
+    let child = service.create_child().await?;
+    drop(service.wait_for_cancellation());
+    host.server.wait_for_log(&[0, 1, 0]).await;
+    child.append(1).await?;
+    assert_eq!(*host.server.log.lock().unwrap(), [0, 1, 0]);
+    Ok(())
+}
+
+async fn nested_call_has_the_deadline_of_its_parent() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let relay = RelayRef::new(&client, ());
+    for timeout in [None, Some(10 * LONG_TIMEOUT)] {
+        assert_near(relay.with_timeout(LONG_TIMEOUT).read_deadline(host.service.clone(), timeout).await?, LONG_TIMEOUT);
+    }
+    assert_eq!(relay.with_timeout(Duration::MAX).read_deadline(host.service.clone(), None).await?, None);
+    Ok(())
+}
+
+async fn cancellation_reaches_nested_call_and_stops_further_ones() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let call = RelayRef::new(&client, ()).with_timeout(LONG_TIMEOUT).wait_for_cancellation(host.service.clone());
+    host.server.wait_for_log(&[0]).await;
+    call.cancel();
+    host.server.wait_for_log(&[0, 1, 3]).await;
+    Ok(())
+}
+
+async fn nested_failure_is_a_result_of_the_outer_call() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let relay = RelayRef::new(&client, ());
+    let error = relay.panic(host.service.clone()).await?.unwrap_err();
+    assert!(error.may_have_executed() && !error.is_reference_broken(), "{error:?}");
+    assert_contains(&error, "requested panic");
+    assert!(!anyhow::Error::from(error).chain().any(|cause| cause.is::<CallError>()));
+
+    let broken = host.service.take_reference().pipeline();
+    broken.closed().await;
+    let error = relay.panic(broken).await?.unwrap_err();
+    assert!(!error.may_have_executed() && error.is_reference_broken(), "{error:?}");
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! Programming mistakes that are reported where they are made.
+
+use anyhow::Result;
+use tercet::{AdministrationRef, Grant, ReferenceError, Remote};
+
+use crate::support::*;
+
+/// A later version of `Service`, under another name.
+#[tercet::interface]
+trait Journal {
+    async fn append(&self, entry: u64) -> usize;
+    async fn compact(&self);
+}
+
+#[tokio::test]
+async fn connect_checks_the_interface_and_allows_upgrades() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    let uri = publish_server(&host);
+    let expected = ReferenceError::InterfaceMismatch { expected: "Administration".into(), actual: "Service".into() };
+    assert_eq!(client.connect::<AdministrationRef>(&uri).await.unwrap_err(), expected);
+    assert_eq!(client.connect::<JournalRef>(&uri).await?.append(7).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn misspelled_grant_fails_wherever_a_gift_is_made() -> Result<()> {
+    let (giver, host) = start_pair().await;
+    let service = ServiceRef::new(&giver, Server::default());
+    let grant = Grant::new().methods(["$describe", "append", "apend"]);
+    let gift = service.restrict(grant.clone()).restrict(Grant::new());
+    let expected = ReferenceError::UnknownGrantMethod { interface: "Service".into(), method: "apend".into() };
+    assert_contains(expect_not_executed(host.service.store_reference(gift.clone()).detach()), &expected.to_string());
+    assert_eq!(gift.issue_certificate(host.node.id()).await.unwrap_err(), expected);
+    assert_eq!(giver.publish("gift", &gift), Err(expected));
+
+    let untyped = service.as_reference().restrict(grant);
+    assert_eq!(host.service.append_to(untyped.cast(), 1).await?, Ok(1));
+    Ok(())
+}

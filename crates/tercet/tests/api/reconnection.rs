@@ -1,0 +1,93 @@
+//! The state of a reference, and the handle that reconnects.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use tercet::{Config, NodeKey, Reconnecting, ReferenceError, ReferenceState, Remote, SessionError, Uri};
+
+use crate::support::*;
+
+test_matrix!(
+    state_tells_a_failed_handoff_from_a_later_break,
+    handle_follows_a_host_to_a_new_address,
+    handle_reports_the_latest_failure_and_keeps_trying,
+    dropping_the_handle_releases_the_reference,
+);
+
+async fn state_tells_a_failed_handoff_from_a_later_break() -> Result<()> {
+    let (_giver, host) = start_pair().await;
+    let recipient = start_node().await;
+    let (revocable, revoker) = host.service.revocable();
+    let used: ServiceRef = recipient.redeem(revocable.issue_certificate(recipient.id()).await?);
+    let certificate = revocable.issue_certificate(recipient.id()).await?;
+    // The condition takes the node's lock.
+    assert_eq!(
+        used.wait_for_state(|state| (state, used.state()) == (&ReferenceState::Healthy, state.clone())).await,
+        ReferenceState::Healthy
+    );
+    revoker.revoke().await?;
+
+    let unused: ServiceRef = recipient.redeem(certificate);
+    assert_eq!(used.wait_for_state(|_| false).await, ReferenceState::Broken(ReferenceError::Revoked));
+    assert_eq!(unused.wait_for_state(|_| false).await, ReferenceState::Failed(ReferenceError::Revoked));
+    Ok(())
+}
+
+async fn handle_follows_a_host_to_a_new_address() -> Result<()> {
+    let (client, builder) = (start_node().await, create_builder().key(NodeKey::generate()));
+    let old_host = builder.clone().start().await?;
+    let uri = Arc::new(Mutex::new(publish_server(&old_host)));
+    let mut service = follow_uri(&client, uri.clone());
+    let old = service.next_reference().await.unwrap();
+    old.append(1).await?;
+
+    old_host.shutdown().await;
+    old.closed().await;
+    assert!(service.current().is_none());
+    let new_host = builder.start().await?;
+    *uri.lock().unwrap() = publish_server(&new_host);
+    service.ready().await?.append(2).await?;
+    assert_eq!(service.next_reference().await.unwrap().read_log().await?, [2]);
+
+    client.shutdown().await;
+    assert!(service.next_reference().await.is_none());
+    assert_eq!(service.ready().await.unwrap_err(), ReferenceError::Session(SessionError::LocalShutdown));
+    Ok(())
+}
+
+#[tokio::test]
+async fn silent_address_does_not_delay_the_next_attempt() -> Result<()> {
+    let client = start_node_with(Config { handoff_timeout: Duration::from_secs(25), ..create_config() }).await;
+    let (host, silent_socket) = (start_node().await, tokio::net::UdpSocket::bind("127.0.0.1:0").await?);
+    let silent_address = silent_socket.local_addr()?.into();
+    let uri = Arc::new(Mutex::new(publish_server(&host).with_addresses([silent_address])));
+    let service = follow_uri(&client, uri.clone());
+    silent_socket.readable().await?;
+    *uri.lock().unwrap() = publish_server(&host);
+    tokio::time::timeout(Duration::from_secs(20), service.ready()).await??;
+    Ok(())
+}
+
+async fn handle_reports_the_latest_failure_and_keeps_trying() -> Result<()> {
+    let client = start_node_with(Config { handoff_timeout: Duration::from_secs(2), ..create_config() }).await;
+    let host = start_node().await;
+    let uri = publish_server(&host);
+    host.unpublish("object");
+    let mut service = Reconnecting::<ServiceRef>::new(&client, uri);
+    assert_eq!(service.ready().await.unwrap_err(), ReferenceError::NotPublished);
+    publish_server(&host);
+    assert_eq!(service.next_reference().await.unwrap().append(1).await?, 1);
+    Ok(())
+}
+
+async fn dropping_the_handle_releases_the_reference() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    Reconnecting::<ServiceRef>::new(&client, publish_server(&host)).ready().await?;
+    wait_until(|| client.statistics().held_reference_count == 0).await;
+    Ok(())
+}
+
+fn follow_uri(client: &tercet::Node, uri: Arc<Mutex<Uri>>) -> Reconnecting<ServiceRef> {
+    Reconnecting::from_fn(client, move || uri.lock().unwrap().clone())
+}
