@@ -4,7 +4,6 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -37,8 +36,6 @@ pub trait Object: Send + Sync + 'static {
 
 pub(crate) struct HostedObject {
     object: Arc<dyn Object>,
-    /// The moving average of the time that handlers run before their first suspension.
-    pub mean_poll_ns: AtomicU32,
 }
 
 impl HostedObject {
@@ -61,7 +58,6 @@ impl HostedObject {
         }
     }
 
-    #[allow(dead_code)]
     pub(crate) fn interface_name(&self) -> &str {
         InterfaceSummary(self.object.summary()).name()
     }
@@ -93,7 +89,7 @@ pub fn host_object(node: &Node, object: impl Object, summary: impl Into<Cow<'sta
         serves_during_drain: summary == AdministrationRef::__SUMMARY,
         interface: InterfaceSummary(&summary).abbreviate().map_or(summary, Cow::Owned),
     };
-    let hosted = Arc::new(HostedObject { object: Arc::new(object), mean_poll_ns: AtomicU32::new(0) });
+    let hosted = Arc::new(HostedObject { object: Arc::new(object) });
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object_with(options);
         state.objects.insert(key, hosted);

@@ -51,6 +51,9 @@ impl<R: Remote> Reconnecting<R> {
             tokio::select! {
                 biased;
                 () = sender.closed() => {}
+                () = connector.node.shared().stopped.cancelled() => {
+                    *connector.last_error.lock() = ReferenceError::Session(SessionError::LocalShutdown);
+                }
                 () = connector.maintain_reference(&sender) => {}
             }
         });
@@ -100,20 +103,12 @@ struct Connector {
 }
 
 impl Connector {
-    /// Returns when the node shuts down.
+    /// Never returns.
     async fn maintain_reference<R: Remote>(&self, sender: &watch::Sender<Option<R>>) {
-        let mut current = None::<R>;
         let mut backoff = Backoff::new();
+        let mut reference: R = self.connect(&mut backoff).await;
+        sender.send_replace(Some(reference.clone()));
         loop {
-            tokio::select! {
-                biased;
-                () = wait_until_healthy(current.as_ref()) => {}
-                replacement = self.connect(&mut backoff) => {
-                    current = replacement;
-                    sender.send_replace(current.clone());
-                }
-            }
-            let Some(reference) = &current else { return };
             let error = match reference.wait_for_state(|state| !is_healthy(state)).await {
                 ReferenceState::Broken(error) => error,
                 ReferenceState::Draining => ReferenceError::Session(SessionError::Draining),
@@ -121,12 +116,20 @@ impl Connector {
             };
             *self.last_error.lock() = error;
             backoff.reset_if_idle();
+            tokio::select! {
+                biased;
+                () = wait_until_healthy(Some(&reference)) => {}
+                replacement = self.connect(&mut backoff) => {
+                    reference = replacement;
+                    sender.send_replace(Some(reference.clone()));
+                }
+            }
         }
     }
 
     /// A silent address must not delay the attempt that finds the new one, and a slow host must have all of
     /// `handoff_timeout`. So the oldest attempt runs to its end, and each further one replaces the one before it.
-    async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> Option<R> {
+    async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> R {
         let (mut oldest, mut newest) = (None, None);
         loop {
             let result = tokio::select! {
@@ -141,11 +144,7 @@ impl Connector {
             };
             backoff.record_answer();
             match result {
-                Ok(reference) => return Some(reference),
-                Err(ReferenceError::Session(SessionError::LocalShutdown)) => {
-                    *self.last_error.lock() = ReferenceError::Session(SessionError::LocalShutdown);
-                    return None;
-                }
+                Ok(reference) => return reference,
                 Err(error) => {
                     tercet_proto::log_limited!(INFO, node = self.node.name(), %error, "cannot reconnect");
                     *self.last_error.lock() = error;

@@ -22,14 +22,15 @@ thread_local! {
 
 pub(crate) struct IncomingTables {
     references: Vec<Reference>,
-    streams: Vec<Option<ByteStream>>,
+    /// Kept open until decoding ends, since an `untagged` enum can decode a stream, drop it and decode it again.
+    streams: Vec<ByteStream>,
 }
 
 impl IncomingTables {
     pub(super) fn new(node: &Node, references: &[ReferenceId], streams: &[StreamId]) -> Box<Self> {
         Box::new(Self {
             references: references.iter().map(|&id| Reference::new(node, id)).collect(),
-            streams: streams.iter().map(|&id| Some(ByteStream::new_incoming(node, id))).collect(),
+            streams: streams.iter().map(|&id| ByteStream::new_incoming(node, id)).collect(),
         })
     }
 }
@@ -46,15 +47,6 @@ pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, Option<Box<Attach
 pub(super) fn provide<T>(tables: Option<Box<IncomingTables>>, deserialize: impl FnOnce() -> T) -> T {
     let _scope = tables.map(|tables| Scope::enter(&INCOMING, tables));
     deserialize()
-}
-
-/// Substitutes empty streams for those that decoding has taken, so that the payload can be decoded again for diagnosis.
-pub(super) fn replace_taken_streams() {
-    INCOMING.with_borrow_mut(|tables| {
-        for stream in tables.iter_mut().flat_map(|tables| &mut tables.streams) {
-            stream.get_or_insert_with(|| Vec::new().into());
-        }
-    });
 }
 
 /// Restores a thread-local value on drop, also when a user's serde implementation panics.
@@ -96,9 +88,9 @@ impl<'de> de::Visitor<'de> for AttachmentVisitor {
 pub(crate) fn resolve_attachment<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
     let attachment = u64::deserialize(deserializer)?;
     let (extension_type, index) = ((attachment >> 32) as u8, attachment as u32 as usize);
-    let value = INCOMING.with_borrow_mut(|tables| match extension_type {
+    let value = INCOMING.with_borrow(|tables| match extension_type {
         REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),
-        STREAM_TYPE => tables.as_mut()?.streams.get_mut(index)?.take().map(Value::Stream),
+        STREAM_TYPE => tables.as_ref()?.streams.get(index)?.share_incoming().map(Value::Stream),
         _ => None,
     });
     value.ok_or_else(|| {

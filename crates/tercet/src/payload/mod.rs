@@ -17,7 +17,7 @@ use self::attachment::IncomingTables;
 pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{Bytes, Node, Reference};
+use crate::{Node, Reference};
 
 /// The start of every `Result::Err`: a map of one entry, and its key.
 const ERR_PREFIX: &[u8] = b"\x81\xa3Err";
@@ -99,15 +99,15 @@ impl Attachments {
 /// A received message. Dropping it releases its references and streams, which must happen without the node's lock.
 #[derive(Default)]
 pub(crate) struct Received {
-    payload: Bytes,
+    payload: Vec<u8>,
     tables: Option<Box<IncomingTables>>,
 }
 
 impl Received {
     #[inline]
-    pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams, .. }: IncomingMessage) -> Self {
+    pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams }: IncomingMessage) -> Self {
         let has_tables = !references.is_empty() || !streams.is_empty();
-        Self { payload: payload.into(), tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
+        Self { payload, tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
     }
 
     pub(crate) fn is_err(&self) -> bool {

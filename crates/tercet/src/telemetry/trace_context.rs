@@ -4,6 +4,9 @@ use std::fmt;
 use std::num::NonZero;
 use std::str::FromStr;
 
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
+
 use super::trace::{CURRENT, Trace};
 
 const SAMPLED_FLAG: u8 = 1;
@@ -41,9 +44,9 @@ pub struct TraceContext {
 pub struct ParseTraceContextError(String);
 
 impl TraceContext {
-    /// Starts a sampled trace with random IDs.
+    /// Starts a sampled trace with IDs from the operating system, which differ also between forked processes.
     pub fn generate() -> Self {
-        Self { trace_id: rand::random(), span_id: rand::random(), flags: SAMPLED_FLAG }
+        Self { trace_id: OsRng.unwrap_err().random(), span_id: OsRng.unwrap_err().random(), flags: SAMPLED_FLAG }
     }
 
     /// Returns the context of the enclosing handler or [`scope`](Self::scope).
@@ -72,7 +75,7 @@ impl TraceContext {
     }
 
     pub(super) fn generate_child(self) -> Self {
-        Self { span_id: rand::random(), ..self }
+        Self { span_id: OsRng.unwrap_err().random(), ..self }
     }
 
     #[cfg(feature = "opentelemetry")]
