@@ -1,5 +1,6 @@
 //! The frames that control streams and large payloads. They travel on the message channel.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::transport::ChannelId;
@@ -51,6 +52,10 @@ pub(crate) enum StreamFrame {
         is_upload: bool,
         timeout: Duration,
     },
+}
+
+impl StreamFrame {
+    pub const TAGS: RangeInclusive<u8> = 32..=40;
 }
 
 wire_enum!(StreamFrame {
