@@ -1,24 +1,32 @@
-//! Seeded simulator of the Tercet state machines.
+//! Seeded simulators of Tercet.
 //!
-//! A seed determines a few nodes with their settings, a random program for each, a network and a sequence of
-//! faults. The nodes are production [`Endpoint`](tercet_proto::Endpoint)s; only clocks and sockets are simulated.
+//! [`run_seed`] runs a few production [`Endpoint`](tercet_proto::Endpoint)s with random settings, programs and faults.
+//! [`run_cluster`] runs hundreds of complete nodes with default settings, through the public API. Only clocks and
+//! sockets are simulated. [`supervise_processes`] runs the cluster's workload and checks on real processes.
 //! `docs/testing.md` lists the faults and the checks.
 
 mod application;
+mod cluster;
+mod content;
 mod fault;
 mod ledger;
 mod network;
 mod process;
+mod processes;
 mod random;
 mod scenario;
 mod simulation;
 mod timeline;
+mod workload;
 
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
+pub use crate::cluster::simulate_plan;
+pub use crate::processes::{run_process, supervise_processes};
 use crate::simulation::Simulation;
+pub use crate::workload::{Plan, Recording, Scale, Scenario};
 
 /// How often each outcome and fault occurred, by name.
 pub type Coverage = BTreeMap<String, u64>;
@@ -45,8 +53,20 @@ pub fn trace_seed(seed: u64) -> (String, Result<(), String>) {
     (simulation.world.timeline.trace.unwrap_or_default(), result)
 }
 
+/// Simulates a cluster. The error describes the violated checks.
+pub fn run_cluster(plan: Plan) -> Result<Coverage, String> {
+    let plan = Arc::new(plan);
+    let (coverage, result) = simulate_plan(&plan).check(&plan);
+    result.map(|()| coverage)
+}
+
 /// Runs `seeds` on `thread_count` threads, and stops early after `max_failures` failures.
-pub fn run_seeds(seeds: std::ops::Range<u64>, thread_count: usize, max_failures: usize) -> BatchReport {
+pub fn run_seeds(
+    seeds: std::ops::Range<u64>,
+    thread_count: usize,
+    max_failures: usize,
+    run_seed: impl Fn(u64) -> Result<Coverage, String> + Sync,
+) -> BatchReport {
     const UNPOISONED: &str = "no panic occurs while the lock is held";
     let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().expect(UNPOISONED).next();

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use tercet_proto::{Config, NodeId, NodeKey, Paths};
 
+use crate::content::KIB;
 use crate::random::Random;
-
-pub const KIB: usize = 1024;
 
 /// The faults of a run, which determine the outcomes that it may have.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,15 +54,8 @@ pub struct Scenario {
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         use Profile::*;
-        let profile = random.choose_item([
-            FaultFree,
-            MaskedFaults,
-            SingleFault,
-            AllFaults,
-            AllFaults,
-            AllFaults,
-            TinyLimits,
-        ]);
+        let profile =
+            random.choose_item([FaultFree, MaskedFaults, SingleFault, AllFaults, AllFaults, AllFaults, TinyLimits]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
             config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));

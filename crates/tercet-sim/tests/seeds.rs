@@ -4,7 +4,7 @@ const SEED_COUNT: u64 = 400;
 
 #[test]
 fn seeded_batch_passes_and_reaches_rare_outcomes() {
-    let report = tercet_sim::run_seeds(0..SEED_COUNT, 2, 1);
+    let report = tercet_sim::run_seeds(0..SEED_COUNT, 2, 1, tercet_sim::run_seed);
     assert!(report.failures.is_empty(), "reproduce with `tercet-sim trace SEED`: {:#?}", report.failures);
     for expected in [
         "call: Ok",

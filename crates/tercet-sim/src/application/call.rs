@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tercet_check::{Event, Outcome, ReferenceId};
+use tercet_check::{Event, ReferenceId};
 use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, RejectReason};
 
-use super::message::{Role, compute_digest, create_message, find_description, record_large_payload};
+use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::Origin;
 use super::{Application, Task};
+use crate::content::{compute_digest, convert_outcome};
 use crate::ledger::{Detail, Operation, to_gift_id};
 use crate::simulation::World;
 
@@ -137,11 +138,7 @@ impl Application {
     }
 
     fn record_end(&self, world: &mut World, call: tercet_check::CallId, result: Result<&IncomingMessage, &CallError>) {
-        let outcome = match result {
-            Ok(message) => Outcome::Result(compute_digest(&message.payload)),
-            Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
-            Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
-        };
+        let outcome = convert_outcome(result.map(|message| compute_digest(&message.payload)));
         world.record_event(self.node, Event::End { call, outcome });
         self.record_outcome(world, Operation::Call(call), result.map(|_| ()));
     }

@@ -4,9 +4,10 @@ use tercet_check::{CallId, Event};
 use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
 
 use super::gift::set_recipient;
-use super::message::{Role, compute_digest, create_message, find_description, record_large_payload};
+use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::bind_uri_reference;
 use super::{Application, Task};
+use crate::content::compute_digest;
 use crate::ledger::Operation;
 use crate::simulation::World;
 

@@ -1,28 +1,17 @@
 //! Building and receiving the arguments and results of calls.
 
-use std::hash::BuildHasher;
-use std::sync::LazyLock;
-
 use bytes::Bytes;
-use tercet_check::{CallId, Digest, Event, ReferenceId};
+use tercet_check::{CallId, Event, ReferenceId};
 use tercet_proto::{IncomingMessage, OutgoingMessage, RequestId};
 
 use super::Application;
 use super::stream::Direction;
+use crate::content::{KIB, MAX_INLINE_BYTES, slice_content};
 use crate::ledger::{Detail, MessageDescription};
 use crate::random::Random;
-use crate::scenario::KIB;
 use crate::simulation::World;
 
 const MAX_ATTACHMENTS: usize = 4;
-/// The transfer of a larger argument or result postpones its call's timeout, as that of a stream does.
-const MAX_INLINE_BYTES: usize = 66 * KIB;
-
-/// The bytes from which payloads and streams are cut.
-static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let mut random = Random::new(0);
-    std::iter::repeat_with(|| random.draw_bytes()).flatten().take(1024 * KIB).collect()
-});
 
 #[derive(Clone, Copy)]
 pub enum Role {
@@ -47,7 +36,7 @@ impl Application {
         }
         while message.streams.len() < MAX_ATTACHMENTS && world.random.draw_bool(world.scenario.program.stream) {
             let max_length = world.random.choose_item([0, 100, 8 * KIB, 8 * KIB, 100 * KIB, 700 * KIB]);
-            let content = Bytes::from_static(draw_content(&mut world.random, max_length));
+            let content = draw_content(&mut world.random, max_length);
             let description = &mut world.ledger.messages[message_index];
             description.streams.push(content.clone());
             let (id, call) = (self.endpoint.create_stream(), description.call);
@@ -88,7 +77,8 @@ pub fn create_message(
         true => world.random.choose_item([3 * KIB, 3 * KIB, 20 * KIB, 70 * KIB, 160 * KIB]),
         false => world.random.choose_item([0, 40, 40, 600]),
     };
-    let payload = [&world.ledger.messages.len().to_le_bytes(), draw_content(&mut world.random, max_length)].concat();
+    let payload =
+        [&world.ledger.messages.len().to_le_bytes()[..], &draw_content(&mut world.random, max_length)].concat();
     world.ledger.messages.push(MessageDescription { call, references: vec![], streams: vec![], pipelined_reference });
     OutgoingMessage { payload, ..OutgoingMessage::default() }
 }
@@ -106,15 +96,11 @@ pub fn find_description(world: &World, payload: &[u8]) -> MessageDescription {
     world.ledger.messages[parse_message_index(payload)].clone()
 }
 
-pub fn compute_digest(payload: &[u8]) -> Digest {
-    rustc_hash::FxBuildHasher.hash_one(payload) as Digest
-}
-
 fn parse_message_index(payload: &[u8]) -> usize {
     usize::from_le_bytes(*payload.first_chunk().expect("a payload starts with its message index"))
 }
 
-fn draw_content(random: &mut Random, max_length: usize) -> &'static [u8] {
+fn draw_content(random: &mut Random, max_length: usize) -> Bytes {
     let length = random.draw_integer(max_length / 2..=max_length);
-    &CONTENT[random.draw_integer(0..=CONTENT.len() - length)..][..length]
+    slice_content(random.draw_integer(0..=1024 * KIB - length), length)
 }

@@ -8,8 +8,8 @@ use tercet_check::CallId;
 use tercet_proto::{Endpoint, RequestId, StreamError, StreamId};
 
 use super::{Application, Task};
+use crate::content::KIB;
 use crate::ledger::Operation;
-use crate::scenario::KIB;
 use crate::simulation::World;
 
 #[derive(Clone, Copy)]

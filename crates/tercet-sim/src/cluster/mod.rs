@@ -1,0 +1,50 @@
+//! Runs a workload on complete nodes, with their drivers, on one thread with paused time and simulated sockets.
+
+mod mailbox;
+mod network;
+mod process;
+mod tcp;
+mod udp;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tercet::Node;
+use tercet_check::NodeName;
+use tokio::time::{Instant, sleep_until};
+
+use self::network::Network;
+use self::process::Process;
+use crate::workload::{Action, Environment, Plan, Recording, run_node};
+
+pub fn simulate_plan(plan: &Arc<Plan>) -> Recording {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime without I/O needs no resources").block_on(run_actions(plan))
+}
+
+async fn run_actions(plan: &Arc<Plan>) -> Recording {
+    let (network, origin) = (Arc::new(Mutex::new(Network::new(plan))), Instant::now());
+    let mut processes: Vec<Option<Arc<Process>>> = vec![None; plan.nodes.len()];
+    let mut recording = Recording::default();
+    for (time, node, action) in plan.list_actions() {
+        sleep_until(origin + time).await;
+        match action {
+            Action::Start { incarnation } => {
+                let name = NodeName { identity: node as u32, incarnation };
+                let process = Arc::new(Process::new(name, plan.nodes[node], network.clone(), origin));
+                let builder = Node::builder().platform(process.clone());
+                process.spawn_task(Box::pin(run_node(plan.clone(), name, builder, process.clone())));
+                processes[node] = Some(process);
+            }
+            Action::Kill => {
+                let (history, observations) = processes[node].take().expect("a plan kills only running nodes").kill();
+                recording.histories.push(history);
+                recording.observations.extend(observations);
+            }
+            Action::Pause(duration) => processes[node].iter().for_each(|process| process.pause(duration)),
+            Action::Isolate(duration) => network.lock().isolate_machine(node, duration),
+            Action::Resume => {}
+        }
+    }
+    recording
+}

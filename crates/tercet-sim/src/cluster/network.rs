@@ -1,0 +1,106 @@
+//! The machines of a simulated cluster, and their ports.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tercet_proto::DatagramError;
+use tokio::time::Instant;
+
+use super::mailbox::Mailbox;
+use super::tcp::TcpSocket;
+use crate::random::Random;
+use crate::workload::{Firewall, LinkSettings, Plan, find_node, to_address};
+
+/// About the capacity of a receive buffer of 4 MiB.
+const MAX_QUEUED_DATAGRAMS: usize = 2048;
+
+/// The kernel's queues for the sockets of one process.
+#[derive(Default)]
+pub struct Port {
+    /// One queue for each partition.
+    pub datagrams: Vec<Mailbox<(SocketAddr, Vec<u8>)>>,
+    pub errors: Vec<Mailbox<(SocketAddr, DatagramError)>>,
+    pub connections: Mailbox<(TcpSocket, SocketAddr)>,
+}
+
+struct Machine {
+    link: LinkSettings,
+    isolated_until: Instant,
+    port: Weak<Mutex<Port>>,
+}
+
+pub struct Network {
+    machines: Vec<Machine>,
+    pub random: Random,
+}
+
+impl Network {
+    pub fn new(plan: &Plan) -> Self {
+        let create_machine = |link| Machine { link, isolated_until: Instant::now(), port: Weak::new() };
+        Self {
+            machines: plan.nodes.iter().map(|node| create_machine(node.link)).collect(),
+            random: Random::new(!plan.seed),
+        }
+    }
+
+    /// The port is open until the result is dropped.
+    pub fn open_port(&mut self, node: usize, socket_count: usize) -> Arc<Mutex<Port>> {
+        let mut port = Port::default();
+        port.datagrams.resize_with(socket_count, Mailbox::default);
+        port.errors.resize_with(socket_count, Mailbox::default);
+        let port = Arc::new(Mutex::new(port));
+        self.machines[node].port = Arc::downgrade(&port);
+        port
+    }
+
+    pub fn find_port(&self, node: usize) -> Option<Arc<Mutex<Port>>> {
+        self.machines[node].port.upgrade()
+    }
+
+    pub fn isolate_machine(&mut self, node: usize, duration: Duration) {
+        self.machines[node].isolated_until = Instant::now() + duration;
+    }
+
+    /// An isolation delays a TCP segment, since the kernel retransmits it.
+    pub fn compute_arrival_time(&self, nodes: [usize; 2]) -> Instant {
+        let [first, second] = nodes.map(|node| &self.machines[node]);
+        Instant::now().max(first.isolated_until).max(second.isolated_until)
+            + first.link.latency.max(second.link.latency)
+    }
+
+    /// Returns the ICMP error that the datagram causes, with its arrival time.
+    pub fn send_datagram(
+        &mut self,
+        sender: usize,
+        destination: SocketAddr,
+        bytes: &[u8],
+    ) -> Option<(Instant, DatagramError)> {
+        let (nodes, now) = ([sender, find_node(destination)], Instant::now());
+        let mut arrival_time = self.compute_arrival_time(nodes);
+        let error_time = arrival_time + (arrival_time - now);
+        for Machine { link, isolated_until, .. } in nodes.map(|node| &self.machines[node]) {
+            if now < *isolated_until || link.firewall == Firewall::DropsUdp || self.random.draw_bool(link.loss) {
+                return None;
+            }
+            if link.firewall == Firewall::RejectsUdp {
+                return Some((error_time, DatagramError::PortClosed));
+            }
+            if bytes.len() > link.max_datagram_bytes {
+                let error = DatagramError::TooBig { max_bytes: link.max_datagram_bytes };
+                return link.reports_mtu.then_some((error_time, error));
+            }
+            if self.random.draw_bool(link.loss) {
+                arrival_time += 3 * link.latency;
+            }
+        }
+        let Some(port) = self.find_port(nodes[1]) else { return Some((error_time, DatagramError::PortClosed)) };
+        let queues = &mut port.lock().datagrams;
+        let index = sender % queues.len();
+        if queues[index].len() < MAX_QUEUED_DATAGRAMS {
+            queues[index].insert(arrival_time, (to_address(sender), bytes.to_vec()));
+        }
+        None
+    }
+}

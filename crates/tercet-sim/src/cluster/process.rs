@@ -1,0 +1,132 @@
+//! A simulated process: a set of tasks that can be paused or killed, and the record of what they did.
+
+use std::future::poll_fn;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+use std::{fmt, io};
+
+use parking_lot::Mutex;
+use tercet::Config;
+use tercet::platform::{BoxFuture, Platform, Sockets, StreamSocket};
+use tercet_check::{Event, History, NodeName};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use super::network::Network;
+use super::tcp::{TcpListener, TcpSocket};
+use super::udp::UdpSocket;
+use crate::workload::{Environment, NodePlan, Observation, find_node};
+
+pub struct Process {
+    node: usize,
+    settings: NodePlan,
+    network: Arc<Mutex<Network>>,
+    origin: Instant,
+    paused_until: Arc<Mutex<Instant>>,
+    killed: CancellationToken,
+    history: Mutex<History>,
+    observations: Mutex<Vec<Observation>>,
+}
+
+impl Process {
+    pub fn new(name: NodeName, settings: NodePlan, network: Arc<Mutex<Network>>, origin: Instant) -> Self {
+        Self {
+            node: name.identity as usize,
+            settings,
+            network,
+            origin,
+            paused_until: Arc::new(Mutex::new(origin)),
+            killed: CancellationToken::new(),
+            history: Mutex::new(History::new(name)),
+            observations: Mutex::default(),
+        }
+    }
+
+    pub fn pause(&self, duration: Duration) {
+        *self.paused_until.lock() = Instant::now() + duration;
+    }
+
+    /// Drops every task, and returns what the process recorded before that.
+    pub fn kill(&self) -> (History, Vec<Observation>) {
+        self.killed.cancel();
+        (self.history.lock().clone(), std::mem::take(&mut self.observations.lock()))
+    }
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "n{}", self.node)
+    }
+}
+
+impl Platform for Process {
+    fn bind(&self, address: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
+        let port = self.network.lock().open_port(self.node, self.settings.partition_count);
+        let create_socket = |partition| {
+            Box::new(UdpSocket { network: self.network.clone(), port: port.clone(), node: self.node, partition }) as _
+        };
+        let datagram_sockets = (0..self.settings.partition_count).map(create_socket).collect();
+        Ok(Sockets { datagram_sockets, listener: Some(Box::new(TcpListener(port))), local_address: address })
+    }
+
+    fn dial(&self, address: SocketAddr, _: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>> {
+        Box::pin(TcpSocket::connect(self.network.clone(), [self.node, find_node(address)]))
+    }
+
+    fn resolve(&self, _: &str) -> BoxFuture<io::Result<Vec<IpAddr>>> {
+        Box::pin(std::future::ready(Err(io::ErrorKind::NotFound.into())))
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        self.network.lock().random.draw_bytes()
+    }
+
+    fn descriptor_limit(&self) -> usize {
+        self.settings.descriptor_limit
+    }
+
+    fn wrap_task(&self, mut task: BoxFuture<()>) -> BoxFuture<()> {
+        let (paused_until, killed) = (self.paused_until.clone(), self.killed.clone());
+        Box::pin(async move {
+            let (mut killed, mut pause) = (pin!(killed.cancelled()), pin!(sleep_until(Instant::now())));
+            let poll_task = |context: &mut Context<'_>| {
+                if killed.as_mut().poll(context).is_ready() {
+                    return Poll::Ready(());
+                }
+                let pause_end = *paused_until.lock();
+                if pause_end > Instant::now() {
+                    pause.as_mut().reset(pause_end);
+                    ready!(pause.as_mut().poll(context));
+                }
+                task.as_mut().poll(context)
+            };
+            poll_fn(poll_task).await
+        })
+    }
+}
+
+impl Environment for Process {
+    fn elapsed(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<()>) {
+        tokio::spawn(self.wrap_task(task));
+    }
+
+    /// All nodes share the thread, so the time passes for all of them.
+    fn occupy_cpu(&self, duration: Duration) {
+        _ = pin!(tokio::time::advance(duration)).poll(&mut Context::from_waker(Waker::noop()));
+    }
+
+    fn record_event(&self, event: Event) {
+        self.history.lock().push(self.elapsed().as_micros() as u64, event);
+    }
+
+    fn record_observation(&self, observation: Observation) {
+        self.observations.lock().push(observation);
+    }
+}

@@ -1,0 +1,216 @@
+//! Checks the record of a run: safety, isolation, and behavior in overload.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tercet_check::{Event, History, Options, ReferenceId, Verdict};
+
+use super::plan::{LOAD_START, Plan, Role, Scenario};
+use super::program::CLIENT_TIMEOUT;
+use super::service::COMPUTE_DURATION;
+use crate::Coverage;
+
+/// The time after a fault in which operations of its node may still fail.
+const RECOVERY_DURATION: Duration = Duration::from_secs(5);
+const MAX_LIGHT_CLIENT_P99: Duration = Duration::from_millis(50);
+const MAX_LISTED_FAILURES: usize = 8;
+
+/// What a process records besides its history.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Observation {
+    Operation(Operation),
+    Violation(String),
+    Counter(String, u64),
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operation {
+    pub kind: OperationKind,
+    pub reference: ReferenceId,
+    pub dependencies: Dependencies,
+    pub period: Range<Duration>,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OperationKind {
+    Connect,
+    Call,
+    /// A stream, or a call with a large payload.
+    Transfer,
+    Handoff,
+    Revocation,
+}
+
+/// An operation must succeed if `nodes` are well-behaved, and have no fault between `since` and its end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dependencies {
+    pub nodes: Vec<usize>,
+    pub since: Duration,
+    pub is_revocable: bool,
+}
+
+impl Operation {
+    fn duration(&self) -> Duration {
+        self.period.end.saturating_sub(self.period.start)
+    }
+
+    fn has_role(&self, plan: &Plan, roles: &[Role]) -> bool {
+        self.dependencies.nodes.iter().any(|&node| roles.contains(&plan.nodes[node].role))
+    }
+
+    fn is_affected(&self, plan: &Plan) -> bool {
+        let Dependencies { nodes, since, .. } = &self.dependencies;
+        let mut faults = plan.faults.iter().filter(|fault| nodes.contains(&fault.node));
+        faults.any(|fault| fault.period.start <= self.period.end && *since <= fault.period.end + RECOVERY_DURATION)
+            || self.has_role(plan, &[Role::HungWorker, Role::GreedyWorker, Role::HeavyClient])
+    }
+
+    fn has_failed(&self) -> bool {
+        let is_revocation = |error: &str| self.dependencies.is_revocable && error.to_lowercase().contains("revoked");
+        self.error.as_deref().is_some_and(|error| !is_revocation(error))
+    }
+}
+
+/// Everything that the processes of one run recorded.
+#[derive(Debug, Default, PartialEq)]
+pub struct Recording {
+    pub(crate) histories: Vec<History>,
+    pub(crate) observations: Vec<Observation>,
+}
+
+impl Recording {
+    /// Returns what was checked, and a description of the failures, if there are any.
+    pub fn check(&self, plan: &Plan) -> (Coverage, Result<(), String>) {
+        let mut review = Review { plan, coverage: Coverage::new(), failures: Vec::new() };
+        review.check_histories(&self.histories);
+        let mut operations = Vec::new();
+        for observation in &self.observations {
+            match observation {
+                Observation::Operation(operation) => operations.push(operation),
+                Observation::Violation(message) => review.failures.push(message.clone()),
+                Observation::Counter(name, count) => review.add_count(name.clone(), *count),
+            }
+        }
+        operations.sort_by_key(|operation| operation.period.start);
+        plan.faults.iter().for_each(|fault| review.add_count(format!("fault: {:?}", fault.kind), 1));
+        if plan.scenario == Scenario::Overload {
+            review.check_overload(&operations);
+        }
+        operations.iter().for_each(|operation| review.check_isolation(operation));
+        let Review { coverage, mut failures, .. } = review;
+        if let Some(omitted_count @ 1..) = failures.len().checked_sub(MAX_LISTED_FAILURES) {
+            failures.splice(MAX_LISTED_FAILURES.., [format!("and {omitted_count} more")]);
+        }
+        (coverage, if failures.is_empty() { Ok(()) } else { Err(failures.join("\n    ")) })
+    }
+
+    /// Returns a line for each node, fault, event and operation, in order of time.
+    pub fn format_trace(&self, plan: &Plan) -> String {
+        let mut lines: Vec<_> = plan
+            .nodes
+            .iter()
+            .enumerate()
+            .map(|(node, settings)| (Duration::ZERO, format!("n{node} {settings:?}")))
+            .collect();
+        lines.extend(plan.faults.iter().map(|fault| (fault.period.start, format!("n{} {fault:?}", fault.node))));
+        for History { node, records, .. } in &self.histories {
+            lines.extend(
+                records
+                    .iter()
+                    .map(|record| (Duration::from_micros(record.time_us), format!("{node} {:?}", record.event))),
+            );
+        }
+        for observation in &self.observations {
+            if let Observation::Operation(operation) = observation {
+                lines.push((operation.period.end, format!("{operation:?}")));
+            }
+        }
+        lines.sort_by_key(|(time, _)| *time);
+        lines.iter().map(|(time, text)| format!("{:>11.6} {text}\n", time.as_secs_f64())).collect()
+    }
+}
+
+struct Review<'a> {
+    plan: &'a Plan,
+    coverage: Coverage,
+    failures: Vec<String>,
+}
+
+impl Review<'_> {
+    fn add_count(&mut self, name: String, count: u64) {
+        *self.coverage.entry(name).or_default() += count;
+    }
+
+    fn check_histories(&mut self, histories: &[History]) {
+        let mut histories = histories.to_vec();
+        histories.iter_mut().for_each(|history| self.insert_pauses(history));
+        let options = Options { shared_clock: true, slack: Duration::from_secs(1), ..Options::default() };
+        let report = tercet_check::check_histories(&histories, &options);
+        self.failures.extend(report.violations.iter().map(|violation| format!("history violation {violation}")));
+        let has_exited = |history: &&History| history.records.iter().any(|record| record.event == Event::Exit);
+        if report.verdict == Verdict::Inconclusive
+            || histories.iter().filter(has_exited).count() != self.plan.nodes.len()
+        {
+            self.failures.push("a history is incomplete".to_owned());
+        }
+        let counts = report.counts;
+        for (name, count) in [
+            ("calls", counts.calls),
+            ("calls expired", counts.expired_calls),
+            ("calls not executed", counts.not_executed_calls),
+            ("calls unknown", counts.unknown_calls),
+            ("gifts", counts.gifts),
+            ("gifts failed", counts.failed_gifts),
+            ("order races", counts.order_races),
+            ("revocations", counts.revocations),
+        ] {
+            self.add_count(name.to_owned(), count);
+        }
+    }
+
+    fn insert_pauses(&self, history: &mut History) {
+        let faults = self.plan.faults.iter().filter(|fault| fault.node == history.node.identity as usize);
+        for period in faults.filter(|fault| fault.kind == super::plan::FaultKind::Pause).map(|fault| &fault.period) {
+            let [time_us, duration_us] = [period.end, period.end - period.start].map(|time| time.as_micros() as u64);
+            let index = history.records.partition_point(|record| record.time_us < time_us);
+            if index < history.records.len() {
+                history.records.insert(index, tercet_check::Record { time_us, event: Event::Pause { duration_us } });
+            }
+        }
+    }
+
+    /// Whatever other nodes do, an operation among healthy ones succeeds, and soon unless it is slow by itself.
+    fn check_isolation(&mut self, operation: &Operation) {
+        let is_affected = operation.is_affected(self.plan);
+        self.add_count(format!("{:?}: {}", operation.kind, if is_affected { "affected" } else { "must succeed" }), 1);
+        // Loss and firewalls cost retransmissions and fallbacks.
+        let bound = Duration::from_secs(if self.plan.scenario == Scenario::Faults { 5 } else { 2 });
+        let is_late = operation.duration() > bound && !operation.has_role(self.plan, &[Role::SlowWorker]);
+        if !is_affected && (operation.has_failed() || is_late) {
+            self.failures.push(format!("isolation: {operation:?}"));
+        }
+    }
+
+    fn check_overload(&mut self, operations: &[&Operation]) {
+        let Plan { load_end, overload_factor, .. } = *self.plan;
+        let period = LOAD_START + 2 * CLIENT_TIMEOUT..load_end;
+        let results =
+            operations.iter().filter(|operation| operation.error.is_none() && period.contains(&operation.period.end));
+        let goodput =
+            (COMPUTE_DURATION * results.count() as u32).div_duration_f64(period.end.saturating_sub(period.start));
+        let expected = if overload_factor <= 2 { 0.85 } else { 0.7 };
+        if goodput < expected {
+            self.failures.push(format!(
+                "collapse: goodput is {goodput:.2} of capacity at {overload_factor}x; expected {expected}"
+            ));
+        }
+        let light_calls = operations.iter().filter(|operation| operation.has_role(self.plan, &[Role::LightClient]));
+        let mut durations: Vec<_> = light_calls.map(|operation| operation.duration()).collect();
+        durations.sort();
+        if let Some(p99) = durations.get(durations.len() * 99 / 100).filter(|&&p99| p99 > MAX_LIGHT_CLIENT_P99) {
+            self.failures.push(format!("collapse: the light client's p99 is {p99:?} at {overload_factor}x"));
+        }
+    }
+}
