@@ -38,8 +38,9 @@ impl Process {
         let settings = &world.scenario.nodes[node];
         let origin = Time::ZERO + Duration::from_secs(world.random.choose_item([0, 1_000, 1_000_000]));
         let clock = Clock { start_time: world.timeline.now, origin, percent: settings.clock_percent };
-        world.network.interfaces[node].is_listening = settings.is_dialable;
-        world.network.interfaces[node].datagrams.clear();
+        let interface = &mut world.network.interfaces[node];
+        (interface.is_running, interface.is_listening) = (true, settings.is_dialable);
+        interface.datagrams.clear();
         let (key, config, seed) = (settings.key.clone(), settings.config.clone(), world.random.draw_bytes());
         let endpoint = Endpoint::new(key, world.list_addresses(node), config, seed, origin);
         Self {
@@ -64,7 +65,7 @@ impl Process {
         world.ledger.terminated_nodes.push(self.node);
         world.ledger.refusal_count += self.application.endpoint.statistics().counters.calls_refused;
         let interface = &mut world.network.interfaces[self.node];
-        interface.is_listening = false;
+        (interface.is_running, interface.is_listening) = (false, false);
         let backlog = std::mem::take(&mut interface.backlog);
         for socket in self.connections.values().map(|connection| connection.socket).chain(backlog) {
             if is_power_loss {
@@ -121,6 +122,10 @@ impl Process {
             world.timeline.write_trace(self.node, format_args!("  udp: {length} bytes from {source}"));
             self.endpoint().handle_datagram(source, &mut datagram.bytes);
         }
+        for (destination, error) in std::mem::take(&mut world.network.interfaces[self.node].errors) {
+            world.timeline.write_trace(self.node, format_args!("  udp: {error:?} for {destination}"));
+            self.endpoint().handle_datagram_error(destination, error);
+        }
         self.accept_connections(world);
         self.read_connections(world);
         if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
@@ -128,6 +133,9 @@ impl Process {
         }
         self.application.run_tasks(world);
         while self.flush_output(world) && !self.has_crashed {}
+        if let Err(message) = self.endpoint().audit() {
+            panic!("audit of n{} failed: {message}", self.node);
+        }
 
         let deadlines = [self.poll_timeout(), self.application.next_task_time(), self.shutdown_deadline];
         self.wake_time.take_if(|time| *time <= now);
@@ -271,9 +279,12 @@ impl Process {
                         connection.reader.decrypt();
                         endpoint.handle_records(id, &mut connection.reader);
                     }
-                    Segment::End | Segment::Reset => {
+                    Segment::End | Segment::Reset | Segment::Refused => {
                         world.timeline.write_trace(self.node, format_args!("  tcp: {id:?} disconnected"));
-                        endpoint.handle_disconnected(id);
+                        match segment {
+                            Segment::Refused => endpoint.handle_dial_refused(id),
+                            _ => endpoint.handle_disconnected(id),
+                        }
                         world.network.close_socket(&mut world.timeline, connection.socket);
                         return false;
                     }

@@ -205,6 +205,10 @@ pub struct NetworkSettings {
     pub max_replay_delay: Duration,
     pub socket_buffer_bytes: usize,
     pub impairments: Impairments,
+    /// The largest datagram on a route whose MTU a fault has reduced.
+    pub reduced_datagram_bytes: usize,
+    /// Whether closed ports, firewalls and small MTUs cause errors instead of silence.
+    pub has_icmp: bool,
 }
 
 /// The probability of each fault for one datagram.
@@ -235,6 +239,8 @@ impl NetworkSettings {
             max_replay_delay: 2 * config.lease_duration + config.certificate_ttl,
             socket_buffer_bytes: random.choose_item([16 * KIB, 256 * KIB]),
             impairments,
+            reduced_datagram_bytes: 1472,
+            has_icmp: random.draw_bool(0.5),
         }
     }
 }

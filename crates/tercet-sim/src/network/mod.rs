@@ -6,16 +6,18 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tercet_proto::DatagramError;
+
 use crate::random::Random;
 use crate::scenario::{NetworkSettings, Scenario};
 use crate::timeline::{Event, Timeline};
 
 pub const PORT: u16 = 7000;
-const ETHERNET_PAYLOAD_BYTES: usize = 1472;
 
 pub enum NetworkEvent {
     DeliverDatagram { node: usize, datagram: Datagram },
     DeliverSyn(tcp::SocketId),
+    DeliverError { node: usize, destination: SocketAddr, error: DatagramError },
 }
 
 #[derive(Clone)]
@@ -27,8 +29,10 @@ pub struct Datagram {
 /// The state of one node's kernel.
 pub struct Interface {
     pub address: SocketAddr,
+    pub is_running: bool,
     pub is_listening: bool,
     pub datagrams: VecDeque<Datagram>,
+    pub errors: Vec<(SocketAddr, DatagramError)>,
     pub backlog: VecDeque<tcp::SocketId>,
     is_udp_blocked: bool,
 }
@@ -38,7 +42,7 @@ pub struct Interface {
 pub struct Link {
     pub udp_blocked_until: Duration,
     pub tcp_blocked_until: Duration,
-    /// The route drops datagrams that exceed an MTU of 1,500 bytes.
+    /// The route drops datagrams that exceed [`NetworkSettings::reduced_datagram_bytes`].
     pub is_mtu_reduced: bool,
     latency: Duration,
 }
@@ -59,7 +63,9 @@ impl Network {
         let settings = scenario.network;
         let interfaces = scenario.nodes.iter().zip(10..).map(|(node, host_number)| Interface {
             address: ([192, 0, 2, host_number], PORT).into(),
+            is_running: false,
             is_listening: false,
+            errors: Vec::new(),
             datagrams: VecDeque::new(),
             backlog: VecDeque::new(),
             is_udp_blocked: node.is_udp_blocked,
@@ -75,11 +81,17 @@ impl Network {
     pub fn send_datagram(&mut self, timeline: &mut Timeline, sender: usize, destination: SocketAddr, bytes: &[u8]) {
         let Some(node) = self.find_node(destination) else { return };
         let (link, impairments) = (&self.links[sender][node], self.settings.impairments);
-        let is_lost = self.interfaces[sender].is_udp_blocked
-            || self.interfaces[node].is_udp_blocked
-            || timeline.now < link.udp_blocked_until
-            || (link.is_mtu_reduced && bytes.len() > ETHERNET_PAYLOAD_BYTES)
-            || self.random.draw_bool(impairments.loss);
+        let max_bytes = self.settings.reduced_datagram_bytes;
+        let is_rejected = self.interfaces[sender].is_udp_blocked || self.interfaces[node].is_udp_blocked;
+        let is_too_big = link.is_mtu_reduced && bytes.len() > max_bytes;
+        let is_dropped = timeline.now < link.udp_blocked_until || self.random.draw_bool(impairments.loss);
+        let is_closed = !self.interfaces[node].is_running && !timeline.now.is_zero();
+        if self.settings.has_icmp && !is_dropped && (is_rejected || is_too_big || is_closed) {
+            let error = if is_too_big { DatagramError::TooBig { max_bytes } } else { DatagramError::PortClosed };
+            let event = Event::Network(NetworkEvent::DeliverError { node: sender, destination, error });
+            timeline.schedule_event(timeline.now + 2 * link.latency, event);
+        }
+        let is_lost = is_rejected || is_too_big || is_dropped;
         let suffix = if is_lost { ", lost" } else { "" };
         timeline.write_trace(sender, format_args!("  udp: {} bytes to n{node}{suffix}", bytes.len()));
 
@@ -110,6 +122,10 @@ impl Network {
         match event {
             NetworkEvent::DeliverDatagram { node, datagram } => {
                 self.interfaces[node].datagrams.push_back(datagram);
+                node
+            }
+            NetworkEvent::DeliverError { node, destination, error } => {
+                self.interfaces[node].errors.push((destination, error));
                 node
             }
             NetworkEvent::DeliverSyn(socket) => self.receive_syn(timeline, socket),

@@ -22,6 +22,8 @@ pub enum Segment {
     Data(Vec<u8>),
     End,
     Reset,
+    /// The answer to a dial of a closed port.
+    Refused,
 }
 
 #[derive(Default)]
@@ -69,7 +71,7 @@ impl Network {
         let earliest_time = self.compute_arrival_time(timeline, sender);
         let receiver = &mut self.sockets[sender.peer().0];
         if receiver.is_closed {
-            if !matches!(segment, Segment::Reset) {
+            if !matches!(segment, Segment::Reset | Segment::Refused) {
                 self.send_segment(timeline, sender.peer(), Segment::Reset);
             }
             return;
@@ -136,7 +138,7 @@ impl Network {
             self.interfaces[node].backlog.push_back(socket);
             self.send_segment(timeline, socket, Segment::Established);
         } else {
-            self.send_segment(timeline, socket, Segment::Reset);
+            self.send_segment(timeline, socket, Segment::Refused);
         }
         node
     }
