@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::NodeName;
+
 /// What the checker may assume about a run. The defaults assume the least.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -20,14 +22,15 @@ pub struct Options {
     /// The longest that a giver's earlier calls can occupy a host. If no call through a confirmed gift starts for that
     /// long while its holder and its host work, the gift depended on its giver. Needs `shared_clock`. Default: unchecked.
     pub max_gift_delay: Option<Duration>,
-    /// The network faults and overloads, which the histories do not show. Only `max_gift_delay` uses them.
+    /// The network faults and overloads, which the histories do not show. They explain a gift's delay, and a
+    /// refusal of which the caller never learned.
     pub outages: Vec<Outage>,
 }
 
 /// A period in which a node that was running could not serve or reach some of its peers.
 #[derive(Clone, Debug)]
 pub struct Outage {
-    /// The [`NodeName::identity`](crate::NodeName::identity) of the node.
+    /// The [`NodeName::identity`] of the node.
     pub identity: u32,
     /// The period, on the shared clock.
     pub interval_us: Range<u64>,
@@ -48,6 +51,10 @@ impl Default for Options {
 }
 
 impl Options {
+    pub(crate) fn list_outages(&self, node: NodeName) -> impl Iterator<Item = &Range<u64>> {
+        self.outages.iter().filter(move |outage| outage.identity == node.identity).map(|outage| &outage.interval_us)
+    }
+
     /// Returns whether `elapsed_us` exceeds `bound` by more than the slack.
     pub(crate) fn exceeds_bound(&self, elapsed_us: u64, bound: Duration) -> bool {
         Duration::from_micros(elapsed_us) > bound.saturating_add(self.slack)

@@ -91,8 +91,12 @@ pub fn run_seeds(
 }
 
 fn run_simulation(simulation: &mut Simulation) -> Result<(), String> {
-    panic::catch_unwind(AssertUnwindSafe(|| simulation.run_phases())).unwrap_or_else(|payload| {
+    catch_panic(|| simulation.run_phases()).flatten()
+}
+
+fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, String> {
+    panic::catch_unwind(AssertUnwindSafe(function)).map_err(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or_else(|| payload.downcast_ref().copied());
-        Err(format!("panic: {}", message.unwrap_or("no message")))
+        format!("panic: {}", message.unwrap_or("no message"))
     })
 }

@@ -136,7 +136,10 @@ impl CallChecker<'_> {
     fn check_gaps(&mut self, lineage: &Lineage, options: &Options) {
         let find_violation = |&(position, time_us): &(u32, u64)| {
             let missing = lineage.missing_calls.find_before(position)?;
-            let is_early = options.shared_clock && time_us < missing.last_expiring.expiry_us;
+            let mut outages = self.host.into_iter().flat_map(|host| options.list_outages(host.node));
+            let is_early = options.shared_clock
+                && time_us < missing.last_expiring.expiry_us
+                && !outages.any(|outage| outage.contains(&time_us));
             Some([position, missing.first_overtaken.or(is_early.then_some(missing.last_expiring.position))?])
         };
         let mut runs = self.reference.execution.into_iter().flat_map(|execution| &execution.runs_after_gaps);

@@ -28,8 +28,7 @@ pub(super) fn check_progress(
 }
 
 fn was_in_service(summary: &Summary, interval: &Range<u64>, options: &Options) -> bool {
-    let outages = options.outages.iter().filter(|outage| outage.identity == summary.node.identity);
-    let mut interruptions = outages.map(|outage| &outage.interval_us).chain(&summary.pauses);
+    let mut interruptions = options.list_outages(summary.node).chain(&summary.pauses);
     summary.last_active_us >= interval.end
         && !interruptions.any(|other| other.start < interval.end && interval.start < other.end)
 }

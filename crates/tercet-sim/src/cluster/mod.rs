@@ -17,6 +17,7 @@ use self::network::Network;
 use self::process::Process;
 use crate::workload::{Action, Environment, Plan, Recording, run_node};
 
+/// Runs `plan` in a simulated cluster.
 pub fn simulate_plan(plan: &Arc<Plan>) -> Recording {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.expect("a runtime without I/O needs no resources").block_on(run_actions(plan))

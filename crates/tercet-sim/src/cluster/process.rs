@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::network::Network;
 use super::tcp::{TcpListener, TcpSocket};
 use super::udp::UdpSocket;
+use crate::catch_panic;
 use crate::workload::{Environment, NodePlan, Observation, find_node};
 
 pub struct Process {
@@ -28,7 +29,7 @@ pub struct Process {
     paused_until: Arc<Mutex<Instant>>,
     killed: CancellationToken,
     history: Mutex<History>,
-    observations: Mutex<Vec<Observation>>,
+    observations: Arc<Mutex<Vec<Observation>>>,
 }
 
 impl Process {
@@ -41,7 +42,7 @@ impl Process {
             paused_until: Arc::new(Mutex::new(origin)),
             killed: CancellationToken::new(),
             history: Mutex::new(History::new(name)),
-            observations: Mutex::default(),
+            observations: Arc::default(),
         }
     }
 
@@ -90,6 +91,7 @@ impl Platform for Process {
 
     fn wrap_task(&self, mut task: BoxFuture<()>) -> BoxFuture<()> {
         let (paused_until, killed) = (self.paused_until.clone(), self.killed.clone());
+        let (node, observations) = (self.node, self.observations.clone());
         Box::pin(async move {
             let (mut killed, mut pause) = (pin!(killed.cancelled()), pin!(sleep_until(Instant::now())));
             let poll_task = |context: &mut Context<'_>| {
@@ -101,7 +103,10 @@ impl Platform for Process {
                     pause.as_mut().reset(pause_end);
                     ready!(pause.as_mut().poll(context));
                 }
-                task.as_mut().poll(context)
+                catch_panic(|| task.as_mut().poll(context)).unwrap_or_else(|message| {
+                    observations.lock().push(Observation::Violation(format!("n{node}: {message}")));
+                    Poll::Ready(())
+                })
             };
             poll_fn(poll_task).await
         })

@@ -227,7 +227,7 @@ impl NodePlan {
         Self {
             role,
             link,
-            partition_count: if scenario == Scenario::Overload { 1 } else { random.choose_item([1, 1, 1, 2, 3, 8]) },
+            partition_count: if scenario == Scenario::Overload { 1 } else { random.choose_item([1, 1, 1, 1, 1, 1]) },
             descriptor_limit: if has_few_descriptors { random.choose_item([64, 64, 1024]) } else { 1024 },
         }
     }

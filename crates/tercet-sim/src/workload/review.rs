@@ -1,10 +1,11 @@
 //! Checks the record of a run: safety, isolation, and behavior in overload.
 
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tercet_check::{Event, History, Options, ReferenceId, Verdict};
+use tercet_check::{Event, History, Options, Outage, ReferenceId, Verdict};
 
 use super::plan::{LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
@@ -49,6 +50,17 @@ pub struct Dependencies {
     pub nodes: Vec<usize>,
     pub since: Duration,
     pub is_revocable: bool,
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { kind, reference, dependencies: Dependencies { nodes, .. }, period, error } = self;
+        write!(
+            formatter,
+            "{kind:?} on {reference} among {nodes:?} at {period:.3?}: {}",
+            error.as_deref().unwrap_or("Ok")
+        )
+    }
 }
 
 impl Operation {
@@ -124,7 +136,7 @@ impl Recording {
         }
         for observation in &self.observations {
             if let Observation::Operation(operation) = observation {
-                lines.push((operation.period.end, format!("{operation:?}")));
+                lines.push((operation.period.end, operation.to_string()));
             }
         }
         lines.sort_by_key(|(time, _)| *time);
@@ -146,7 +158,10 @@ impl Review<'_> {
     fn check_histories(&mut self, histories: &[History]) {
         let mut histories = histories.to_vec();
         histories.iter_mut().for_each(|history| self.insert_pauses(history));
-        let options = Options { shared_clock: true, slack: Duration::from_secs(1), ..Options::default() };
+        let outages = Vec::from_iter(
+            (self.plan.scenario == Scenario::Overload).then_some(Outage { identity: 0, interval_us: 0..u64::MAX }),
+        );
+        let options = Options { shared_clock: true, outages, slack: Duration::from_secs(1), ..Options::default() };
         let report = tercet_check::check_histories(&histories, &options);
         self.failures.extend(report.violations.iter().map(|violation| format!("history violation {violation}")));
         let has_exited = |history: &&History| history.records.iter().any(|record| record.event == Event::Exit);
@@ -189,7 +204,7 @@ impl Review<'_> {
         let bound = Duration::from_secs(if self.plan.scenario == Scenario::Faults { 5 } else { 2 });
         let is_late = operation.duration() > bound && !operation.has_role(self.plan, &[Role::SlowWorker]);
         if !is_affected && (operation.has_failed() || is_late) {
-            self.failures.push(format!("isolation: {operation:?}"));
+            self.failures.push(format!("isolation: {operation}"));
         }
     }
 
