@@ -129,6 +129,12 @@ impl Node {
         self.supervisor().partitions().iter().map(|shared| shared.update(|state| state.endpoint.evict(peer))).sum()
     }
 
+    /// Checks the invariants of every partition, for the simulator.
+    #[doc(hidden)]
+    pub fn audit(&self) -> Result<(), String> {
+        self.supervisor().partitions().iter().try_for_each(|shared| shared.lock().endpoint.audit())
+    }
+
     /// Tells peers that the node is about to stop, and returns a future of the end of their work on it.
     ///
     /// Holders see their references as draining, so that they can stop passing them on. Those references and their

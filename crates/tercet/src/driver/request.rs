@@ -2,7 +2,6 @@
 //!
 //! A handler is first polled by the task that took its request. Handlers that finish without waiting cost no task.
 
-use std::any::Any;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use tercet_proto::{MethodName, Request, RequestId, log_limited};
 use tokio_util::sync::CancellationToken;
 
 use super::event::Notification;
-use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject};
+use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, describe_panic};
 use crate::payload::{Attachments, Received};
 use crate::shared::{Phase, Shared, State};
 use crate::{Node, RequestError};
@@ -175,9 +174,4 @@ fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'
 
 fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, RequestError> {
     catch_unwind(AssertUnwindSafe(function)).map_err(|payload| RequestError::HandlerPanicked(describe_panic(&*payload)))
-}
-
-fn describe_panic(payload: &(dyn Any + Send)) -> String {
-    let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-    message.unwrap_or("the panic payload is not a string").to_owned()
 }
