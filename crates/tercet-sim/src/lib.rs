@@ -100,3 +100,7 @@ fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, String> {
         format!("panic: {}", message.unwrap_or("no message"))
     })
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/paused-time.md")]
+struct PausedTimeExamples;

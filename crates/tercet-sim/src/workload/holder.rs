@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, Remote, Revoker, Uri};
+use tercet::{CallError, ReferenceState, Remote, Revoker, Uri};
 use tercet_check::{CallId, Event, GiftId, NodeName, ReferenceId};
 
 use super::plan::{to_address, to_key};
@@ -117,7 +117,7 @@ impl Holder {
     async fn observe_handoff(self: Arc<Self>, gift: GiftId) {
         let operation = self.start_operation(OperationKind::Handoff);
         let result = self.service.ready().await;
-        let confirmed = matches!(result, Ok(()) | Err(tercet::ReferenceError::Revoked));
+        let confirmed = !matches!(self.service.state(), ReferenceState::Failed(_));
         self.application.environment.record_event(Event::Settle { gift, confirmed });
         if finish_operation(&self.application, operation, result).is_some() {
             // A confirmed reference does not depend on its givers.
