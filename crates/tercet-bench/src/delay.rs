@@ -46,7 +46,7 @@ pub fn create_delayed_network(round_trip: Duration) -> Result<Network> {
             writer.send(&packet).expect("writing to the TUN device failed");
         }
     });
-    Ok(Network { bind_ip: LOCAL_IP, advertised_ip: REMOTE_IP })
+    Ok(Network { bind_ip: LOCAL_IP, advertised_ip: REMOTE_IP, ..Network::LOOPBACK })
 }
 
 /// Exchanges the addresses of an IPv4 packet, which leaves its checksums valid. Returns `None` for other packets.

@@ -15,8 +15,8 @@ use crate::{
     metric::Latencies,
     process::StartBarrier,
     systems::{
-        Client, Operation, Target, capnp::CapnpClient, floor_tcp::TcpClient, floor_udp::UdpClient, tarpc::BenchClient,
-        tercet::TercetClient, tls::TlsTarget, tonic::TonicClient,
+        Client, NotServed, Operation, Target, Ticket, capnp::CapnpClient, floor_tcp::TcpClient, floor_udp::UdpClient,
+        tarpc::BenchClient, tercet::TercetClient, tls::TlsTarget, tonic::TonicClient,
     },
 };
 
@@ -39,6 +39,10 @@ pub enum Schedule {
     OpenLoop { interval: Duration, duration: Duration },
     /// The peers make their first contact at times spread evenly over `window`, and perform one operation each.
     FirstContact { window: Duration },
+    /// Like `FirstContact`, but each peer had an earlier session with the host, which has closed.
+    RepeatedContact { window: Duration },
+    /// Like `OpenLoop`, but a peer's operations overlap, and those that are not served are left out.
+    Overload { interval: Duration, duration: Duration },
     /// Each peer performs one operation, stays idle for `duration` and then makes a small call.
     Idle { duration: Duration },
 }
@@ -49,6 +53,8 @@ pub struct Generator {
     pub load: Load,
     pub target: Target,
     pub peer_indexes: Vec<usize>,
+    /// A background load is not measured, and its operations need not end.
+    pub is_background: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -75,7 +81,8 @@ impl Generator {
     /// Runs the load. Returns the report and the clients, which stay connected until they are dropped.
     pub async fn run(&self, barrier: StartBarrier) -> Result<(Report, Box<dyn Any>)> {
         let ticket_count = self.peer_indexes.len() + 1;
-        let create_dialers = |target: &TlsTarget| anyhow::Ok(vec![target.create_dialer()?; ticket_count]);
+        let create_dialers =
+            |target: &TlsTarget| (0..ticket_count).map(|_| target.create_dialer()).collect::<Result<_>>();
         match &self.target {
             Target::Tercet(target) => {
                 self.run_with::<TercetClient>(target.issue_tickets(self.peer_indexes[0], ticket_count).await?, barrier)
@@ -100,7 +107,10 @@ impl Generator {
         // The first contact of a process seeds random number generators on both sides, so an extra peer makes it.
         connect_client::<C>(tickets.pop().context("no ticket was prepared")?).await?;
         let recorder = Recorder::new(self.load.operation, tickets.len());
-        if let Schedule::FirstContact { window } = self.load.schedule {
+        if let Schedule::RepeatedContact { .. } = self.load.schedule {
+            tickets = make_earlier_contacts::<C>(tickets).await?;
+        }
+        if let Schedule::FirstContact { window } | Schedule::RepeatedContact { window } = self.load.schedule {
             barrier.wait().await?;
             let clients = self.run_first_contacts::<C>(tickets, window, &recorder).await?;
             return Ok((recorder.report.take(), Box::new(clients)));
@@ -108,8 +118,10 @@ impl Generator {
 
         let clients = stream::iter(tickets).map(connect_client::<C>).buffered(MAX_CONCURRENT_CONNECTS);
         let clients: Vec<Rc<C>> = clients.try_collect().await?;
-        let warm_up_recorder = Recorder::new(self.load.operation, clients.len());
-        run_closed_loop(&clients, 1, WARM_UP_DURATION, &warm_up_recorder).await?;
+        if !self.is_background {
+            let warm_up_recorder = Recorder::new(self.load.operation, clients.len());
+            run_closed_loop(&clients, 1, WARM_UP_DURATION, &warm_up_recorder).await?;
+        }
         barrier.wait().await?;
         match self.load.schedule {
             Schedule::ClosedLoop { concurrency, duration, busy_poll } => {
@@ -126,7 +138,12 @@ impl Generator {
                 let recorder = Recorder { operation: Operation::SMALL_CALL, ..recorder.clone() };
                 run_closed_loop(&clients, 1, Duration::ZERO, &recorder).await?;
             }
-            Schedule::FirstContact { .. } => unreachable!("handled before connecting"),
+            Schedule::Overload { interval, duration } => {
+                self.run_overload(&clients, interval, duration, &recorder).await?
+            }
+            Schedule::FirstContact { .. } | Schedule::RepeatedContact { .. } => {
+                unreachable!("handled before connecting")
+            }
         }
         Ok((recorder.report.take(), Box::new(clients)))
     }
@@ -172,6 +189,27 @@ impl Generator {
         join_tasks(tasks).await
     }
 
+    async fn run_overload<C: Client>(
+        &self,
+        clients: &[Rc<C>],
+        interval: Duration,
+        duration: Duration,
+        recorder: &Recorder,
+    ) -> Result<()> {
+        let (mut tasks, first_times) = (JoinSet::new(), Vec::from_iter(self.spread_over(interval)));
+        for round in 0..duration.div_duration_f64(interval) as u32 {
+            for (index, client) in clients.iter().cloned().enumerate() {
+                let (start_time, recorder) = (first_times[index] + interval * round, recorder.clone());
+                sleep_until(start_time).await;
+                tasks.spawn_local(async move { recorder.execute(&*client, index, start_time).await });
+            }
+            while let Some(result) = tasks.try_join_next() {
+                result?.map(drop).or_else(|error| error.downcast::<NotServed>().map(drop))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a time for each peer, such that those of all generators are evenly spaced over the next `window`.
     fn spread_over(&self, window: Duration) -> impl Iterator<Item = Instant> {
         let now = Instant::now();
@@ -214,6 +252,20 @@ async fn connect_client<C: Client>(ticket: C::Ticket) -> Result<Rc<C>> {
     let client = C::connect(ticket).await?;
     client.execute(Operation::SMALL_CALL, 0).await?;
     Ok(Rc::new(client))
+}
+
+/// Lets each peer contact the host and leave, and returns the tickets for its next contact.
+async fn make_earlier_contacts<C: Client>(tickets: Vec<C::Ticket>) -> Result<Vec<C::Ticket>> {
+    let mut next_tickets = Vec::new();
+    for ticket in tickets {
+        next_tickets.push(ticket.renew().await?);
+        connect_client::<C>(ticket).await?;
+    }
+    for ticket in &next_tickets {
+        ticket.wait_until_closed().await;
+    }
+    sleep(WARM_UP_DURATION).await;
+    Ok(next_tickets)
 }
 
 /// Runs `concurrency` loops on each client. Each loop performs at least one operation.

@@ -19,6 +19,7 @@ pub enum Metric {
     P50Ms,
     P99Ms,
     MaxMs,
+    ResidentOpsPerS,
     ResidentP99Ms,
     /// Host CPU time over wall time. It equals the host's core count when the host is saturated.
     BusyCores,
@@ -43,6 +44,9 @@ impl Metric {
             Self::P50Ms => report.latencies.get_quantile_ms(0.5),
             Self::P99Ms => report.latencies.get_quantile_ms(0.99),
             Self::MaxMs => report.latencies.get_quantile_ms(1.0),
+            Self::ResidentOpsPerS => {
+                measurement.resident_report.operation_counts.iter().sum::<u64>() as f64 / wall_seconds
+            }
             Self::ResidentP99Ms => measurement.resident_report.latencies.get_quantile_ms(0.99),
             Self::BusyCores => cpu_seconds / wall_seconds,
             Self::MemoryBytesPerOp => measurement.memory_growth_bytes as f64 / operation_count,

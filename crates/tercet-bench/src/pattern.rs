@@ -1,10 +1,10 @@
 //! Incompressible test data that a sender produces without copying and a receiver checks byte for byte.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 
 pub const CHUNK_BYTES: usize = 256 * 1024;
@@ -45,6 +45,23 @@ pub fn list_offsets(byte_count: u64) -> impl Iterator<Item = u64> {
 
 pub fn generate_stream(byte_count: u64) -> impl Stream<Item = Bytes> {
     futures::stream::iter(list_offsets(byte_count).map(move |offset| get_chunk(offset, byte_count)))
+}
+
+/// Generates 100 bytes a second without end.
+pub fn generate_slow_stream() -> impl Stream<Item = Bytes> {
+    futures::stream::iter((0..).step_by(100)).then(async |offset| {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        get_chunk(offset, offset + 100)
+    })
+}
+
+/// Checks `chunks` at 10,000 bytes a second.
+pub async fn check_slow_stream<E: Into<anyhow::Error>>(chunks: impl Stream<Item = Result<Bytes, E>>) -> Result<()> {
+    let delay_chunk = async |chunk: Bytes| {
+        tokio::time::sleep(Duration::from_micros(100 * chunk.len() as u64)).await;
+        Ok(chunk)
+    };
+    check_stream(chunks.and_then(delay_chunk)).await.map(drop)
 }
 
 /// Checks that `data` is the stream's content at `offset`, and returns the offset after it.

@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result, bail};
 use nix::{
     sched::{CpuSet, sched_getaffinity, sched_setaffinity},
-    sys::resource::{Resource, getrlimit, setrlimit},
+    sys::{
+        resource::{Resource, getrlimit, setrlimit},
+        signal::{Signal, kill},
+    },
     unistd::Pid,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -72,6 +75,10 @@ impl Child {
         Ok(nix::time::clock_getcpuclockid(Pid::from_raw(self.process.id() as i32))?.now()?.into())
     }
 
+    pub fn pause(&self) -> Result<()> {
+        Ok(kill(Pid::from_raw(self.process.id() as i32), Signal::SIGSTOP)?)
+    }
+
     pub fn read_resident_bytes(&self) -> Result<u64> {
         let status = procfs::process::Process::new(self.process.id() as i32)?.status()?;
         Ok(status.rssanon.context("the host process has exited")? * 1024)
@@ -106,6 +113,8 @@ pub fn run_child() -> Result<ExitCode> {
     let line = std::io::stdin().lines().next().context("standard input has no role")??;
     let (role, cores): (Role, Vec<usize>) = serde_json::from_str(&line)?;
     pin_to_cores(&cores)?;
+    // A paused process cannot watch its parent.
+    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
     match role {
         Role::Coordinator { task, round_trip } => {
             nix::unistd::alarm::set(RUN_TIMEOUT_SECONDS);

@@ -6,8 +6,8 @@ use crate::{
     handoff::{Handoff, TokenRoute},
     load::{Load, Schedule},
     metric::Metric::{self, *},
-    systems::{Layout, Operation, System},
-    trial::{Task, Trial},
+    systems::{COMPUTE_TIME, Layout, Operation, System},
+    trial::{Background, Task, Trial},
 };
 
 /// The variant whose metrics have no prefix.
@@ -29,6 +29,8 @@ const BULK_METRICS: &[Metric] = &[GbPerCpuS, BusyCores];
 pub enum Scenario {
     /// 5,000 new peers make their first call within one second
     Stampede,
+    /// 12,000 peers whose sessions have closed return within one second
+    Resumed,
     /// 1,000 peers with one call in flight each
     FanIn,
     /// 64 calls in flight for each peer
@@ -39,6 +41,10 @@ pub enum Scenario {
     Bulk,
     /// From an assignment to the first result, on a path with a 20 ms round trip
     Handoff,
+    /// Transfers beside slow, paused and many other peers
+    Isolation,
+    /// Calls at up to ten times the host's capacity
+    Overload,
     /// Tercet only: five dependent calls, on a path with a 20 ms round trip
     Chain,
     /// Tercet only: payload sizes, reference counts, stream lengths, peer counts and round trips
@@ -69,7 +75,13 @@ impl Scenario {
     pub fn get_run_count(self, is_quick: bool) -> u32 {
         match self {
             _ if !is_quick => 5,
-            Self::Breadth | Self::Cores | Self::Memory | Self::Pressure => 1,
+            Self::Breadth
+            | Self::Cores
+            | Self::Memory
+            | Self::Pressure
+            | Self::Resumed
+            | Self::Isolation
+            | Self::Overload => 1,
             Self::Stampede | Self::Handoff => 2,
             _ => 3,
         }
@@ -82,6 +94,16 @@ impl Scenario {
                 let load = create_stampede(STAMPEDE_PEER_COUNT, SECOND);
                 plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
             }
+            Self::Resumed => {
+                let load = Load {
+                    peer_count: 12_000,
+                    operation: Operation::SMALL_CALL,
+                    schedule: Schedule::RepeatedContact { window: SECOND },
+                };
+                plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
+            }
+            Self::Isolation => plan.add_isolation(),
+            Self::Overload => plan.add_overload(),
             Self::FanIn => {
                 let load = plan.create_saturating_load(1000, 1, Operation::SMALL_CALL);
                 plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, THROUGHPUT_METRICS);
@@ -143,6 +165,51 @@ impl Plan {
             [(MAIN_VARIANT, Operation::Upload { byte_count }), ("download", Operation::Download { byte_count })]
         {
             self.add_comparison(variant, System::TcpFloor, self.create_saturating_load(4, 1, operation), BULK_METRICS);
+        }
+    }
+
+    /// The variant `alone` is the reference for those with a background load.
+    fn add_isolation(&mut self) {
+        let create_background = |peer_count, operation, is_paused| {
+            let schedule = Schedule::ClosedLoop { concurrency: 1, duration: SECOND * 600, busy_poll: false };
+            Some(Background { load: Load { peer_count, operation, schedule }, is_paused })
+        };
+        let systems = [System::Tercet, System::Tonic, System::TcpFloor];
+        let load = self.create_saturating_load(4, 1, Operation::Download { byte_count: 16 * MIB });
+        for (variant, background) in [
+            ("alone", None),
+            ("slow_uploads", create_background(400, Operation::SlowUpload, false)),
+            ("slow_downloads", create_background(1000, Operation::SlowDownload, false)),
+            ("paused_uploads", create_background(300, Operation::Upload { byte_count: 1024 * MIB }, true)),
+            ("paused_downloads", create_background(300, Operation::Download { byte_count: 1024 * MIB }, true)),
+            ("paused_calls", create_background(300, Operation::Echo { byte_count: 200_000 }, true)),
+        ] {
+            for system in systems {
+                self.add_trial(variant, Trial { background, ..Trial::new(system, load) }, &[GbPerS]);
+            }
+        }
+        let load = self.create_saturating_load(3000, 1, Operation::Upload { byte_count: 4 * MIB });
+        let resident_load = Some(self.create_sequential_load(Operation::Echo { byte_count: 100 << 10 }));
+        for system in systems {
+            let trial = Trial { resident_load, ..Trial::new(system, load) };
+            self.add_trial("clients_3000", trial, &[GbPerCpuS, GbPerS, ResidentP99Ms]);
+        }
+    }
+
+    fn add_overload(&mut self) {
+        let (operation, duration) = (Operation::Compute, SECOND * 2 + self.duration * 2);
+        let resident_load =
+            Some(Load { peer_count: 1, operation, schedule: Schedule::Overload { interval: SECOND / 50, duration } });
+        for factor in [2, 5, 10] {
+            let load = Load {
+                peer_count: 100,
+                operation,
+                schedule: Schedule::Overload { interval: COMPUTE_TIME * 100 / factor, duration },
+            };
+            for system in [System::Tercet, System::Tonic] {
+                let trial = Trial { resident_load, ..Trial::new(system, load) };
+                self.add_trial(&format!("factor_{factor}"), trial, &[OpsPerS, ResidentOpsPerS, ResidentP99Ms]);
+            }
         }
     }
 
@@ -305,10 +372,9 @@ fn create_stampede(peer_count: usize, window: Duration) -> Load {
     Load { peer_count, operation: Operation::SMALL_CALL, schedule: Schedule::FirstContact { window } }
 }
 
-/// Returns a trial whose Tercet host has 256 connections and 1,024 file descriptors.
+/// Returns a trial whose Tercet host has 1,024 file descriptors.
 fn create_limited_trial(load: Load) -> Trial {
     let mut trial = Trial::new(System::Tercet, load);
-    trial.host.config.max_connections = 256;
     trial.host.descriptor_limit = Some(1024);
     trial
 }

@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     handoff::{self, Handoff},
-    load::{Generator, Load, Report},
+    load::{Generator, Load, Report, Schedule},
     process::{self, Child, Role},
     systems::{Host, Network, System, Target},
 };
 
 /// Generator processes for each core of the host, where the machine has that many cores.
 const GENERATORS_PER_HOST_CORE: usize = 8;
+const BACKGROUND_LEAD_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -29,8 +30,17 @@ pub struct Trial {
     pub load: Load,
     /// A second load on the same host, reported separately.
     pub resident_load: Option<Load>,
+    pub background: Option<Background>,
     /// Whether the measured process only forwards the load to a second host.
     pub is_relayed: bool,
+}
+
+/// A load that starts before the measured one, and is not reported.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Background {
+    pub load: Load,
+    /// Whether its process is stopped before the measurement.
+    pub is_paused: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,7 +66,14 @@ impl Task {
 
 impl Trial {
     pub fn new(system: System, load: Load) -> Self {
-        Self { host: Host::new(system), host_core_count: 1, load, resident_load: None, is_relayed: false }
+        Self {
+            host: Host::new(system),
+            host_core_count: 1,
+            load,
+            resident_load: None,
+            background: None,
+            is_relayed: false,
+        }
     }
 
     fn measure(mut self, network: Network, cores: &[usize]) -> Result<Measurement> {
@@ -66,7 +83,8 @@ impl Trial {
         let generator_count = other_cores.len().min(GENERATORS_PER_HOST_CORE * self.host_core_count).min(client_count);
         let mut free_cores = other_cores.iter().copied().rev().cycle();
 
-        self.host.network = network;
+        self.host.network =
+            Network { has_tls_tickets: matches!(self.load.schedule, Schedule::RepeatedContact { .. }), ..network };
         let mut backend = None;
         if self.is_relayed {
             let child = backend.insert(Child::spawn(Role::Host(self.host.clone().into()), &other_cores[..1])?);
@@ -75,10 +93,12 @@ impl Trial {
         let mut host = Child::spawn(Role::Host(self.host.into()), host_cores)?;
         let target: Target = host.receive()?;
         let mut residents = match &self.resident_load {
-            Some(load) => start_generators(load, &target, free_cores.by_ref().take(1).collect())?,
+            Some(load) => start_generators(load, &target, free_cores.by_ref().take(1).collect(), false)?,
             None => Vec::new(),
         };
-        let mut generators = start_generators(&self.load, &target, free_cores.take(generator_count).collect())?;
+        let background_cores = free_cores.by_ref().take(self.background.iter().len()).collect();
+        let mut generators = start_generators(&self.load, &target, free_cores.take(generator_count).collect(), false)?;
+        let _background = self.background.map(|background| background.start(&target, background_cores)).transpose()?;
 
         let initial_memory_bytes = host.read_resident_bytes()?;
         let (start_time, start_cpu_time) = (Instant::now(), host.read_cpu_time()?);
@@ -94,11 +114,23 @@ impl Trial {
     }
 }
 
+impl Background {
+    fn start(self, target: &Target, cores: Vec<usize>) -> Result<Vec<Child>> {
+        let mut generators = start_generators(&self.load, target, cores, true)?;
+        generators.iter_mut().try_for_each(|generator| generator.send(&()))?;
+        std::thread::sleep(BACKGROUND_LEAD_TIME);
+        if self.is_paused {
+            generators.iter().try_for_each(Child::pause)?;
+        }
+        Ok(generators)
+    }
+}
+
 /// Divides the peers of `load` among one generator for each of `cores`, and waits until all are prepared.
-fn start_generators(load: &Load, target: &Target, cores: Vec<usize>) -> Result<Vec<Child>> {
+fn start_generators(load: &Load, target: &Target, cores: Vec<usize>, is_background: bool) -> Result<Vec<Child>> {
     let spawn_generator = |(index, &core)| {
         let peer_indexes = (index..load.peer_count).step_by(cores.len()).collect();
-        let generator = Generator { load: *load, target: target.clone(), peer_indexes };
+        let generator = Generator { load: *load, target: target.clone(), peer_indexes, is_background };
         Child::spawn(Role::Generator(generator.into()), &[core])
     };
     let mut generators = cores.iter().enumerate().map(spawn_generator).collect::<Result<Vec<_>>>()?;

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -68,6 +69,21 @@ impl Client for TcpClient {
             Operation::Download { byte_count } => {
                 writer.write_record(KIND_DOWNLOAD, &byte_count.to_le_bytes()).await?;
                 pattern::check_length(reader.read_stream(byte_count).await?, byte_count)
+            }
+            Operation::SlowUpload => {
+                writer.write_record(KIND_UPLOAD, &u64::MAX.to_le_bytes()).await?;
+                let mut chunks = std::pin::pin!(pattern::generate_slow_stream());
+                while let Some(chunk) = chunks.next().await {
+                    writer.write_record(KIND_DATA, &chunk).await?;
+                }
+                Ok(())
+            }
+            Operation::SlowDownload => {
+                writer.write_record(KIND_DOWNLOAD, &u64::MAX.to_le_bytes()).await?;
+                let chunks = stream::try_unfold(reader, async |reader| {
+                    anyhow::Ok(Some((reader.read_record().await?.1.to_vec().into(), reader)))
+                });
+                pattern::check_slow_stream(chunks).await
             }
             _ => Err(operation.reject(System::TcpFloor)),
         }

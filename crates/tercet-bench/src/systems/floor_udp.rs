@@ -104,11 +104,19 @@ impl UdpClient {
     }
 }
 
+impl super::Ticket for UdpClient {
+    async fn renew(&self) -> Result<Self> {
+        Ok(Self { sequence_number: Cell::new(1), ..Self::bind(self.socket.get_ref().peer_addr()?).await? })
+    }
+}
+
 impl Client for UdpClient {
     type Ticket = Self;
 
     async fn connect(client: Self) -> Result<Self> {
-        perform_key_exchange()?;
+        if client.sequence_number.get() == 0 {
+            perform_key_exchange()?;
+        }
         Ok(client)
     }
 

@@ -12,6 +12,7 @@ pub mod tonic;
 use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Error, Result, anyhow};
@@ -26,6 +27,8 @@ use tokio::{
 use crate::pattern;
 
 pub const SMALL_CALL_BYTES: usize = 64;
+pub const COMPUTE_TIME: Duration = Duration::from_micros(200);
+const COMPUTE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Calls in flight for each transfer of a system that has no streams.
 const CHUNKS_IN_FLIGHT: usize = 8;
 const LISTEN_BACKLOG: u32 = 8192;
@@ -55,6 +58,12 @@ pub enum Operation {
     Upload { byte_count: u64 },
     /// A stream from the host.
     Download { byte_count: u64 },
+    /// An endless stream of 100 bytes a second to the host.
+    SlowUpload,
+    /// An endless stream from the host, which is read at 10,000 bytes a second.
+    SlowDownload,
+    /// A call that takes `COMPUTE_TIME` of the host's CPU, and fails with `NotServed` after `COMPUTE_TIMEOUT`.
+    Compute,
     /// Creates `count` objects on the host and gives them in one message to a third node, which calls each.
     GiveReferences { count: usize },
     /// Creates `count` objects on the host and keeps the references.
@@ -83,15 +92,23 @@ impl Operation {
     }
 }
 
+/// A call was refused or timed out, which is expected of an overloaded host.
+#[derive(Debug, thiserror::Error)]
+#[error("the call was refused or timed out")]
+pub struct NotServed;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Network {
     pub bind_ip: Ipv4Addr,
     /// The address at which peers reach a socket that is bound to `bind_ip`.
     pub advertised_ip: Ipv4Addr,
+    /// Whether TLS servers issue session tickets, which cost time at a first contact.
+    pub has_tls_tickets: bool,
 }
 
 impl Network {
-    pub const LOOPBACK: Self = Self { bind_ip: Ipv4Addr::LOCALHOST, advertised_ip: Ipv4Addr::LOCALHOST };
+    pub const LOOPBACK: Self =
+        Self { bind_ip: Ipv4Addr::LOCALHOST, advertised_ip: Ipv4Addr::LOCALHOST, has_tls_tickets: false };
 
     pub fn translate_address(self, bound_address: SocketAddr) -> SocketAddr {
         (self.advertised_ip, bound_address.port()).into()
@@ -158,12 +175,26 @@ pub enum Target {
 
 /// One peer of a host, with its own socket.
 pub trait Client: Sized + 'static {
-    /// What a peer has before its first contact: an identity and credentials.
-    type Ticket: 'static;
+    type Ticket: Ticket;
 
     async fn connect(ticket: Self::Ticket) -> Result<Self>;
     /// Performs `operation` and checks the result. `call_id` selects the payload.
     async fn execute(&self, operation: Operation, call_id: u64) -> Result<()>;
+}
+
+/// What a peer has before it contacts a host: an identity and credentials.
+pub trait Ticket: Sized + 'static {
+    /// Returns a ticket for a later contact of the same peer.
+    async fn renew(&self) -> Result<Self>;
+
+    /// Waits until the session of the peer's earlier contact has closed.
+    async fn wait_until_closed(&self) {}
+}
+
+impl Ticket for SocketAddr {
+    async fn renew(&self) -> Result<Self> {
+        Ok(*self)
+    }
 }
 
 /// The implementation of the `invoke` method of a `Framework`.
@@ -187,6 +218,11 @@ pub async fn start_host(host: &Host) -> Result<Target> {
         System::UdpFloor => Target::UdpFloor(floor_udp::start_host(host.network)?),
         System::TcpFloor => Target::TcpFloor(serve_tcp(host.network, floor_tcp::serve_connection)?),
     })
+}
+
+fn run_computation() {
+    let end_time = Instant::now() + COMPUTE_TIME;
+    while Instant::now() < end_time {}
 }
 
 /// Listens on a free port and runs `serve` for each connection. A connection's errors surface at its client.

@@ -6,10 +6,12 @@ use anyhow::{Error, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Certificate, Config, Context, Node, NodeBuilder, Remote, Uri};
+use tercet::{
+    ByteStream, CallError, Certificate, Config, Context, Node, NodeBuilder, RejectReason, Remote, UnknownReason, Uri,
+};
 use tokio::sync::OnceCell;
 
-use super::{Client, Host, Layout, Network, Operation, SMALL_CALL_BYTES, System};
+use super::{COMPUTE_TIMEOUT, Client, Host, Layout, Network, NotServed, Operation, SMALL_CALL_BYTES, System};
 use crate::{handoff::read_clock_ns, pattern};
 
 const MAX_REFERENCES_PER_REPLY: usize = 1000;
@@ -18,6 +20,7 @@ const MAX_REFERENCES_PER_REPLY: usize = 1000;
 pub trait Bench {
     async fn echo(&self, data: Bytes) -> Bytes;
     async fn echo_tree(&self, tree: Tree) -> Tree;
+    async fn compute(&self);
     /// Checks `data` and returns its length.
     async fn upload(&self, data: ByteStream) -> Result<u64, String>;
     async fn download(&self, byte_count: u64) -> ByteStream;
@@ -115,6 +118,10 @@ impl Bench for Service {
         tree
     }
 
+    async fn compute(&self) {
+        super::run_computation();
+    }
+
     async fn upload(&self, data: ByteStream) -> Result<u64, String> {
         pattern::check_stream(data).await.map_err(|error| error.to_string())
     }
@@ -162,6 +169,19 @@ impl TercetTarget {
     }
 }
 
+impl super::Ticket for Ticket {
+    async fn renew(&self) -> Result<Self> {
+        let certificate = self.giver.1.issue_certificate(self.node.id()).await?;
+        Ok(Self { node: self.node.clone(), certificate, giver: self.giver.clone() })
+    }
+
+    async fn wait_until_closed(&self) {
+        while self.node.statistics().session_count > 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
 impl Client for TercetClient {
     type Ticket = Ticket;
 
@@ -185,6 +205,20 @@ impl Client for TercetClient {
                 let stream = self.reference.download(byte_count).await?;
                 pattern::check_length(pattern::check_stream(stream).await?, byte_count)?;
             }
+            Operation::SlowUpload => {
+                let stream = ByteStream::from_stream(pattern::generate_slow_stream().map(Ok));
+                self.reference.upload(stream).await?.map_err(Error::msg)?;
+            }
+            Operation::SlowDownload => {
+                Box::pin(pattern::check_slow_stream(self.reference.download(u64::MAX).await?)).await?
+            }
+            Operation::Compute => match self.reference.compute().timeout(COMPUTE_TIMEOUT).await {
+                Err(
+                    CallError::NotExecuted(RejectReason::Overloaded { .. } | RejectReason::Expired { .. })
+                    | CallError::OutcomeUnknown(UnknownReason::Timeout { .. } | UnknownReason::Blocked { .. }),
+                ) => return Err(NotServed.into()),
+                result => result?,
+            },
             Operation::GiveReferences { count } => {
                 let recipient =
                     self.recipient.get_or_try_init(|| connect_to_new_service(&self.node, Network::LOOPBACK));

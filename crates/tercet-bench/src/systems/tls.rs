@@ -1,5 +1,5 @@
-//! Mutual TLS in its cheapest form: TLS 1.3, X25519, AES-128-GCM, Ed25519 certificates directly under one CA, and no
-//! session tickets, which a first contact cannot use.
+//! Mutual TLS in its cheapest form: TLS 1.3, X25519, AES-128-GCM, Ed25519 certificates directly under one CA, and
+//! session tickets only if peers return.
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -10,7 +10,7 @@ use rustls::{
     client::Resumption,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::PrivateKeyDer,
-    server::WebPkiClientVerifier,
+    server::{ServerSessionMemoryCache, WebPkiClientVerifier},
     version::TLS13,
 };
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,8 @@ where
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
-    config.send_tls13_tickets = 0;
+    config.send_tls13_tickets = network.has_tls_tickets.into();
+    config.session_storage = ServerSessionMemoryCache::new(if network.has_tls_tickets { 1 << 16 } else { 1 });
     let acceptor = TlsAcceptor::from(Arc::new(config));
     let address = serve_tcp(network, move |stream| {
         let (handshake, serve) = (acceptor.accept(stream), serve.clone());
@@ -72,7 +73,7 @@ impl TlsTarget {
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(build_roots(&self.authority)?)
             .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
-        config.resumption = Resumption::disabled();
+        config.resumption = Resumption::in_memory_sessions(16);
         Ok(Dialer { address: self.address, connector: Arc::new(config).into() })
     }
 }
@@ -80,6 +81,12 @@ impl TlsTarget {
 impl Dialer {
     pub async fn connect(&self) -> Result<client::TlsStream<TcpStream>> {
         Ok(self.connector.connect(SERVER_NAME.try_into()?, connect_tcp(self.address).await?).await?)
+    }
+}
+
+impl super::Ticket for Dialer {
+    async fn renew(&self) -> Result<Self> {
+        Ok(self.clone())
     }
 }
 

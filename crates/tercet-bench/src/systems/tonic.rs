@@ -1,16 +1,18 @@
 //! gRPC with tonic, with flow-control windows and frames enlarged for bulk transfers.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, channel::mpsc, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc, stream::BoxStream};
 use hyper_util::rt::TokioIo;
 use tonic::{
-    Request, Response, Status, Streaming,
+    Code, Request, Response, Status, Streaming,
     transport::{Channel, Endpoint, Server},
 };
 
 use super::{
-    Client, Framework, Handler, Host, Network, Operation, System, Target,
+    COMPUTE_TIMEOUT, Client, Framework, Handler, Host, Network, NotServed, Operation, System, Target,
     tls::{Dialer, TlsTarget, serve_tls},
 };
 use crate::pattern;
@@ -42,7 +44,11 @@ pub async fn start_host(host: &Host) -> Result<TlsTarget> {
         Some(Target::Tonic(target)) => Some(TonicClient::dial(target.create_dialer()?).await?),
         _ => None,
     };
-    start_server(host.network, Service { handler: None, backend })
+    let compute = |data| {
+        super::run_computation();
+        std::future::ready(Ok(data)).boxed()
+    };
+    start_server(host.network, Service { handler: Some(Arc::new(compute)), backend })
 }
 
 fn start_server(network: Network, service: Service) -> Result<TlsTarget> {
@@ -111,6 +117,23 @@ impl Client for TonicClient {
             Operation::Download { byte_count } => {
                 let chunks = client.download(Length { byte_count }).await?.into_inner();
                 pattern::check_length(pattern::check_stream(chunks.map_ok(|chunk| chunk.data)).await?, byte_count)
+            }
+            Operation::SlowUpload => {
+                Ok(client.upload(pattern::generate_slow_stream().map(|data| Payload { data })).await.map(drop)?)
+            }
+            Operation::SlowDownload => {
+                let chunks = client.download(Length { byte_count: u64::MAX }).await?.into_inner();
+                pattern::check_slow_stream(chunks.map_ok(|chunk| chunk.data)).await
+            }
+            Operation::Compute => {
+                let mut request = Request::new(Payload::default());
+                request.set_timeout(COMPUTE_TIMEOUT);
+                match client.invoke(request).await {
+                    Err(status) if matches!(status.code(), Code::Cancelled | Code::DeadlineExceeded) => {
+                        Err(NotServed.into())
+                    }
+                    result => Ok(result.map(drop)?),
+                }
             }
             _ => Err(operation.reject(System::Tonic)),
         }
