@@ -90,7 +90,7 @@ pub struct Config {
     pub max_datagram_bytes: usize,
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
     pub socket_buffer_bytes: usize,
-    /// Most threads of the runtime's blocking pool that share a burst of handshakes or datagrams. The node uses
+    /// Most threads of the runtime's blocking pool that share a burst of handshakes. The node uses
     /// fewer than the process has cores, and none for 0. Default: 7.
     pub max_offload_threads: usize,
     /// Network paths that sessions use. Default: [`Paths::Auto`].
@@ -108,6 +108,9 @@ pub struct Config {
     /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
     #[serde(with = "humantime_serde")]
     pub stream_queue_timeout: Duration,
+    /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
+    /// node has at most one for each worker thread of its runtime. Default: 16.
+    pub max_partitions: usize,
 }
 
 /// The network paths that a node uses.
@@ -179,6 +182,7 @@ impl Default for Config {
             ticket_lifetime: Duration::from_hours(24),
             max_tickets: 65_536,
             stream_queue_timeout: Duration::from_hours(1),
+            max_partitions: 16,
             paths: Paths::Auto,
             allowed_networks: Vec::new(),
         }
@@ -218,6 +222,7 @@ impl Config {
         check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
         check!(max_tickets in 1..=max_size);
         check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
+        check!(max_partitions in 1..=64);
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())
