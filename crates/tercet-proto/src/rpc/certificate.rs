@@ -4,52 +4,64 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::ids::{ReferenceNumber, RevokerId};
-use crate::config::MAX_WORMHOLE_BYTES;
+use super::ids::{Fence, Position, ReferenceNumber, RevokerId, Serial};
+use crate::config::{KIB, MAX_WORMHOLE_BYTES};
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
-use crate::wire::{Malformed, Wire, wire_struct};
+use crate::wire::{Malformed, Wire, decode_list};
 use crate::{Address, Grant, NodeId, ObjectId, SessionId, Time, address};
 
 const SCHEME: &str = "tercet-certificate";
 const SUBJECT: &str = "certificate";
 /// Sealing adds an offset of up to 10 bytes and a tag.
-const MAX_SEALED_WORMHOLE_BYTES: usize = MAX_WORMHOLE_BYTES + 10 + TAG_BYTES;
+pub(super) const MAX_SEALED_WORMHOLE_BYTES: usize = MAX_WORMHOLE_BYTES + 10 + TAG_BYTES;
+/// Without the wormhole. The claims with the largest grant and the MAC take less than 1 KiB.
+pub(super) const MAX_CERTIFICATE_BYTES: usize = KIB + address::MAX_ADDRESS_BYTES;
+/// The object number in the certificate of an unresolved promise. No object has it.
+pub(super) const PROMISED_OBJECT_NUMBER: u64 = 0;
 
 /// The right of one named node to obtain one reference, once, before an expiry.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Certificate {
-    pub(crate) claims: Claims,
+    pub(super) claims: Claims,
     /// Authenticates `claims`, and keys the MAC of the recipient's first handshake message.
-    pub(crate) mac: Secret,
-    pub(crate) addresses: Vec<Address>,
+    pub(super) mac: Secret,
+    pub(super) addresses: Vec<Address>,
     /// The giver's unacknowledged bytes up to the fence, sealed for the host. May be empty.
-    pub(crate) wormhole: Vec<u8>,
+    pub(super) wormhole: Vec<u8>,
 }
 
 /// The authenticated part of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Claims {
+pub(super) struct Claims {
     pub object: ObjectId,
     /// The host's ID of its session with the giver.
     pub issuer: SessionId,
     /// The giver's reference in that session.
     pub reference: ReferenceNumber,
     pub recipient: NodeId,
-    /// Unique within the issuing session.
-    pub serial: u64,
-    /// The number of calls that the giver had made on `reference`.
-    pub fence: u64,
+    pub serial: Serial,
+    pub fence: Fence,
     /// The giver's estimate of the host's clock.
     pub issued_at: Time,
     pub ttl: Duration,
     pub grant: Grant,
     pub revokers: Vec<RevokerId>,
     /// How long the host may stay silent because of the giver's other recent gifts.
-    pub backlog: Duration,
+    pub expected_delay: Duration,
 }
 
-wire_struct!(Claims { object, issuer, reference, recipient, serial, fence, issued_at, ttl, grant, revokers, backlog });
+impl Wire<'_> for Claims {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.encode_required_fields(output);
+        self.encode_pending_calls(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let mut claims = Self::decode_required_fields(input)?;
+        claims.decode_pending_calls(input).map(|()| claims)
+    }
+}
 
 impl Claims {
     pub fn compute_mac(&self, certificate_key: &Secret) -> Secret {
@@ -58,6 +70,51 @@ impl Claims {
 
     pub fn expiry(&self) -> Time {
         self.issued_at + self.ttl
+    }
+
+    pub fn names_promise(&self) -> bool {
+        self.object.number == PROMISED_OBJECT_NUMBER
+    }
+
+    fn encode_required_fields(&self, output: &mut Vec<u8>) {
+        self.object.encode(output);
+        self.issuer.encode(output);
+        self.reference.encode(output);
+        self.recipient.encode(output);
+        self.serial.encode(output);
+        self.fence.end.encode(output);
+        self.issued_at.encode(output);
+        self.ttl.encode(output);
+        self.grant.encode(output);
+        self.revokers.encode(output);
+        self.expected_delay.encode(output);
+    }
+
+    fn decode_required_fields(input: &mut &[u8]) -> Result<Self, Malformed> {
+        Ok(Self {
+            object: Wire::decode(input)?,
+            issuer: Wire::decode(input)?,
+            reference: Wire::decode(input)?,
+            recipient: Wire::decode(input)?,
+            serial: Wire::decode(input)?,
+            fence: Fence::settled(Wire::decode(input)?),
+            issued_at: Wire::decode(input)?,
+            ttl: Wire::decode(input)?,
+            grant: Wire::decode(input)?,
+            revokers: decode_list(input, RevokerId::MAX_DEPTH)?,
+            expected_delay: Wire::decode(input)?,
+        })
+    }
+
+    fn encode_pending_calls(&self, output: &mut Vec<u8>) {
+        (self.fence.end.0 - self.fence.first_pending.0).encode(output);
+        self.fence.known_drop_count.encode(output);
+    }
+
+    fn decode_pending_calls(&mut self, input: &mut &[u8]) -> Result<(), Malformed> {
+        self.fence.first_pending = Position(self.fence.end.0.checked_sub(u64::decode(input)?).ok_or(Malformed)?);
+        self.fence.known_drop_count = u64::decode(input)?;
+        Ok(())
     }
 }
 
@@ -79,7 +136,7 @@ impl Certificate {
 
     /// Returns the number of the giver's calls that run before the recipient's.
     pub fn fence(&self) -> u64 {
-        self.claims.fence
+        self.claims.fence.end.0
     }
 
     /// Returns the time from its issue for which the certificate can be redeemed.
@@ -100,7 +157,11 @@ impl Certificate {
     /// Returns the versioned binary form.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![FORMAT_VERSION];
-        self.encode(&mut bytes);
+        self.encode_required_fields(&mut bytes);
+        // The stored form omits the last fields if they have their default values.
+        if self.claims.fence != Fence::settled(self.claims.fence.end) {
+            self.claims.encode_pending_calls(&mut bytes);
+        }
         bytes
     }
 
@@ -108,26 +169,49 @@ impl Certificate {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
         let (&version, body) = bytes.split_first().ok_or_else(|| ParseError::new(SUBJECT, "it is empty"))?;
         text::check_format_version(SUBJECT, version)?;
-        Self::decode_exact(body).map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
+        let mut rest = body;
+        let certificate = match Self::decode_required_fields(&mut rest) {
+            Ok(_) if !rest.is_empty() => Self::decode_exact(body),
+            result => result,
+        };
+        certificate.map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
     }
-}
 
-impl Wire<'_> for Certificate {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.claims.encode(output);
+    /// Returns the size of the fields of variable length.
+    pub(super) fn count_heap_bytes(&self) -> usize {
+        const ELEMENT_BYTES: usize = 32;
+        let names = self.addresses.iter().map(|address| match address {
+            Address::Name { host, .. } => host.len(),
+            Address::Ip(_) => 0,
+        });
+        let methods = self.claims.grant.allowed_methods().into_iter().flatten().map(str::len);
+        names.chain(methods).map(|length| ELEMENT_BYTES + length).sum::<usize>() + self.wormhole.len()
+    }
+
+    fn encode_required_fields(&self, output: &mut Vec<u8>) {
+        self.claims.encode_required_fields(output);
         self.mac.encode(output);
         self.addresses.encode(output);
         self.wormhole.as_slice().encode(output);
     }
 
+    fn decode_required_fields(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (claims, mac) = (Claims::decode_required_fields(input)?, Wire::decode(input)?);
+        let (addresses, wormhole) = (decode_list(input, address::MAX_ADDRESSES)?, <&[u8]>::decode(input)?);
+        let is_valid = address::is_within_limits(&addresses) && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES;
+        if is_valid { Ok(Self { claims, mac, addresses, wormhole: wormhole.to_vec() }) } else { Err(Malformed) }
+    }
+}
+
+impl Wire<'_> for Certificate {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.encode_required_fields(output);
+        self.claims.encode_pending_calls(output);
+    }
+
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let (claims, mac, addresses) = (Claims::decode(input)?, Wire::decode(input)?, Wire::decode(input)?);
-        let wormhole = <&[u8]>::decode(input)?.to_vec();
-        let is_valid = address::is_within_limits(&addresses)
-            && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES
-            && claims.grant.check_size().is_ok()
-            && claims.revokers.len() <= RevokerId::MAX_DEPTH;
-        if is_valid { Ok(Self { claims, mac, addresses, wormhole }) } else { Err(Malformed) }
+        let mut certificate = Self::decode_required_fields(input)?;
+        certificate.claims.decode_pending_calls(input).map(|()| certificate)
     }
 }
 

@@ -3,14 +3,11 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use super::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId, StreamId};
-use crate::{CallError, Grant, NodeId, ReferenceError, Time};
+use super::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId};
+use crate::{CallError, Grant, NodeId, ReferenceError, StreamId, Time};
 
 /// The name of a method, at most 255 bytes.
 pub type MethodName = compact_str::CompactString;
-
-/// A W3C trace context: 16 bytes of trace ID, 8 of span ID, and the flags.
-pub type TraceContext = [u8; 25];
 
 /// A reference to pass, with its restrictions. The sender keeps its own handle.
 #[derive(Clone, Debug)]
@@ -97,8 +94,6 @@ pub struct OutgoingCall {
     pub is_provisional: bool,
     /// Whether the call waits up to 2 ms for its timeout to become final before it is sent.
     pub is_held: bool,
-    /// The caller's trace context.
-    pub trace: Option<Box<TraceContext>>,
 }
 
 /// A call whose handler must start now.
@@ -126,11 +121,6 @@ pub struct Request {
     pub later_call_count: usize,
     /// Whether the driver may answer with [`RequestError::Overloaded`].
     pub is_refusable: bool,
-    /// From this time on, the driver must not start the handler, and calls
-    /// [`Endpoint::return_request`](crate::Endpoint::return_request) instead.
-    pub start_deadline: Option<Time>,
-    /// The caller's trace context.
-    pub trace: Option<Box<TraceContext>>,
 }
 
 /// Why a request has no result.
@@ -163,8 +153,6 @@ pub enum RequestError {
 /// Something that the application must act on.
 #[derive(Debug)]
 pub enum Event {
-    /// Start a handler. Handlers must start in the order of their events.
-    Request(Request),
     /// The caller of a running handler has stopped waiting.
     RequestCancelled(RequestId),
     /// [`Endpoint::poll_reply_capacity`](crate::Endpoint::poll_reply_capacity) may be ready.

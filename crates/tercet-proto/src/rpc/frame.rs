@@ -1,67 +1,139 @@
 //! The frames of the message channel. `docs/protocol.md` describes their meaning.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::certificate::Claims;
-use super::ids::ReferenceNumber;
-use crate::config::{KIB, MIB};
+use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber};
+use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
+use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
-use crate::transport::ChannelId;
+use crate::stream::StreamFrame;
 use crate::wire::{Malformed, Wire, wire_enum, wire_struct};
-use crate::{CallError, Certificate, ReferenceError, RevokerId, StreamError, Time, TraceContext};
+use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, Time};
 
-/// A larger payload travels on a channel of its own, so that it delays no other reference.
-pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
-/// The most references and streams in a message.
-pub(super) const MAX_ATTACHMENTS: usize = 4096;
 pub(super) const MAX_METHOD_NAME_BYTES: usize = 255;
-/// Fits `MAX_ATTACHMENTS` of the largest certificates.
-const MAX_FRAME_BYTES: usize = 10 * MIB;
+pub(super) const MAX_METADATA_BYTES: usize = 8 * KIB;
+/// Fits the largest call, so that no valid input makes a node send a frame that its peer refuses.
+const MAX_RPC_FRAME_BYTES: usize = MAX_ENCODED_MESSAGE_BYTES + MAX_METADATA_BYTES + KIB;
 const PREFIX_BYTES: usize = 3;
+const _: () = assert!(MAX_RPC_FRAME_BYTES < 1 << (8 * PREFIX_BYTES));
+
+/// A frame that no correct peer sends. It ends the session. A frame that names something which no longer exists is not
+/// one, since it may have crossed a release.
+pub(super) struct Violation(pub &'static str);
+
+impl From<Malformed> for Violation {
+    fn from(_: Malformed) -> Self {
+        Self("malformed or oversized frame")
+    }
+}
 
 pub(super) enum Frame<'a> {
-    // From the holder of a reference to its host.
+    Export(ExportFrame<'a>),
+    Import(ImportFrame<'a>),
+    Stream(StreamFrame),
+    /// A later release defines it.
+    Unknown,
+}
+
+impl<'a> Frame<'a> {
+    /// Decodes the next frame, or leaves `input` unchanged if the frame is incomplete. Ignores the bytes after a
+    /// frame's known fields.
+    #[inline]
+    pub fn decode_with_prefix(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let Some((&[high, middle, low], rest)) = input.split_first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        if length > MAX_RPC_FRAME_BYTES {
+            return Err(Malformed);
+        }
+        let Some((mut body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        *input = rest;
+        Ok(Some(match body.first().ok_or(Malformed)? {
+            tag if ExportFrame::TAGS.contains(tag) => Self::Export(Wire::decode(&mut body)?),
+            tag if ImportFrame::TAGS.contains(tag) => Self::Import(Wire::decode(&mut body)?),
+            tag if StreamFrame::TAGS.contains(tag) => Self::Stream(Wire::decode(&mut body)?),
+            _ => Self::Unknown,
+        }))
+    }
+}
+
+#[inline]
+pub(super) fn encode_with_prefix<'a>(frame: &impl Wire<'a>, output: &mut Vec<u8>) {
+    let start = output.len() + PREFIX_BYTES;
+    output.extend([0; PREFIX_BYTES]);
+    frame.encode(output);
+    let length = output.len() - start;
+    debug_assert!(length <= MAX_RPC_FRAME_BYTES, "a field of a frame of {length} bytes has no limit");
+    output[start - PREFIX_BYTES..start].copy_from_slice(&(length as u32).to_be_bytes()[1..]);
+}
+
+/// From the holder of a reference to its host or giver.
+pub(super) enum ExportFrame<'a> {
     Lookup {
         reference: ReferenceNumber,
         publication: Tag,
         proof: Secret,
     },
-    Redeem {
-        reference: ReferenceNumber,
-        claims: Box<Claims>,
-        mac: Secret,
-        wormhole: &'a [u8],
-    },
+    Redeem(RedeemFrame<'a>),
     Call(CallFrame<'a>),
-    Cancel(CallName),
-    SetTimeout {
+    UpdateCall {
         call: CallName,
-        timeout: Duration,
+        update: CallUpdate,
     },
+    /// Names the next call. The caller has dropped the ones before it without sending them.
+    Skip(CallName),
     Release {
         reference: ReferenceNumber,
         certificates: IssuedCertificates,
     },
+    /// The holder has received `Confirm`, so its handoff can no longer time out.
+    Accept(ReferenceNumber),
     Revoke {
         revoker: RevokerId,
         last_expiry: Time,
     },
     /// Whether the giver holds revokers, so that the session is in use even without references.
     KeepOpen(bool),
+    /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
+    HostFailed(NodeId),
+}
 
-    // From the host to the holder.
+impl ExportFrame<'_> {
+    const TAGS: RangeInclusive<u8> = 1..=10;
+}
+
+wire_enum!(ExportFrame<'a> {
+    1 => Lookup { reference, publication, proof },
+    2 => Redeem(frame),
+    3 => Call(frame),
+    4 => UpdateCall { call, update },
+    5 => Skip(call),
+    6 => Release { reference, certificates },
+    7 => Accept(reference),
+    8 => Revoke { revoker, last_expiry },
+    9 => KeepOpen(is_kept_open),
+    10 => HostFailed(host),
+});
+
+/// From the host or giver of a reference to its holder.
+pub(super) enum ImportFrame<'a> {
     Confirm {
         reference: ReferenceNumber,
         object_number: u64,
         is_open: bool,
+        /// Empty unless the frame answers a lookup.
+        interface: String,
     },
-    /// `started_count` proves that no later call has run. It is absent if a replay of the session's
-    /// first message could have run calls, or still could.
+    /// `first_unstarted` proves that neither that call nor a later one has run. It is absent if a replay of the
+    /// session's first message could have run calls, or still could.
     Break {
         reference: ReferenceNumber,
         error: ReferenceError,
-        started_count: Option<u64>,
+        first_unstarted: Option<Position>,
     },
+    /// No call starts until the holder sends `Accept`.
+    RequestAccept(ReferenceNumber),
     Reply {
         call: CallName,
         resolves_promise: bool,
@@ -71,174 +143,103 @@ pub(super) enum Frame<'a> {
         call: CallName,
         error: CallError,
     },
+    /// Unlike a failed call, a dropped one makes the gifts fail that were made while it had no outcome.
+    Dropped {
+        call: CallName,
+        reason: RejectReason,
+    },
+    /// The call and all later ones wait for an earlier call of `method`.
+    Blocked {
+        call: CallName,
+        method: MethodName,
+    },
     Revoked(RevokerId),
-
-    // From a giver to a recipient.
     Resolve {
-        placeholder: u64,
+        placeholder: PlaceholderNumber,
         descriptor: Descriptor,
     },
-
-    // From the sender of a stream to its receiver.
-    StreamEnd {
-        channel: ChannelId,
-        length: u64,
-    },
-    StreamAbort {
-        channel: ChannelId,
-        error: StreamError,
-    },
-
-    // From the receiver of a stream to its sender.
-    StreamCredit {
-        channel: ChannelId,
-        limit: u64,
-    },
-    StreamStop {
-        channel: ChannelId,
-        error: StreamError,
-    },
-    /// Stops the consecutive channels of a message that is not delivered.
-    StreamsRefused {
-        first_channel: ChannelId,
-        count: u64,
-        error: StreamError,
-    },
-
-    // From a caller to the host, for a stream whose call may have been answered before its `SetTimeout`.
-    StreamTimeout {
-        channel: ChannelId,
-        is_upload: bool,
-        timeout: Duration,
-    },
+    Draining,
 }
 
-wire_enum!(Frame<'a> {
-    1 => Lookup { reference, publication, proof },
-    2 => Redeem { reference, claims, mac, wormhole },
-    3 => Call(call),
-    4 => Cancel(call),
-    5 => SetTimeout { call, timeout },
-    6 => Release { reference, certificates },
-    7 => Revoke { revoker, last_expiry },
-    8 => Confirm { reference, object_number, is_open },
-    9 => Break { reference, error, started_count },
-    10 => Reply { call, resolves_promise, message },
-    11 => Failure { call, error },
-    12 => Revoked(revoker),
-    13 => Resolve { placeholder, descriptor },
-    14 => StreamEnd { channel, length },
-    15 => StreamAbort { channel, error },
-    16 => StreamCredit { channel, limit },
-    17 => StreamStop { channel, error },
-    18 => KeepOpen(is_kept_open),
-    19 => StreamsRefused { first_channel, count, error },
-    20 => StreamTimeout { channel, is_upload, timeout },
+impl ImportFrame<'_> {
+    const TAGS: RangeInclusive<u8> = 16..=25;
+}
+
+wire_enum!(ImportFrame<'a> {
+    16 => Confirm { reference, object_number, is_open, interface },
+    17 => Break { reference, error, first_unstarted },
+    18 => RequestAccept(reference),
+    19 => Reply { call, resolves_promise, message },
+    20 => Failure { call, error },
+    21 => Dropped { call, reason },
+    22 => Blocked { call, method },
+    23 => Revoked(revoker),
+    24 => Resolve { placeholder, descriptor },
+    25 => Draining,
 });
 
-impl<'a> Frame<'a> {
-    pub fn encode_with_prefix(&self, output: &mut Vec<u8>) {
-        let start = output.len() + PREFIX_BYTES;
-        output.extend([0; PREFIX_BYTES]);
-        self.encode(output);
-        let length = (output.len() - start) as u32;
-        output[start - PREFIX_BYTES..start].copy_from_slice(&length.to_be_bytes()[1..]);
-    }
-
-    /// Decodes the next frame, or leaves `input` unchanged if the frame is incomplete.
-    pub fn decode_with_prefix(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
-        let Some((&[high, middle, low], rest)) = input.split_first_chunk() else { return Ok(None) };
-        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(Malformed);
-        }
-        let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-        *input = rest;
-        Self::decode_exact(frame).map(Some)
-    }
-}
-
-/// A call's position is the number of earlier `Call` frames on its reference.
-#[derive(Clone, Copy)]
-pub(super) struct CallName {
+pub(super) struct RedeemFrame<'a> {
     pub reference: ReferenceNumber,
-    pub position: u64,
+    pub claims: Box<Claims>,
+    pub mac: Secret,
+    pub wormhole: &'a [u8],
+    /// Until the certificate is this old, the host may start calls without an `Accept`.
+    pub start_window: Duration,
 }
 
-wire_struct!(CallName { reference, position });
+wire_struct!(RedeemFrame<'a> { reference, claims, mac, wormhole, start_window });
 
 pub(super) struct CallFrame<'a> {
     pub reference: ReferenceNumber,
     pub method: &'a str,
+    pub flags: CallFlags,
     pub timeout: Duration,
     /// The part of the timeout that the call spent at the caller.
     pub elapsed: Duration,
     /// The name of the pipelined reference to the result.
     pub promise: Option<ReferenceNumber>,
-    pub trace: Option<Box<TraceContext>>,
     pub metadata: &'a [u8],
-    pub is_provisional: bool,
     pub message: Message<'a>,
 }
 
-wire_struct!(CallFrame<'a> { reference, method, timeout, elapsed, promise, trace, metadata, is_provisional, message });
+wire_struct!(CallFrame<'a> { reference, method, flags, timeout, elapsed, promise, metadata, message });
 
-/// The streams, and then a large payload, take the sender's next channel IDs.
-pub(super) struct Message<'a> {
-    pub references: Vec<Descriptor>,
-    pub stream_count: usize,
-    pub payload: Payload<'a>,
+/// A receiver ignores the bits that it does not know.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CallFlags(u8);
+
+wire_struct!(CallFlags { 0 });
+
+impl CallFlags {
+    /// The caller may still change the timeout.
+    pub const PROVISIONAL: Self = Self(1);
+    /// Nobody reads the outcome, so the call must not be dropped by itself.
+    pub const DETACHED: Self = Self(2);
+    pub const CANCELLED: Self = Self(4);
+    /// The frame implies `Accept`.
+    pub const ACCEPTS: Self = Self(8);
+
+    pub fn contains(self, flag: Self) -> bool {
+        self.0 & flag.0 != 0
+    }
+
+    pub fn set(&mut self, flag: Self, value: bool) {
+        self.0 = if value { self.0 | flag.0 } else { self.0 & !flag.0 };
+    }
 }
-
-wire_struct!(Message<'a> { references, stream_count, payload });
 
 #[derive(Clone, Copy)]
-pub(super) enum Payload<'a> {
-    Inline(&'a [u8]),
-    Channel { length: usize },
+pub(super) enum CallUpdate {
+    Cancel,
+    /// Also cancels the call.
+    Expire,
+    Detach,
+    SetTimeout(Duration),
 }
 
-wire_enum!(Payload<'a> { 0 => Inline(bytes), 1 => Channel { length } });
+wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout) });
 
-impl<'a> Payload<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        if bytes.len() <= MAX_INLINE_BYTES { Self::Inline(bytes) } else { Self::Channel { length: bytes.len() } }
-    }
-
-    pub fn len(self) -> usize {
-        match self {
-            Self::Inline(bytes) => bytes.len(),
-            Self::Channel { length } => length,
-        }
-    }
-}
-
-/// A reference inside a message.
-pub(super) enum Descriptor {
-    /// The host is a third node, or the recipient.
-    Certificate(Box<Certificate>),
-    /// The host is the sender, which has created the queue.
-    Hosted {
-        reference: ReferenceNumber,
-        object_number: u64,
-    },
-    /// The sender's reference is unconfirmed; a `Resolve` frame follows.
-    Placeholder(u64),
-    Broken(ReferenceError),
-    /// In a reply: the call's promise now names the object, and its queued calls run.
-    Promise,
-}
-
-wire_enum!(Descriptor {
-    0 => Certificate(certificate),
-    1 => Hosted { reference, object_number },
-    2 => Placeholder(number),
-    3 => Broken(error),
-    4 => Promise,
-});
-
-/// The certificates that were issued on a reference. Its queue outlives a release until each is
-/// redeemed or expired.
+/// The certificates that were issued on a reference. Its export outlives a release until each is redeemed or expired.
 #[derive(Clone, Copy, Default)]
 pub(super) struct IssuedCertificates {
     pub count: u64,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::wire::wire_struct;
+use crate::wire::{Malformed, Wire, decode_list};
 use crate::{Limit, LimitError, MethodName, RejectReason, Time};
 
 /// The method names of a grant must fit the first datagram of a handshake.
@@ -98,4 +98,17 @@ impl Grant {
     }
 }
 
-wire_struct!(Grant { lifetime, methods, forbids_onward_gifts });
+impl Wire<'_> for Grant {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.lifetime.encode(output);
+        self.methods.encode(output);
+        self.forbids_onward_gifts.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let lifetime = Wire::decode(input)?;
+        let methods = bool::decode(input)?.then(|| decode_list(input, MAX_GRANT_BYTES)).transpose()?;
+        let grant = Self { lifetime, methods, forbids_onward_gifts: Wire::decode(input)? };
+        grant.check_size().map(|()| grant).map_err(|_| Malformed)
+    }
+}

@@ -1,41 +1,114 @@
 //! Identifiers of the RPC layer.
 
+use crate::transport::SessionKey;
 use crate::wire::wire_struct;
 
 slotmap::new_key_type! {
-    /// A reference that this node holds.
+    /// A reference that this partition holds.
     pub struct ReferenceId;
-    /// A call that this node made.
+    /// A call that this partition made.
     pub struct CallId;
-    /// One end of a byte stream.
-    pub struct StreamId;
-    /// An object that this node hosts.
+    /// An object that this node hosts. It is the same in every partition.
     pub struct ObjectKey;
-    /// A call queue: the host's side of a reference.
-    pub(crate) struct QueueId;
 }
 
-/// A call whose handler is running on this node.
+/// A call whose handler is running in this partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId {
-    pub(crate) queue: QueueId,
-    pub(crate) position: u64,
+    pub(super) session: SessionKey,
+    pub(super) call: CallName,
 }
 
-/// The right to revoke the gifts that name it. Never reused within an incarnation.
+/// The right to revoke the gifts that name it. Never reused within a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RevokerId(pub(crate) u64);
+pub struct RevokerId(pub(super) u64);
 
 impl RevokerId {
     /// The most revokers along a chain of gifts, since the host cannot compact such a chain.
-    pub(crate) const MAX_DEPTH: usize = 16;
+    pub(super) const MAX_DEPTH: usize = 16;
 }
 
 wire_struct!(RevokerId { 0 });
 
-/// A reference's name within one direction of a session. The holder allocates even numbers and the
-/// host odd ones. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ReferenceNumber(pub u64);
+macro_rules! define_numbers {
+    ($($(#[$attribute:meta])* $name:ident;)*) => {$(
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub(super) struct $name(pub u64);
 
-wire_struct!(ReferenceNumber { 0 });
+        wire_struct!($name { 0 });
+    )*};
+}
+
+define_numbers! {
+    /// A reference's name within one direction of a session. The holder allocates even numbers and the host odd ones.
+    /// Never reused.
+    ReferenceNumber;
+    /// The name of a gift whose descriptor follows its message.
+    PlaceholderNumber;
+    /// The number of earlier calls on a call's reference.
+    Position;
+    /// Identifies a certificate within its issuing session.
+    Serial;
+}
+
+impl ReferenceNumber {
+    pub fn is_allocated_by_host(self) -> bool {
+        self.0 % 2 == 1
+    }
+}
+
+impl Position {
+    /// Saturates, since a peer can skip to any position.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// A call's name within one direction of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct CallName {
+    pub reference: ReferenceNumber,
+    pub position: Position,
+}
+
+wire_struct!(CallName { reference, position });
+
+/// A gift's place in the order of its giver's calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Fence {
+    /// Calls at lower positions run before any call through the gift.
+    pub end: Position,
+    /// Calls at lower positions had their outcomes when the gift was made.
+    pub first_pending: Position,
+    /// The number of calls that the giver then knew the host to have dropped.
+    pub known_drop_count: u64,
+}
+
+impl Fence {
+    /// Creates the fence of a giver whose calls all have their outcomes.
+    pub fn settled(end: Position) -> Self {
+        Self { end, first_pending: end, known_drop_count: 0 }
+    }
+}
+
+/// The name of a held reference in a session of its own partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Route {
+    pub session: SessionKey,
+    pub number: ReferenceNumber,
+}
+
+/// Names a session in any partition.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SessionAddress {
+    pub partition: u8,
+    pub key: SessionKey,
+}
+
+/// Names the host's side of a reference in any partition.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ExportAddress {
+    pub session: SessionAddress,
+    pub number: ReferenceNumber,
+}

@@ -1,154 +1,134 @@
-//! Sends and receives the parts of a message: payload, references and streams. Calls and replies share this.
+//! The arguments of a call or its result on the wire, and what they are charged.
 
-use std::time::Duration;
+use super::certificate::{MAX_CERTIFICATE_BYTES, MAX_SEALED_WORMHOLE_BYTES};
+use super::ids::{PlaceholderNumber, ReferenceNumber};
+use crate::config::KIB;
+use crate::error::MAX_ERROR_BYTES;
+use crate::stream::STREAM_OVERHEAD_BYTES;
+use crate::wire::{self, Malformed, Wire, wire_enum};
+use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError};
 
-use super::Endpoint;
-use super::dispatch::Violation;
-use super::frame::{Descriptor, Frame, MAX_ATTACHMENTS, MAX_INLINE_BYTES, Message, Payload};
-use super::holder::gift::FencedGift;
-use super::host::rights::Rights;
-use super::stream::INITIAL_WINDOW_BYTES;
-use crate::{
-    CallId, IncomingMessage, Limit, LimitError, OutgoingMessage, ReferenceId, SessionId, StreamError, StreamId,
-};
+/// A larger payload travels on a channel of its own, so that it delays no other reference.
+pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
+/// The most references and streams in a message.
+pub(super) const MAX_ATTACHMENTS: usize = 4096;
+/// Only this many certificates of a message carry a wormhole.
+pub(super) const MAX_WORMHOLES: usize = 64;
+const MAX_DESCRIPTOR_BYTES: usize =
+    16 + if MAX_ERROR_BYTES > MAX_CERTIFICATE_BYTES { MAX_ERROR_BYTES } else { MAX_CERTIFICATE_BYTES };
+pub(super) const MAX_ENCODED_MESSAGE_BYTES: usize =
+    MAX_ATTACHMENTS * MAX_DESCRIPTOR_BYTES + MAX_WORMHOLES * MAX_SEALED_WORMHOLE_BYTES + MAX_INLINE_BYTES;
 
-/// Estimates of the table entries behind a call and behind a reference in it.
+/// The size of the table entries behind a call, and behind a reference in it.
 const CALL_OVERHEAD_BYTES: usize = 512;
 const REFERENCE_OVERHEAD_BYTES: usize = 512;
 
-/// An outgoing message that keeps its references and streams alive until it is sent or discarded.
-#[derive(Clone, Default)]
-pub(super) struct PreparedMessage {
-    pub payload: Vec<u8>,
-    pub gifts: Vec<FencedGift>,
-    pub streams: Vec<StreamId>,
-}
-
-/// What the streams of a message inherit from its call.
-#[derive(Clone, Default)]
-pub(super) struct StreamTerms {
-    pub timeout: Duration,
-    /// At the caller: the call whose timeout their progress postpones.
-    pub call: Option<CallId>,
-    /// At the host: the rights of the called reference.
-    pub rights: Option<Box<Rights>>,
-}
-
-/// The credit that a call uses. Caller and host compute the same value.
-pub(super) fn compute_charge(payload_length: usize, reference_count: usize, stream_count: usize) -> usize {
-    payload_length.saturating_add(
-        CALL_OVERHEAD_BYTES + reference_count * REFERENCE_OVERHEAD_BYTES + stream_count * INITIAL_WINDOW_BYTES,
-    )
+/// The streams, and then a large payload, take the sender's next channel IDs.
+pub(super) struct Message<'a> {
+    pub references: Vec<Descriptor>,
+    pub stream_count: usize,
+    pub payload: Payload<'a>,
 }
 
 impl Message<'_> {
-    pub fn compute_charge(&self) -> Result<usize, Violation> {
-        if self.references.len().saturating_add(self.stream_count) > MAX_ATTACHMENTS {
-            return Err(Violation("too many references and streams in a message"));
-        }
-        if matches!(self.payload, Payload::Channel { length: ..=MAX_INLINE_BYTES }) {
-            return Err(Violation("a small payload is not inline"));
-        }
-        Ok(compute_charge(self.payload.len(), self.references.len(), self.stream_count))
-    }
-
-    pub fn has_channels(&self) -> bool {
-        self.stream_count > 0 || matches!(self.payload, Payload::Channel { .. })
+    pub fn count_channels(&self) -> usize {
+        self.stream_count + usize::from(matches!(self.payload, Payload::Channel { .. }))
     }
 }
 
-impl Endpoint {
-    pub(super) fn check_message(&self, message: &OutgoingMessage) -> Result<(), LimitError> {
-        Limit::MessageBytes.check(message.payload.len(), self.config.max_message_bytes)?;
-        Limit::Attachments.check(message.references.len() + message.streams.len(), MAX_ATTACHMENTS)
-    }
-
-    /// Takes the fence of each gift.
+impl<'a> Wire<'a> for Message<'a> {
     #[inline]
-    pub(super) fn prepare_message(&mut self, message: OutgoingMessage) -> PreparedMessage {
-        let OutgoingMessage { payload, references, streams } = message;
-        streams.iter().for_each(|&stream| self.attach_stream(stream));
-        let mut gifts = Vec::new();
-        if !references.is_empty() {
-            gifts.extend(references.into_iter().map(|gift| self.fence_gift(gift)));
-        }
-        PreparedMessage { payload, gifts, streams }
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.references.encode(output);
+        self.stream_count.encode(output);
+        self.payload.encode(output);
     }
 
-    pub(super) fn discard_prepared_message(&mut self, message: PreparedMessage, error: &StreamError) {
-        message.gifts.into_iter().for_each(|gift| self.release_gift(gift));
-        message.streams.into_iter().for_each(|stream| self.fail_stream(stream, error.clone()));
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let references = wire::decode_list(input, MAX_ATTACHMENTS)?;
+        let (stream_count, payload) = (usize::decode(input)?, Payload::decode(input)?);
+        let is_valid = stream_count <= MAX_ATTACHMENTS - references.len()
+            && !matches!(payload, Payload::Channel { length: ..=MAX_INLINE_BYTES })
+            && !matches!(payload, Payload::Inline(bytes) if bytes.len() > MAX_INLINE_BYTES);
+        if is_valid { Ok(Self { references, stream_count, payload }) } else { Err(Malformed) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Payload<'a> {
+    Inline(&'a [u8]),
+    Channel { length: usize },
+}
+
+wire_enum!(Payload<'a> { 0 => Inline(bytes), 1 => Channel { length } });
+
+impl<'a> Payload<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        if bytes.len() <= MAX_INLINE_BYTES { Self::Inline(bytes) } else { Self::Channel { length: bytes.len() } }
     }
 
-    /// Sends `message` in the frame that `create_frame` builds, and returns the frame's end offset.
-    /// `references` holds descriptors that precede those of the message's gifts.
-    pub(super) fn send_message<'a>(
-        &mut self,
-        session: SessionId,
-        mut references: Vec<Descriptor>,
-        message: &'a mut PreparedMessage,
-        create_frame: impl FnOnce(Message<'a>) -> Frame<'a>,
-    ) -> u64 {
-        for gift in message.gifts.drain(..) {
-            references.push(self.describe_gift(session, gift, references.len()));
+    pub fn len(self) -> usize {
+        match self {
+            Self::Inline(bytes) => bytes.len(),
+            Self::Channel { length } => length,
         }
-        let message =
-            Message { references, stream_count: message.streams.len(), payload: Payload::new(&message.payload) };
-        self.send_frame(session, &create_frame(message))
     }
+}
 
-    /// Opens the channels that `send_message` has just announced.
-    pub(super) fn open_message_channels(
-        &mut self,
-        session: SessionId,
-        message: PreparedMessage,
-        create_terms: impl Fn(&Self) -> StreamTerms,
-    ) {
-        for stream in message.streams {
-            self.open_outgoing_stream(session, stream, create_terms(self));
-        }
-        if matches!(Payload::new(&message.payload), Payload::Channel { .. }) {
-            self.send_payload(session, message.payload, create_terms(self).call);
-        }
-    }
+/// A reference inside a message.
+pub(super) enum Descriptor {
+    /// The host is a third node, or the recipient.
+    Certificate {
+        certificate: Box<Certificate>,
+        is_lazy: bool,
+    },
+    /// The host is the sender, which has created the export.
+    Hosted {
+        reference: ReferenceNumber,
+        object_number: u64,
+    },
+    /// The sender's reference is unconfirmed, and a `Resolve` frame follows. If that reference is a promise,
+    /// `certificate` names it at its callee.
+    Placeholder {
+        number: PlaceholderNumber,
+        certificate: Option<Box<Certificate>>,
+    },
+    Broken(ReferenceError),
+    /// The callee hosts the result, which the promise now names.
+    Promise,
+}
 
-    /// Starts the handoffs and opens the streams of a message. Its first reference resolves `promise`.
-    /// The caller must next receive a payload that has its own channel.
-    pub(super) fn receive_message(
-        &mut self,
-        session: SessionId,
-        message: Message<'_>,
-        mut promise: Option<ReferenceId>,
-        create_terms: impl Fn(&Self) -> StreamTerms,
-    ) -> IncomingMessage {
-        let mut received = IncomingMessage::default();
-        for descriptor in message.references {
-            let reference = promise.take().unwrap_or_else(|| self.create_reference());
-            self.apply_descriptor(session, reference, descriptor);
-            received.references.push(reference);
-        }
-        for _ in 0..message.stream_count {
-            received.streams.push(self.open_incoming_stream(session, create_terms(self)));
-        }
-        if let Payload::Inline(bytes) = message.payload {
-            received.payload = bytes.to_vec();
-        }
-        received
-    }
+wire_enum!(Descriptor {
+    0 => Certificate { certificate, is_lazy },
+    1 => Hosted { reference, object_number },
+    2 => Placeholder { number, certificate },
+    3 => Broken(error),
+    4 => Promise,
+});
 
-    /// Releases what the sender set up for a message that is not delivered.
-    pub(super) fn refuse_message(&mut self, session: SessionId, message: Message<'_>, error: &StreamError) {
-        let channel_count = message.stream_count + usize::from(matches!(message.payload, Payload::Channel { .. }));
-        if channel_count > 0 {
-            self.refuse_incoming_streams(session, channel_count as u64, error.clone());
-        }
-        for descriptor in message.references {
-            self.refuse_descriptor(session, descriptor);
-        }
-    }
+/// Returns the credit that a call uses, apart from [`count_descriptor_bytes`]. Caller and host compute the same value.
+#[inline]
+pub(super) fn compute_charge(byte_count: usize, reference_count: usize, stream_count: usize) -> usize {
+    byte_count.saturating_add(
+        CALL_OVERHEAD_BYTES + reference_count * REFERENCE_OVERHEAD_BYTES + stream_count * STREAM_OVERHEAD_BYTES,
+    )
+}
 
-    pub(super) fn discard_message(&mut self, message: IncomingMessage) {
-        message.references.into_iter().for_each(|reference| self.release_reference(reference));
-        message.streams.into_iter().for_each(|stream| self.close_stream(stream));
-    }
+/// Returns the size of the fields of variable length, which a caller knows only when it sends the call.
+#[inline]
+pub(super) fn count_descriptor_bytes(descriptors: &[Descriptor]) -> usize {
+    let count_bytes = |descriptor: &Descriptor| match descriptor {
+        Descriptor::Certificate { certificate, .. }
+        | Descriptor::Placeholder { certificate: Some(certificate), .. } => certificate.count_heap_bytes(),
+        Descriptor::Broken(error) => error.heap_bytes(),
+        _ => 0,
+    };
+    descriptors.iter().map(count_bytes).sum()
+}
+
+#[inline]
+pub(super) fn check_message(message: &OutgoingMessage, config: &Config) -> Result<(), LimitError> {
+    Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
+    Limit::Attachments.check(message.references.len() + message.streams.len(), MAX_ATTACHMENTS)
 }

@@ -8,11 +8,13 @@ const MAX_BUFFER_CAPACITY: usize = 128;
 /// A reused buffer does not grow again for each batch of calls, and is usually still in the CPU's cache.
 pub(super) struct SpareBuffers<T>(Vec<VecDeque<T>>);
 
-impl<T> SpareBuffers<T> {
-    pub fn new() -> Self {
+impl<T> Default for SpareBuffers<T> {
+    fn default() -> Self {
         Self(Vec::new())
     }
+}
 
+impl<T> SpareBuffers<T> {
     /// Gives `deque` a spare buffer if it has none.
     pub fn supply<'a>(&mut self, deque: &'a mut VecDeque<T>) -> &'a mut VecDeque<T> {
         if deque.capacity() == 0 {

@@ -114,7 +114,7 @@ async fn revocation_can_overtake_a_redemption() {
     for certificate in [direct, onward] {
         let gift: StoreRef = next_recipient.node.redeem(certificate);
         gift.append(1).await.unwrap_err();
-        assert_matches!(gift.ready().await, Err(ReferenceError::Revoked | ReferenceError::InvalidCertificate));
+        assert_eq!(gift.ready().await, Err(ReferenceError::Revoked));
     }
     host.assert_final_entries(&[]).await;
 }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::network::Conditions;
 use crate::peer::{Peer, wait_for, wait_until};
-use crate::store::{MIB, transfer_streams};
+use crate::store::{MIB, StoreRef, transfer_streams};
 
 #[tokio::test]
 async fn delayed_calls_of_the_giver_run_first_along_a_chain_of_unconfirmed_gifts() {
@@ -118,7 +118,32 @@ async fn handoff_to_an_unreachable_host_fails_permanently() {
     existing_store.append(3).await.unwrap();
     assert_matches!(gift.append(4).await, Err(NotExecuted(_)));
     wait_until("the child is dropped", || host.node.statistics().object_count == 1).await;
-    assert!(!host.get_entries().contains(&4));
+    assert_eq!(host.get_entries(), [1, 3]);
+}
+
+#[tokio::test]
+async fn no_call_starts_after_a_handoff_to_a_paused_host_has_failed() {
+    let config = Config { handoff_timeout: Duration::from_secs(2), ..Config::default() };
+    let [host, giver, recipient] = Peer::start_configured_group(config).await;
+    let store = giver.connect_to(&host).await;
+    let (host_pause, recipient_pause) = (host.pause_node().await, recipient.pause_node().await);
+    let gift = recipient.redeem_gift(&store).await;
+    let _call_in_first_message = gift.append(1);
+    drop(recipient_pause);
+    gift.ready().await.unwrap_err();
+
+    drop(host_pause);
+    wait_until("the host reads the certificate", || host.node.statistics().counters.certificates_accepted == 1).await;
+    host.assert_final_entries(&[]).await;
+}
+
+#[tokio::test]
+async fn old_certificate_works_once_its_recipient_has_accepted() {
+    let config = Config { handoff_timeout: Duration::from_secs(2), ..Config::default() };
+    let [host, giver, recipient] = Peer::start_configured_group(config.clone()).await;
+    let certificate = giver.connect_to(&host).await.issue_certificate(recipient.node.id()).await.unwrap();
+    sleep(config.handoff_timeout).await;
+    assert_eq!(recipient.node.redeem::<StoreRef>(certificate).append(1).await, Ok(()));
 }
 
 #[tokio::test]

@@ -133,3 +133,29 @@ fn lookups_behind_a_stalled_resolver_end_with_their_handoffs() {
         wait_until("the waiting lookups end", || runtime.metrics().num_alive_tasks() < 100).await;
     });
 }
+
+#[tokio::test]
+async fn concurrent_handlers_create_no_more_results_than_their_caller_has_room_for() {
+    let [host, caller] = Peer::start_configured_group(create_config()).await;
+    let store = caller.connect_to(&host).await;
+    let calls: Vec<_> = (0..100).map(|_| store.read_bytes_after_barrier(200_000)).collect();
+    wait_until("all handlers have started", || host.node.statistics().counters.calls_handled == 100).await;
+    host.set_conditions_to(&caller, Conditions::HELD);
+    host.state.barrier.cancel();
+    host.assert_final_entries(&[200_000; PEER_BUDGET_BYTES.div_ceil(200_000)]).await;
+
+    host.set_conditions_to(&caller, Conditions::HEALTHY);
+    try_join_all(calls).await.unwrap();
+}
+
+#[tokio::test]
+async fn references_to_a_paused_host_share_one_limit() {
+    let config = Config { max_buffered_bytes: 8 * PEER_BUDGET_BYTES, ..create_config() };
+    let [host, other_host, caller] = Peer::start_configured_group(config).await;
+    let other_store = caller.connect_to(&other_host).await;
+    let stores = futures_util::future::join_all((0..20).map(|_| caller.connect_to(&host))).await;
+    let _pause = host.pause_node().await;
+    let call_count: usize = stores.iter().map(|store| fill_queue(store).len()).sum();
+    assert!(call_count * 8000 <= PEER_BUDGET_BYTES * 5 / 4, "the caller accepted {call_count} calls");
+    other_store.append_padded(1, create_padding(8000)).await.unwrap();
+}

@@ -12,6 +12,8 @@ macro_rules! assert_matches {
 }
 
 mod certificates;
+mod deadlines;
+mod failed_giver;
 mod grants;
 mod handoff;
 mod limits;

@@ -44,22 +44,6 @@ async fn lost_reply_is_unknown_and_the_call_is_not_repeated() {
 }
 
 #[tokio::test]
-async fn timed_out_call_keeps_its_position_for_later_calls_and_gifts() {
-    let [host, giver, recipient] = Peer::start_group().await;
-    let store = giver.connect_to(&host).await;
-    giver.set_conditions_with(&host, Conditions::CUT);
-    // The later ones exceed the reference's credit, so they are not even transmitted.
-    for entry in 1..=4 {
-        let call = store.append_padded(entry, create_padding(2_000_000));
-        assert_matches!(call.timeout(SHORT_TIMEOUT).await, Err(OutcomeUnknown(_)));
-    }
-    let call = recipient.redeem_gift(&store).await.append(5);
-    giver.set_conditions_with(&host, Conditions::HEALTHY);
-    call.await.unwrap();
-    assert_eq!(host.get_entries(), [1, 2, 3, 4, 5]);
-}
-
-#[tokio::test]
 async fn received_calls_run_after_their_caller_is_killed() {
     let config = Config { lease_duration: Duration::from_secs(2), ..Config::default() };
     let [host, mut caller] = Peer::start_configured_group(config).await;

@@ -1,9 +1,10 @@
 //! Calls on a pending result need no round trip and are never relayed.
 
 use tercet::CallError::NotExecuted;
+use tercet::Remote;
 
 use crate::network::Conditions;
-use crate::peer::Peer;
+use crate::peer::{Peer, wait_until};
 use crate::store::{MIB, create_padding};
 
 #[tokio::test]
@@ -67,4 +68,52 @@ async fn calls_and_gifts_behind_a_failed_method_are_not_executed() {
         assert_matches!(call.await, Err(NotExecuted(_)));
     }
     host.assert_final_entries(&[]).await;
+}
+
+/// Nothing returns to the giver, and its own packets do not reach the host.
+#[tokio::test]
+async fn gift_of_a_pending_result_needs_three_one_way_trips() {
+    let [host, giver, recipient] = Peer::start_group().await;
+    let (store, inbox) = (giver.connect_to(&host).await, giver.connect_to(&recipient).await);
+    giver.set_conditions_with(&host, Conditions::HELD);
+    recipient.set_conditions_to(&giver, Conditions::HELD);
+    host.set_conditions_to(&recipient, Conditions::HELD);
+    let child = store.create_child(1).pipeline();
+    child.append(2).detach().unwrap();
+    let assignment = inbox.append_through(child, 3);
+    host.wait_for_entries(&[1, 2, 3]).await;
+
+    recipient.set_conditions_to(&host, Conditions::HELD);
+    host.set_conditions_to(&recipient, Conditions::HEALTHY);
+    wait_until("the result arrives", || recipient.node.statistics().counters.calls_completed == 1).await;
+    for (peer, other) in [(&giver, &host), (&recipient, &host), (&recipient, &giver)] {
+        peer.set_conditions_with(other, Conditions::HEALTHY);
+    }
+    assert_eq!(assignment.await, Ok(true));
+    wait_until("the child is dropped", || host.node.statistics().object_count == 1).await;
+    assert_eq!(host.get_entries(), [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn gift_of_a_pending_result_on_a_third_node_runs_once_and_can_be_revoked() {
+    for path_to_callee in [Conditions::HEALTHY, Conditions::CUT] {
+        let [host, callee, giver, recipient] = Peer::start_group().await;
+        let store = callee.connect_to(&host).await;
+        callee.state.references.lock().push(store);
+        recipient.set_conditions_with(&callee, path_to_callee);
+        let directory = giver.connect_to(&callee).await;
+        directory.wait_for_barrier().detach().unwrap();
+        let (result, revoker) = directory.take_reference().pipeline().revocable();
+        result.append(1).detach().unwrap();
+        giver.connect_to(&recipient).await.save_reference(result).await.unwrap();
+        let gift = recipient.take_reference().await;
+        let call = gift.append(2);
+        host.assert_final_entries(&[]).await;
+
+        callee.state.barrier.cancel();
+        call.await.unwrap();
+        revoker.revoke().await.unwrap();
+        assert_matches!(gift.append(3).await, Err(NotExecuted(_)));
+        assert_eq!((host.get_entries(), callee.get_entries()), (vec![1, 2], vec![]));
+    }
 }

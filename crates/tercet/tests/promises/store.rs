@@ -33,6 +33,10 @@ pub trait Store {
     async fn download(&self, length: u64) -> ByteStream;
     /// Logs `length`, and returns that many bytes.
     async fn read_bytes(&self, length: u32) -> Bytes;
+    /// Like `read_bytes`, after the test has cancelled [`StoreState::barrier`].
+    #[concurrent]
+    async fn read_bytes_after_barrier(&self, length: u32) -> Bytes;
+    async fn wait_for_cancellation(&self, context: Context);
 }
 
 #[derive(Default)]
@@ -88,6 +92,15 @@ impl Store for TestStore {
     async fn read_bytes(&self, length: u32) -> Bytes {
         self.append(length).await;
         create_padding(length.into())
+    }
+
+    async fn read_bytes_after_barrier(&self, length: u32) -> Bytes {
+        self.wait_for_barrier().await;
+        self.read_bytes(length).await
+    }
+
+    async fn wait_for_cancellation(&self, context: Context) {
+        context.cancelled().await;
     }
 }
 

@@ -1,9 +1,19 @@
-//! This node as the holder of references: caller, giver and recipient.
+//! The application's handles in one partition. A reference starts at its giver's or callee's session and moves to its
+//! host's, and its unsent calls move with it, so no session owns them.
 
-pub(super) mod call;
-pub(super) mod credit;
-pub(super) mod gift;
-pub(super) mod invitation;
-mod outcome;
-pub(super) mod reference;
-pub(super) mod revoker;
+mod budget;
+mod call;
+mod call_list;
+mod calls;
+mod capability;
+mod gift;
+mod references;
+mod revokers;
+
+pub(super) use self::call::{Evidence, Transmission};
+pub(super) use self::calls::Calls;
+pub(super) use self::capability::{Capability, Dial, Origin};
+pub use self::gift::ForeignGift;
+pub(super) use self::gift::{DeferredGift, FencedGift, Offer, Recipient};
+pub(super) use self::references::{References, Speculation};
+pub(super) use self::revokers::Revokers;

@@ -1,0 +1,624 @@
+//! The public interface of a partition.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::holder::Capability;
+use super::ids::Fence;
+use super::message::check_message;
+use super::node::NodeState;
+use super::partition::{Partition, Phase, Tables, apply_to_stream, giving};
+use super::session::Reply;
+use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
+use crate::prefetch::prefetch_value;
+use crate::transport::{SessionKey, Transport};
+use crate::*;
+
+/// The state of one node, or of one of its partitions.
+///
+/// The driver calls [`set_time`](Self::set_time) and then any other methods. Afterwards it drains, in this order,
+/// [`poll_request`](Self::poll_request), [`poll_event`](Self::poll_event), [`poll_datagram`](Self::poll_datagram),
+/// [`poll_io_event`](Self::poll_io_event) and [`poll_handshake`](Self::poll_handshake), and sleeps until
+/// [`poll_timeout`](Self::poll_timeout). Running handlers before `poll_datagram` lets replies carry the
+/// acknowledgements.
+///
+/// An ID is valid only in the endpoint that returned it. Methods may panic on an ID that the driver has released.
+pub struct Endpoint(pub(super) Partition);
+
+/// Time and outputs.
+impl Endpoint {
+    /// Creates a node that advertises `addresses`; with none, it cannot be dialled.
+    /// `seed` must be secret and random, and different for each endpoint.
+    pub fn new(
+        key: NodeKey,
+        addresses: Vec<Address>,
+        config: Config,
+        seed: [u8; 32],
+        now: Time,
+    ) -> Result<Self, ConfigError> {
+        config.validate()?;
+        if !address::is_within_limits(&addresses) {
+            let expected = format!("a list of at most {MAX_ADDRESSES} addresses and {MAX_ADDRESS_BYTES} bytes");
+            return Err(ConfigError::InvalidValue { key: "advertise", value: format!("{addresses:?}"), expected });
+        }
+        let (config, node_id) = (Arc::new(config), key.id());
+        let transport = Transport::new(key, addresses, config.clone(), seed, now);
+        let node = Arc::new(NodeState::new(node_id, transport.context.incarnation, &config));
+        Ok(Self(Partition::new(transport, node, config, now, 0, 1)))
+    }
+
+    /// Advances the endpoint's clock. An earlier time is ignored.
+    pub fn set_time(&mut self, now: Time) {
+        self.0.set_time(now);
+    }
+
+    /// States when the following packets reached this machine, until the next [`Endpoint::set_time`].
+    pub fn set_arrival_time(&mut self, time: Time) {
+        self.0.tables.arrival_time = time.min(self.0.tables.outbox.now());
+    }
+
+    /// Returns the next call whose handler must start now. Sessions are served round-robin, by time.
+    pub fn poll_request(&mut self) -> Option<Request> {
+        self.0.poll_request()
+    }
+
+    /// Whether [`Endpoint::poll_request`] may return a request.
+    pub fn has_ready_request(&self) -> bool {
+        self.0.sessions.has_runnable()
+    }
+
+    /// Returns the next event for the application.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        loop {
+            let event = self.0.poll_ready_event();
+            if event.is_some() || !self.0.advance_session() {
+                return event;
+            }
+        }
+    }
+
+    /// Like [`Endpoint::poll_event`], but leaves the bookkeeping of sessions to its next call. A driver uses this
+    /// between the calls of a batch.
+    #[inline]
+    pub fn poll_ready_event(&mut self) -> Option<Event> {
+        self.0.poll_ready_event()
+    }
+
+    /// Returns the next message for another partition, with that partition's index.
+    pub fn poll_partition_message(&mut self) -> Option<(usize, PartitionMessage)> {
+        self.0.tables.outbox.poll_remote_message()
+    }
+
+    /// Accepts a message. Those of one partition must arrive in the order in which it returned them.
+    pub fn handle_partition_message(&mut self, message: PartitionMessage) {
+        self.0.handle_message(message);
+    }
+
+    /// Returns when to call [`Endpoint::handle_timeout`] and poll again. It is the current time if a poll has left work
+    /// for an earlier one.
+    pub fn poll_timeout(&mut self) -> Option<Time> {
+        self.0.poll_timeout()
+    }
+
+    /// Handles the timers that are due. After a stall, read the sockets first.
+    pub fn handle_timeout(&mut self) {
+        self.0.handle_timeout();
+    }
+}
+
+/// References and gifts.
+impl Endpoint {
+    /// Starts the lookup of a published object. Calls wait until the host confirms it.
+    pub fn connect(&mut self, uri: &Uri) -> ReferenceId {
+        let Tables { references, outbox, .. } = &mut self.0.tables;
+        let id = references.create(SessionKey::LOOPBACK);
+        references.set_capability(outbox, id, Capability::Uri(Box::new(uri.clone())));
+        id
+    }
+
+    /// Starts the redemption of a certificate.
+    pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
+        let Tables { references, outbox, .. } = &mut self.0.tables;
+        let id = references.create(SessionKey::LOOPBACK);
+        references.set_certificate(outbox, id, Box::new(certificate), None, false);
+        id
+    }
+
+    /// Creates a reference on which every call fails with `error`.
+    pub fn create_broken_reference(&mut self, error: ReferenceError) -> ReferenceId {
+        self.0.tables.references.create_failed(error)
+    }
+
+    /// Gives up one handle. Calls that were made on the reference are still delivered.
+    pub fn release_reference(&mut self, id: ReferenceId) {
+        self.0.tables.references.release(&mut self.0.tables.outbox, id);
+    }
+
+    /// Starts the handoff of a lazy gift.
+    pub fn activate_reference(&mut self, id: ReferenceId) {
+        self.0.tables.references.activate(&mut self.0.tables.outbox, id);
+    }
+
+    /// Returns whether the host has confirmed the reference, or why it is broken.
+    pub fn poll_reference(&self, id: ReferenceId) -> Poll<Result<(), ReferenceError>> {
+        self.0.tables.references[id].poll_ready()
+    }
+
+    /// Returns the reference's state. [`Event::ReferenceChanged`] follows its next change.
+    pub fn reference_state(&mut self, id: ReferenceId) -> ReferenceState {
+        let state = self.0.tables.references.watch(id);
+        let session = self.0.sessions.get(self.0.tables.references[id].peer());
+        session.filter(|_| state == ReferenceState::Healthy).map_or(state, |session| session.imports().host_state())
+    }
+
+    /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
+    pub fn object_id(&self, id: ReferenceId) -> Option<ObjectId> {
+        self.0.tables.references[id].object()
+    }
+
+    /// Returns [`ObjectOptions::interface`], for a reference that was obtained through a URI.
+    pub fn interface(&self, id: ReferenceId) -> Option<&str> {
+        self.0.tables.references[id].interface()
+    }
+
+    /// Computes a certificate for `recipient`, once the reference is confirmed.
+    pub fn issue_certificate(&mut self, gift: &Gift, recipient: NodeId) -> Poll<Result<Certificate, ReferenceError>> {
+        giving::poll_certificate(&mut self.0, gift, recipient)
+    }
+
+    /// Fixes the fence of a gift that another partition will send.
+    pub fn lend_gift(&mut self, gift: Gift) -> ForeignGift {
+        ForeignGift { partition: self.0.tables.outbox.partition(), gift: self.0.tables.fence_gift(gift) }
+    }
+
+    /// Returns a reference that stands for `gift` in one outgoing message, without further restrictions. The caller
+    /// must release it.
+    pub fn adopt_gift(&mut self, gift: ForeignGift) -> ReferenceId {
+        self.0.tables.references.create_foreign(gift)
+    }
+
+    /// Creates a revoker for gifts of one reference.
+    pub fn create_revoker(&mut self) -> RevokerId {
+        self.0.tables.revokers.create()
+    }
+
+    /// Revokes every gift that names the revoker, including future ones. [`Event::Revoked`] follows within
+    /// `handoff_timeout`.
+    pub fn revoke(&mut self, id: RevokerId) {
+        self.0.tables.revokers.revoke(&mut self.0.tables.outbox, id);
+    }
+
+    /// Gives up the right to revoke. The gifts stay valid, and a revocation under way completes.
+    pub fn release_revoker(&mut self, id: RevokerId) {
+        self.0.tables.revokers.release(&mut self.0.tables.outbox, id);
+    }
+}
+
+/// Outgoing calls. The methods that change a call ignore one that has ended.
+impl Endpoint {
+    /// Gives a call the next position on `target`; exactly one [`Event::CallEnded`] follows. A refused call takes no
+    /// position.
+    ///
+    /// With `returns_reference`, also returns a pipelined reference. The first reference of the result is then another
+    /// handle to the same ID.
+    pub fn start_call(
+        &mut self,
+        target: ReferenceId,
+        mut call: OutgoingCall,
+    ) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
+        let peer = self.0.tables.references[target].peer();
+        let charge = self.admit_call(target, peer, &call).inspect_err(|_| {
+            self.0.tables.calls.record_refusal();
+            call.message.streams.iter().for_each(|&stream| self.0.fail_stream(stream, StreamError::Stopped));
+        })?;
+        // Fences are taken first, so that they exclude the call that carries them.
+        let gifts = self.0.tables.attach_message(&mut call.message);
+        let Tables { references, calls, outbox, .. } = &mut self.0.tables;
+        references.activate(outbox, target);
+        let promise = call.returns_reference.then(|| references.create(peer)).inspect(|&id| references.retain(id));
+        let id = calls.insert(outbox, (target, peer), call, charge, gifts, promise);
+        self.0.charge_outgoing_calls(peer);
+        Ok((id, promise))
+    }
+
+    /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
+    pub fn poll_capacity(&mut self, id: ReferenceId) -> Poll<()> {
+        let peer = self.0.tables.references[id].peer();
+        let (has_memory, tables) = (self.0.check_memory(peer, 0).is_ok(), &mut self.0.tables);
+        if tables.calls.poll_capacity(tables.outbox.config(), id, peer, has_memory) {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Changes the time without progress after which the call and its streams fail, and makes it final.
+    pub fn set_call_timeout(&mut self, id: CallId, timeout: Duration) {
+        self.0.tables.calls.set_timeout(&mut self.0.tables.outbox, id, timeout);
+    }
+
+    /// Makes the call's timeout final. Returns whether the call was held.
+    pub fn commit_call(&mut self, id: CallId) -> bool {
+        self.0.tables.calls.commit(&mut self.0.tables.outbox, id)
+    }
+
+    /// Lets a held call be sent with its provisional timeout. Returns whether it was held.
+    pub fn flush_call(&mut self, id: CallId) -> bool {
+        self.0.tables.calls.flush(&mut self.0.tables.outbox, id)
+    }
+
+    /// Declares that nobody reads the call's outcome. If the call cannot start, its reference breaks. A large result
+    /// is not delivered.
+    pub fn detach_call(&mut self, id: CallId) {
+        self.0.tables.calls.detach(&mut self.0.tables.outbox, id);
+    }
+
+    /// Stops waiting for a call and signals its handler. The call can start until its deadline.
+    pub fn cancel_call(&mut self, id: CallId) {
+        self.0.tables.calls.cancel(&mut self.0.tables.outbox, id);
+    }
+
+    fn admit_call(&self, target: ReferenceId, peer: SessionKey, call: &OutgoingCall) -> Result<usize, RejectReason> {
+        let Tables { references, calls, outbox, .. } = &self.0.tables;
+        if let Some(error) = references[target].error() {
+            return Err(RejectReason::BrokenReference(error.clone()));
+        }
+        let charge = calls.admit(outbox.config(), target, peer, call)?;
+        self.0.check_memory(peer, charge)?;
+        Ok(charge)
+    }
+}
+
+/// Objects and incoming calls.
+impl Endpoint {
+    /// Registers an object and returns its first reference. [`Event::ObjectReleased`] ends its life.
+    pub fn create_object(&mut self) -> (ObjectKey, ReferenceId) {
+        self.create_object_with(ObjectOptions::default())
+    }
+
+    /// Like [`Endpoint::create_object`], with `options`.
+    pub fn create_object_with(&mut self, options: ObjectOptions) -> (ObjectKey, ReferenceId) {
+        let object = self.0.tables.node.objects.insert(options);
+        let created = self.0.update_session(SessionKey::LOOPBACK, |session| (object.key, session.host_object(object)));
+        created.expect("the loopback session never ends")
+    }
+
+    /// Publishes a local object under `name`, replacing any other. Each lookup is a new gift.
+    pub fn publish(&mut self, name: &str, gift: Gift) -> Result<Uri, ReferenceError> {
+        self.0.run_tasks();
+        giving::find_local_route(&self.0, &gift)?;
+        let (uri, mut gift) = (self.create_uri(name), self.lend_gift(gift));
+        // An earlier call that is dropped must not make every lookup fail.
+        gift.gift.fence = Fence::settled(gift.gift.fence.end);
+        let Tables { node, outbox, .. } = &mut self.0.tables;
+        if let Some(replaced) = node.publications.insert(uri.secret, gift) {
+            outbox.release_foreign_gift(replaced);
+        }
+        Ok(uri)
+    }
+
+    /// Refuses further lookups of `name`, and returns whether it was published. References stay valid.
+    pub fn unpublish(&mut self, name: &str) -> bool {
+        let gift = self.0.tables.node.publications.remove(&self.create_uri(name).secret);
+        gift.map(|gift| self.0.tables.outbox.release_foreign_gift(gift)).is_some()
+    }
+
+    /// Counts the incoming calls that have not started.
+    pub fn queued_call_count(&self) -> usize {
+        self.0.sessions.totals().queued_call_count
+    }
+
+    /// Reports that a handler which did not finish at once has started. A revocation of its reference waits for this.
+    pub fn mark_started(&mut self, id: RequestId) {
+        self.0.update_session(id.session, |session| session.exports.mark_started(&mut session.context, id.call, true));
+    }
+
+    /// Like [`Endpoint::mark_started`], and lets later calls on the reference start while the handler is running.
+    pub fn unblock_queue(&mut self, id: RequestId) {
+        self.0.update_session(id.session, |session| session.exports.mark_started(&mut session.context, id.call, false));
+    }
+
+    /// Whether any session has so many unacknowledged replies that [`Endpoint::poll_reply_capacity`] may be pending.
+    pub fn has_reply_backlog(&self) -> bool {
+        self.0.sessions.totals().congested_count > 0
+    }
+
+    /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
+    pub fn poll_reply_capacity(&mut self, id: RequestId) -> Poll<()> {
+        let poll = self
+            .0
+            .update_session(id.session, |session| session.exports.poll_reply_capacity(&mut session.context, id.call));
+        poll.unwrap_or(Poll::Ready(()))
+    }
+
+    /// Declares that the result is an application error, so that a reference inside it does not become the target of
+    /// pipelined calls.
+    pub fn fail_pipeline(&mut self, id: RequestId) {
+        self.0.update_session(id.session, |session| session.exports.fail_pipeline(&mut session.context, id.call));
+    }
+
+    /// Ends a request. Each request needs exactly one such call.
+    pub fn finish_request(&mut self, id: RequestId, result: Result<OutgoingMessage, RequestError>) {
+        let result = result.and_then(|mut message| {
+            if let Err(error) = check_message(&message, self.0.tables.outbox.config()) {
+                message.streams.into_iter().for_each(|stream| self.0.fail_stream(stream, StreamError::Stopped));
+                return Err(RequestError::InvalidResult(error.to_string()));
+            }
+            let gifts = self.0.tables.attach_message(&mut message);
+            let offers =
+                if gifts.is_empty() { Vec::new() } else { giving::create_offers(&mut self.0, id.session, gifts) };
+            Ok(Reply { payload: message.payload, offers, streams: message.streams })
+        });
+        self.0.update_session(id.session, |session| session.exports.finish_call(&mut session.context, id.call, result));
+    }
+
+    fn create_uri(&self, name: &str) -> Uri {
+        let context = &self.0.transport.context;
+        Uri::new(&context.key, name, context.addresses.clone())
+    }
+}
+
+/// Byte streams.
+impl Endpoint {
+    /// Creates the sending end of a stream, to be put into one message.
+    pub fn create_stream(&mut self) -> StreamId {
+        self.0.tables.streams.create()
+    }
+
+    /// Returns how many bytes [`Endpoint::write_stream`] accepts now.
+    pub fn poll_stream_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {
+        apply_to_stream!(self.0, poll_capacity(id))
+    }
+
+    /// Charges the buffer into which the stream's source reads, until the next write.
+    pub fn reserve_stream_capacity(&mut self, id: StreamId, byte_count: usize) {
+        self.0.update_stream_session(id, |session| {
+            session.context.with_streams(|streams, context| streams.reserve(context, id, byte_count));
+        });
+    }
+
+    /// Sends a prefix of `chunk` without copying it. Ready once `chunk` is empty.
+    pub fn write_stream(&mut self, id: StreamId, chunk: &mut Bytes) -> Poll<Result<(), StreamError>> {
+        apply_to_stream!(self.0, write(id, chunk))
+    }
+
+    /// Ends a stream after its last byte, or aborts it with the source's error.
+    pub fn finish_stream(&mut self, id: StreamId, result: Result<(), String>) {
+        apply_to_stream!(self.0, finish(id, result));
+    }
+
+    /// Returns the next bytes, or `None` after the last one.
+    pub fn read_stream(&mut self, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
+        apply_to_stream!(self.0, read(id))
+    }
+
+    /// Records that the application has used part of a chunk that it read earlier.
+    pub fn record_stream_progress(&mut self, id: StreamId) {
+        self.0.update_stream_session(id, |session| {
+            session.context.with_streams(|streams, context| streams.record_progress(context, id));
+        });
+    }
+
+    /// Gives up a stream. An unfinished outgoing stream is aborted.
+    pub fn close_stream(&mut self, id: StreamId) {
+        apply_to_stream!(self.0, close(id));
+    }
+}
+
+/// Statistics, eviction and shutdown. A node with several partitions calls these on each.
+impl Endpoint {
+    /// Returns the sizes of all tables and the counters. The cost is linear in the number of sessions. Partition 0
+    /// counts the objects of all partitions.
+    pub fn statistics(&self) -> Statistics {
+        let (mut statistics, tables) = (self.0.transport.get_statistics(), &self.0.tables);
+        statistics.object_count = if tables.outbox.partition() == 0 { tables.node.objects.len() } else { 0 };
+        statistics.held_reference_count = tables.references.ids().len();
+        statistics.outgoing_call_count = tables.calls.len();
+        statistics.stream_count = tables.streams.len();
+        statistics.certificate_record_count = tables.revokers.len();
+        tables.calls.add_counters(&mut statistics.counters);
+        for (_, session) in self.0.sessions.iter() {
+            statistics.retained_session_count += usize::from(session.peer().is_ended());
+            statistics.hosted_reference_count += session.exports().len();
+            statistics.incoming_call_count += session.exports().usage().call_count();
+            statistics.certificate_record_count += session.exports().count_certificate_records();
+            statistics.buffered_bytes += session.peer().account().total();
+        }
+        statistics
+    }
+
+    /// Describes each established session.
+    pub fn list_peers(&self) -> Vec<PeerStatistics> {
+        let sessions = self.0.sessions.iter().filter(|(_, session)| !session.peer().is_ended());
+        sessions
+            .filter_map(|(key, session)| {
+                Some(PeerStatistics {
+                    held_reference_count: session.imports().len(),
+                    hosted_reference_count: session.exports().len(),
+                    incoming_call_count: session.exports().usage().call_count(),
+                    stream_count: session.stream_count(),
+                    buffered_bytes: session.peer().account().total(),
+                    ..self.0.transport.peer_statistics(key, session.peer().node_id())?
+                })
+            })
+            .collect()
+    }
+
+    /// Ends every session with a node and voids its unredeemed certificates. Returns the number of sessions.
+    pub fn evict(&mut self, node_id: NodeId) -> usize {
+        let keys: Vec<_> = self.0.sessions.find_live(node_id).map(|(key, _)| key).collect();
+        for &key in &keys {
+            log_limited!(INFO, peer = %node_id, "evicted a session");
+            self.0.update_session(key, |session| session.close(SessionError::Evicted));
+        }
+        keys.len()
+    }
+
+    /// Tells the peers that this node will shut down, and refuses further lookups.
+    pub fn start_drain(&mut self) {
+        if self.0.tables.phase == Phase::Running {
+            self.0.tables.phase = Phase::Draining;
+            self.0.update_all_sessions(|session| session.announce_drain());
+        }
+    }
+
+    /// Counts the working references that other nodes have obtained through certificates.
+    pub fn remote_reference_count(&self) -> usize {
+        self.0.sessions.totals().gift_count
+    }
+
+    /// Like [`Endpoint::start_drain`], and also refuses further calls and redemptions from peers.
+    pub fn start_shutdown(&mut self) {
+        self.start_drain();
+        self.0.tables.phase = self.0.tables.phase.max(Phase::ShuttingDown);
+    }
+
+    /// Whether no call, stream or placeholder is under way.
+    pub fn is_drained(&self) -> bool {
+        !self.0.tables.calls.has_pending_calls() && self.0.sessions.totals().busy_count == 0
+    }
+
+    /// Releases and breaks every reference, and closes every session.
+    pub fn close(&mut self) {
+        self.0.run_tasks();
+        let Tables { references, streams, node, outbox, phase, .. } = &mut self.0.tables;
+        *phase = Phase::Closed;
+        node.publications.remove_all().for_each(|gift| outbox.release_foreign_gift(gift));
+        streams.fail_unsent(&StreamError::Broken(ReferenceError::Session(SessionError::LocalShutdown)));
+        references.ids().for_each(|id| outbox.schedule_reference(id));
+        self.0.update_all_sessions(|session| session.stop_serving());
+        self.0.run_tasks();
+        self.0.update_all_sessions(|session| session.close(SessionError::Shutdown));
+    }
+
+    /// Whether, after [`Endpoint::close`], every peer was told or given up on.
+    pub fn is_closed(&self) -> bool {
+        self.0.tables.phase == Phase::Closed && self.0.transport.is_empty()
+    }
+
+    /// Enables [`Event::CallDropped`].
+    #[doc(hidden)]
+    pub fn report_dropped_calls(&mut self, is_enabled: bool) {
+        self.0.tables.reports_dropped_calls = is_enabled;
+    }
+
+    /// Walks the tables, and compares each counter and memory account with what it counts.
+    #[doc(hidden)]
+    pub fn audit(&mut self) -> Result<(), String> {
+        self.0.audit()
+    }
+}
+
+/// Sockets. The transport does the work.
+impl Endpoint {
+    /// Loads the state that `datagrams` will need into the CPU's cache. Optional; call it before handling a batch.
+    pub fn prefetch_state<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]> + Clone) {
+        let (transport, sessions) = (&self.0.transport, &self.0.sessions);
+        let sessions = datagrams.filter_map(|datagram| sessions.get(transport.prefetch_datagram(datagram)?));
+        sessions.clone().for_each(prefetch_value);
+        // This pass follows the pointers that the first one has loaded.
+        sessions.for_each(|session| session.exports().prefetch());
+    }
+
+    /// Handles one datagram, which it decrypts in place.
+    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
+        self.0.transport.handle_datagram(source, datagram);
+        self.0.run_tasks();
+    }
+
+    /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
+    pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
+        self.0.transport.handle_datagram_at(source, local_ip, datagram);
+        self.0.run_tasks();
+    }
+
+    /// Reports that a datagram did not reach `destination`.
+    pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: crate::DatagramError) {
+        self.0.transport.handle_datagram_error(destination, error);
+    }
+
+    /// Reports that the peer's machine refused the dial of [`IoEvent::Connect`].
+    pub fn handle_dial_refused(&mut self, connection: ConnectionId) {
+        self.0.transport.handle_dial_refused(connection);
+    }
+
+    /// Reports that the process has no free file descriptor.
+    pub fn handle_descriptor_shortage(&mut self) {
+        self.0.transport.handle_descriptor_shortage();
+    }
+
+    /// Appends up to `max_segments` datagrams for one destination to `buffer`.
+    pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        self.0.transport.poll_datagram(buffer, max_segments)
+    }
+
+    /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
+    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+        self.0.transport.poll_handshake()
+    }
+
+    /// Continues the handshake of a job. Jobs may finish in any order.
+    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
+        self.0.transport.finish_handshake(output);
+        self.0.run_tasks();
+    }
+
+    /// Whether [`Endpoint::compute_spare_key`] would speed up a later handshake.
+    pub fn needs_spare_keys(&self) -> bool {
+        self.0.transport.needs_spare_keys()
+    }
+
+    /// Computes one ephemeral key ahead of its use. Optional; call it only when there is nothing else to do.
+    pub fn compute_spare_key(&mut self) {
+        self.0.transport.compute_spare_key();
+    }
+
+    /// Runs the waiting handshake jobs on this thread.
+    pub fn run_handshakes(&mut self) {
+        while let Some(job) = self.poll_handshake() {
+            self.finish_handshake(job.run());
+        }
+    }
+
+    /// Returns the next operation on connections or names.
+    pub fn poll_io_event(&mut self) -> Option<IoEvent> {
+        self.0.transport.poll_io_event()
+    }
+
+    /// Registers an accepted connection. If the pool is full, returns `None`: keep the socket, accept
+    /// no other, and call again after [`IoEvent::AcceptReady`].
+    pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
+        self.0.transport.accept_connection(source)
+    }
+
+    /// Reports that [`IoEvent::Connect`] succeeded.
+    pub fn handle_connected(&mut self, connection: ConnectionId) {
+        self.0.transport.handle_connected(connection);
+    }
+
+    /// Reports a failed dial, an I/O error or the end of a connection.
+    pub fn handle_disconnected(&mut self, connection: ConnectionId) {
+        self.0.transport.handle_disconnected(connection);
+    }
+
+    /// Handles the complete packets in a connection's reader.
+    pub fn handle_records(&mut self, connection: ConnectionId, reader: &mut RecordReader) {
+        while self.0.transport.handle_record(connection, reader) {
+            self.0.run_tasks();
+        }
+    }
+
+    /// Returns the next packets of a connection. Call it only once the previous ones are written.
+    pub fn poll_record(&mut self, connection: ConnectionId) -> Option<Record> {
+        self.0.transport.poll_record(connection)
+    }
+
+    /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
+    pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
+        self.0.transport.handle_resolved(session, addresses);
+    }
+}

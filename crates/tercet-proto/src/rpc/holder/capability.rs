@@ -1,0 +1,95 @@
+//! A URI or a certificate, which a host exchanges for a reference.
+
+use crate::crypto::Tag;
+use crate::identity::Incarnation;
+use crate::rpc::frame::CredentialIdentifier;
+use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
+use crate::transport::{Credential, SessionKey};
+use crate::wire::Wire;
+use crate::{Address, Certificate, NodeId, ReferenceError, SessionId, Time, Uri};
+
+#[derive(Clone)]
+pub(in crate::rpc) enum Capability {
+    Uri(Box<Uri>),
+    Certificate(Box<Certificate>),
+}
+
+impl Capability {
+    pub fn host(&self) -> NodeId {
+        match self {
+            Self::Uri(uri) => uri.node_id(),
+            Self::Certificate(certificate) => certificate.object_id().host,
+        }
+    }
+
+    pub fn addresses(&self) -> &[Address] {
+        match self {
+            Self::Uri(uri) => uri.addresses(),
+            Self::Certificate(certificate) => certificate.addresses(),
+        }
+    }
+
+    /// `giver` is the session that delivered the capability, if one did.
+    pub fn describe_origin(&self, holder: NodeId, giver: Option<SessionKey>) -> Origin {
+        match self {
+            Self::Uri(uri) => Origin::Publication(compute_publication_id(&uri.secret)),
+            Self::Certificate(certificate) => Origin::Certificate {
+                incarnation: certificate.object_id().incarnation,
+                issuer: certificate.claims.issuer,
+                giver,
+                names_this_node: certificate.recipient() == holder,
+            },
+        }
+    }
+
+    pub fn create_credential(&self, holder: NodeId) -> Credential {
+        let (identifier, key, expected_delay) = match self {
+            Self::Uri(uri) => {
+                let identifier = CredentialIdentifier::Publication(compute_publication_id(&uri.secret));
+                (identifier, compute_lookup_proof(&uri.secret, holder), Default::default())
+            }
+            Self::Certificate(certificate) => {
+                let identifier = CredentialIdentifier::Certificate(Box::new(certificate.claims.clone()));
+                (identifier, certificate.mac, certificate.claims.expected_delay)
+            }
+        };
+        Credential { identifier: identifier.encode_to_vec(), key, backlog: expected_delay }
+    }
+}
+
+/// Who vouches for a handshake's credential. The capabilities of one origin succeed or fail together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::rpc) enum Origin {
+    Publication(Tag),
+    Certificate { incarnation: Incarnation, issuer: SessionId, giver: Option<SessionKey>, names_this_node: bool },
+}
+
+/// How this node started a session.
+pub(in crate::rpc) struct Dial {
+    pub addresses: Vec<Address>,
+    pub origin: Origin,
+    pub started_at: Time,
+    /// When the credential expires, in the host's clock.
+    expiry: Time,
+}
+
+impl Dial {
+    pub fn new(capability: &Capability, origin: Origin, now: Time) -> Self {
+        let expiry = match capability {
+            Capability::Uri(_) => Time::MAX,
+            Capability::Certificate(certificate) => certificate.claims.expiry(),
+        };
+        Self { addresses: capability.addresses().to_vec(), origin, started_at: now, expiry }
+    }
+
+    /// Returns why a host with this incarnation and clock has refused the credential.
+    pub fn explain_refusal(&self, host_incarnation: Incarnation, host_time: Time) -> ReferenceError {
+        match self.origin {
+            Origin::Publication(_) => ReferenceError::NotPublished,
+            Origin::Certificate { incarnation, .. } if incarnation != host_incarnation => ReferenceError::HostRestarted,
+            Origin::Certificate { names_this_node: false, .. } => ReferenceError::WrongRecipient,
+            Origin::Certificate { .. } if self.expiry <= host_time => ReferenceError::CertificateExpired,
+            Origin::Certificate { .. } => ReferenceError::InvalidCertificate,
+        }
+    }
+}

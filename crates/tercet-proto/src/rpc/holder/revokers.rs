@@ -1,0 +1,119 @@
+//! The giver's side of revocation.
+
+use std::collections::BTreeMap;
+
+use crate::rpc::ids::RevokerId;
+use crate::rpc::partition::{Outbox, SessionMessage};
+use crate::time::{Timer, TimerSet};
+use crate::transport::SessionKey;
+use crate::{Event, ReferenceError, Time};
+
+pub(in crate::rpc) struct Revokers {
+    entries: BTreeMap<RevokerId, Revoker>,
+    last_id: RevokerId,
+    timers: TimerSet<RevokerId>,
+}
+
+struct Revoker {
+    handle_count: usize,
+    /// Each host's session, from the first gift until that host confirms or the session ends, with the last expiry of
+    /// its certificates. There are several only if a promise resolves to an object of another host.
+    hosts: Vec<(SessionKey, Time)>,
+    is_revoked: bool,
+    result: Result<(), ReferenceError>,
+    /// Armed while the application waits for [`Event::Revoked`].
+    timer: Timer,
+}
+
+impl Revokers {
+    pub fn new() -> Self {
+        Self { entries: BTreeMap::new(), last_id: RevokerId(0), timers: TimerSet::new() }
+    }
+
+    pub fn create(&mut self) -> RevokerId {
+        self.last_id.0 += 1;
+        let (hosts, timer) = Default::default();
+        self.entries.insert(self.last_id, Revoker { handle_count: 1, hosts, is_revoked: false, result: Ok(()), timer });
+        self.last_id
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_revoked(&self, id: RevokerId) -> bool {
+        self.entries.get(&id).is_some_and(|revoker| revoker.is_revoked)
+    }
+
+    /// Whether the revoker exists and has not been used.
+    pub fn can_revoke(&self, id: RevokerId) -> bool {
+        self.entries.get(&id).is_some_and(|revoker| !revoker.is_revoked)
+    }
+
+    pub fn retain(&mut self, id: RevokerId) {
+        self.entries.entry(id).and_modify(|revoker| revoker.handle_count += 1);
+    }
+
+    /// A revocation that is under way still completes.
+    pub fn release(&mut self, outbox: &mut Outbox, id: RevokerId) {
+        let Some(revoker) = self.entries.get_mut(&id) else { return };
+        revoker.handle_count -= 1;
+        if revoker.handle_count == 0 {
+            for &(session, _) in revoker.hosts.iter().filter(|_| !revoker.is_revoked) {
+                outbox.post_local(session, SessionMessage::ReleaseRevoker(id));
+            }
+            self.timers.disarm(&mut revoker.timer, id);
+            self.entries.remove(&id);
+        }
+    }
+
+    /// Records a gift that the host behind `session` accepts until `expiry`.
+    pub fn bind(&mut self, id: RevokerId, session: SessionKey, expiry: Time) {
+        let Some(revoker) = self.entries.get_mut(&id) else { return };
+        match revoker.hosts.iter_mut().find(|host| host.0 == session) {
+            Some((_, last_expiry)) => *last_expiry = expiry.max(*last_expiry),
+            None => revoker.hosts.push((session, expiry)),
+        }
+    }
+
+    /// Records a host's confirmation, or the end of its session.
+    pub fn unbind(&mut self, outbox: &mut Outbox, id: RevokerId, session: SessionKey, error: Option<&ReferenceError>) {
+        let Some(revoker) = self.entries.get_mut(&id) else { return };
+        revoker.hosts.retain(|host| host.0 != session);
+        if let Some(error) = error {
+            revoker.result = Err(error.clone());
+        }
+        self.report_result(outbox, id);
+    }
+
+    pub fn revoke(&mut self, outbox: &mut Outbox, id: RevokerId) {
+        let Some(revoker) = self.entries.get_mut(&id) else { return };
+        if !std::mem::replace(&mut revoker.is_revoked, true) {
+            for &(session, last_expiry) in &revoker.hosts {
+                outbox.post_local(session, SessionMessage::SendRevocation { revoker: id, last_expiry });
+            }
+        }
+        self.timers.arm(&mut revoker.timer, id, outbox.now() + outbox.config().handoff_timeout);
+        self.report_result(outbox, id);
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.timers.next_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, outbox: &mut Outbox) {
+        while let Some(id) = self.timers.pop_expired(outbox.now()) {
+            self.entries.entry(id).and_modify(|revoker| revoker.timer = Timer::default());
+            let error = ReferenceError::RevocationTimeout { timeout: outbox.config().handoff_timeout };
+            outbox.emit(Event::Revoked { revoker: id, result: Err(error) });
+        }
+    }
+
+    fn report_result(&mut self, outbox: &mut Outbox, id: RevokerId) {
+        let Some(revoker) = self.entries.get_mut(&id) else { return };
+        if revoker.hosts.is_empty() && revoker.timer.get_deadline().is_some() {
+            self.timers.disarm(&mut revoker.timer, id);
+            outbox.emit(Event::Revoked { revoker: id, result: revoker.result.clone() });
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The keys with which any partition verifies certificates.
+
+use std::sync::Mutex;
+
+use rustc_hash::FxHashMap;
+use zeroize::Zeroizing;
+
+use super::lock;
+use crate::crypto::{self, Secret};
+use crate::identity::Incarnation;
+use crate::memory::Quota;
+use crate::rpc::certificate::Claims;
+use crate::rpc::ids::SessionAddress;
+use crate::{NodeId, ReferenceError, SessionId, Time};
+
+/// A session whose peer holds a confirmed reference, and so can issue certificates.
+#[derive(Clone)]
+pub(in crate::rpc) struct Issuer {
+    pub address: SessionAddress,
+    pub quota: Quota,
+}
+
+pub(in crate::rpc) struct Issuers {
+    host: NodeId,
+    incarnation: Incarnation,
+    /// A key is boxed, so that a growing table leaves no copy of it.
+    entries: Mutex<FxHashMap<SessionId, (Issuer, Box<Zeroizing<Secret>>)>>,
+}
+
+impl Issuers {
+    pub fn new(host: NodeId, incarnation: Incarnation) -> Self {
+        Self { host, incarnation, entries: Mutex::default() }
+    }
+
+    pub fn insert(&self, id: SessionId, issuer: Issuer, key: &Secret) {
+        lock(&self.entries).insert(id, (issuer, Box::new(Zeroizing::new(*key))));
+    }
+
+    pub fn remove(&self, id: SessionId) {
+        lock(&self.entries).remove(&id);
+    }
+
+    /// Returns the MAC that an authentic certificate with `claims` has.
+    pub fn compute_mac(&self, presenter: NodeId, claims: &Claims) -> Option<Secret> {
+        self.find(presenter, claims).ok().map(|(_, mac)| mac)
+    }
+
+    /// Authenticates a certificate. Its issuer's session judges the expiry and the serial.
+    pub fn verify(
+        &self,
+        presenter: NodeId,
+        claims: &Claims,
+        mac: &Secret,
+        now: Time,
+    ) -> Result<Issuer, ReferenceError> {
+        match self.find(presenter, claims) {
+            Ok((issuer, expected)) if crypto::is_equal(&expected, mac) && claims.object.host == self.host => Ok(issuer),
+            Ok(_) => Err(ReferenceError::InvalidCertificate),
+            // A key is forgotten once its certificates have expired.
+            Err(ReferenceError::InvalidCertificate) if claims.expiry() <= now => {
+                Err(ReferenceError::CertificateExpired)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn find(&self, presenter: NodeId, claims: &Claims) -> Result<(Issuer, Secret), ReferenceError> {
+        if claims.recipient != presenter {
+            return Err(ReferenceError::WrongRecipient);
+        }
+        if claims.object.incarnation != self.incarnation {
+            return Err(ReferenceError::HostRestarted);
+        }
+        let entries = lock(&self.entries);
+        let (issuer, key) = entries.get(&claims.issuer).ok_or(ReferenceError::InvalidCertificate)?;
+        Ok((issuer.clone(), claims.compute_mac(key)))
+    }
+}

@@ -1,0 +1,53 @@
+//! What the partitions of a node share. Calls and replies touch none of it.
+
+mod issuers;
+mod objects;
+mod publications;
+mod rights;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub(super) use self::issuers::{Issuer, Issuers};
+pub(super) use self::objects::{Object, Objects};
+pub(super) use self::publications::{Publications, compute_lookup_proof, compute_publication_id};
+pub(super) use self::rights::{RevocationGroup, Rights};
+use super::frame::CredentialIdentifier;
+use crate::identity::Incarnation;
+use crate::memory::Quota;
+use crate::transport::Authorization;
+use crate::wire::Wire;
+use crate::{Config, NodeId};
+
+pub(super) struct NodeState {
+    pub id: NodeId,
+    pub objects: Objects,
+    pub issuers: Issuers,
+    pub publications: Publications,
+    /// The root of the tree of gifts.
+    pub quota: Quota,
+}
+
+impl NodeState {
+    pub fn new(id: NodeId, incarnation: Incarnation, config: &Config) -> Self {
+        let (objects, publications) = Default::default();
+        Self { id, objects, issuers: Issuers::new(id, incarnation), publications, quota: Quota::new(config) }
+    }
+
+    /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.
+    pub fn authorize(&self, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
+        let (key, class, expected_delay) = match CredentialIdentifier::decode_exact(identifier).ok()? {
+            CredentialIdentifier::Publication(id) => {
+                (self.publications.compute_proof(id, initiator)?, u128::from_be_bytes(id) as u64, Default::default())
+            }
+            CredentialIdentifier::Certificate(claims) => {
+                (self.issuers.compute_mac(initiator, &claims)?, claims.issuer.0, claims.expected_delay)
+            }
+        };
+        Some(Authorization { key, class, backlog: expected_delay })
+    }
+}
+
+/// No critical section of this module can panic halfway through a change.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

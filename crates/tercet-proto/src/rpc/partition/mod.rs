@@ -1,0 +1,387 @@
+//! A set of sessions that one thread serves. It runs the effects that the sessions and the application have queued.
+
+pub(super) mod giving;
+mod message;
+mod outbox;
+mod routing;
+mod run_queue;
+mod sessions;
+mod tables;
+
+use std::sync::Arc;
+
+use self::message::Message;
+pub use self::message::PartitionMessage;
+pub(super) use self::message::{ExportMessage, HolderMessage, SessionMessage};
+use self::outbox::Work;
+pub(super) use self::outbox::{Outbox, Task};
+use self::sessions::Sessions;
+pub(super) use self::tables::{Phase, Tables, TimerKey};
+use super::frame::ExportFrame;
+use super::holder::Evidence;
+use super::ids::{CallName, Route};
+use super::node::{NodeState, Rights};
+use super::session::{ActiveSession, Peer, Session};
+use crate::transport::{SessionInfo, SessionKey, Transport, TransportEvent};
+use crate::{
+    Config, Event, LimitError, NodeId, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
+    StreamError, StreamId, Time,
+};
+
+/// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
+const MAX_UNCHARGED_BYTES: usize = 64 * crate::config::KIB;
+
+pub(super) struct Partition {
+    pub transport: Transport,
+    pub sessions: Sessions,
+    pub tables: Tables,
+}
+
+/// Applies a stream operation to the stream's session, or to the table if it has none.
+macro_rules! apply_to_stream {
+    ($partition:expr, $operation:ident($id:expr $(, $argument:expr)*)) => {
+        match $partition.tables.streams.find_session($id) {
+            None => $partition.tables.streams.$operation($id $(, $argument)*),
+            Some(key) => $partition
+                .update_session(key, |session| {
+                    session.context.with_streams(|streams, context| streams.$operation(context, $id $(, $argument)*))
+                })
+                .expect("a session outlives its streams"),
+        }
+    };
+}
+
+pub(super) use apply_to_stream;
+
+impl Partition {
+    /// Creates partition `index` of `count`.
+    pub fn new(
+        mut transport: Transport,
+        node: Arc<NodeState>,
+        config: Arc<Config>,
+        now: Time,
+        index: u8,
+        count: u8,
+    ) -> Self {
+        // Certificates for local objects name the loopback session, so each partition's needs another name.
+        let info = SessionInfo { remote_session: SessionId(index.into()), ..transport.create_loopback_info() };
+        let loopback = Session::new(Peer::new(node.id, &node.quota), None);
+        let tables = Tables::new(Outbox::new(now, config, index, count), node);
+        let mut partition = Self { transport, sessions: Sessions::default(), tables };
+        partition.insert_session(SessionKey::LOOPBACK, loopback);
+        partition.update_session(SessionKey::LOOPBACK, |session| session.handle_established(Box::new(info)));
+        partition
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.transport.set_time(now);
+        self.tables.outbox.set_time(now);
+        self.tables.arrival_time = self.tables.outbox.now();
+    }
+
+    /// Applies `change` to a session if it exists, and schedules its bookkeeping.
+    #[inline]
+    pub fn update_session<T>(
+        &mut self,
+        key: SessionKey,
+        change: impl FnOnce(&mut ActiveSession<'_>) -> T,
+    ) -> Option<T> {
+        self.tables.outbox.schedule_session(key);
+        self.sessions.update(&mut self.transport, &mut self.tables, key, change)
+    }
+
+    pub fn update_all_sessions(&mut self, change: impl Fn(&mut ActiveSession<'_>)) {
+        for key in self.sessions.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            self.update_session(key, &change);
+        }
+    }
+
+    /// Checks that the node has memory for `byte_count` more bytes of calls that wait for `peer`.
+    #[inline]
+    pub fn check_memory(&self, peer: SessionKey, byte_count: usize) -> Result<(), LimitError> {
+        if self.tables.calls.count_unsent_bytes(peer) + byte_count <= MAX_UNCHARGED_BYTES {
+            return Ok(());
+        }
+        self.sessions.get(peer).map_or(Ok(()), |session| session.peer().account().check(byte_count))
+    }
+
+    #[inline]
+    pub fn charge_outgoing_calls(&mut self, peer: SessionKey) {
+        match self.tables.calls.count_unsent_bytes(peer) {
+            ..=MAX_UNCHARGED_BYTES => self.tables.outbox.schedule_session(peer),
+            _ => drop(self.update_session(peer, |session| session.charge_outgoing_calls())),
+        }
+    }
+
+    pub fn handle_message(&mut self, PartitionMessage(message): PartitionMessage) {
+        self.tables.outbox.send(self.tables.outbox.partition(), message);
+    }
+
+    /// Handles the transport's events and all queued effects, but not the bookkeeping of sessions.
+    #[inline]
+    pub fn run_tasks(&mut self) {
+        if self.tables.outbox.has_work() || self.transport.has_inputs() {
+            self.drain_tasks();
+        }
+    }
+
+    #[inline]
+    pub fn poll_ready_event(&mut self) -> Option<Event> {
+        self.run_tasks();
+        let Some(event) = self.tables.outbox.poll_event() else {
+            return self.tables.streams.pop_ready().map(Event::StreamReady);
+        };
+        // These IDs are not reused before the driver has seen their last event.
+        match event {
+            Event::CallEnded { call, .. } => self.tables.calls.mark_polled(call),
+            Event::ObjectReleased(object) => self.tables.node.objects.remove(object),
+            _ => {}
+        }
+        Some(event)
+    }
+
+    /// Does the bookkeeping of one session. Returns false if none needs it.
+    #[inline]
+    pub fn advance_session(&mut self) -> bool {
+        let Some(key) = self.tables.outbox.poll_session() else { return false };
+        self.sessions.update(&mut self.transport, &mut self.tables, key, |session| session.advance());
+        true
+    }
+
+    #[inline]
+    pub fn poll_request(&mut self) -> Option<Request> {
+        loop {
+            self.run_tasks();
+            let key = self.sessions.select_runnable(self.tables.outbox.now())?;
+            if let Some(request) =
+                self.update_session(key, |session| session.exports.start_call(&mut session.context))?
+            {
+                return Some(request);
+            }
+        }
+    }
+
+    /// Whether a poll would do or return anything.
+    pub fn is_pending(&self) -> bool {
+        self.transport.has_inputs() || self.tables.outbox.is_pending() || self.tables.streams.has_ready()
+    }
+
+    pub fn poll_timeout(&mut self) -> Option<Time> {
+        if self.is_pending() || self.transport.has_work() || self.sessions.has_runnable() {
+            return Some(self.tables.outbox.now());
+        }
+        let Tables { references, calls, revokers, timers, .. } = &mut self.tables;
+        let deadlines =
+            [references.next_deadline(), calls.next_deadline(), revokers.next_deadline(), timers.next_deadline()];
+        deadlines.into_iter().flatten().chain(self.transport.next_deadline()).min()
+    }
+
+    pub fn handle_timeout(&mut self) {
+        self.run_tasks();
+        while let Some(key) = self.tables.timers.pop_expired(self.tables.outbox.now()) {
+            match key {
+                TimerKey::Session(key) => self.update_session(key, |session| session.handle_timeout()),
+                TimerKey::Export(key, number) => {
+                    self.update_session(key, |session| session.exports.handle_timeout(&mut session.context, number))
+                }
+            };
+        }
+        self.tables.references.handle_timeout(&mut self.tables.outbox);
+        self.tables.revokers.handle_timeout(&mut self.tables.outbox);
+        self.tables.calls.handle_timeout(&mut self.tables.outbox);
+        self.run_tasks();
+        self.transport.handle_timeout();
+    }
+
+    /// Compares each counter and account with what it counts, except where bookkeeping is due.
+    pub fn audit(&mut self) -> Result<(), String> {
+        let keys: Vec<_> = self.sessions.iter().map(|(key, _)| key).collect();
+        self.tables.calls.audit(keys.iter().copied())?;
+        for key in keys {
+            if !self.tables.outbox.is_session_scheduled(key) && !self.transport.has_inputs() {
+                self.sessions
+                    .update(&mut self.transport, &mut self.tables, key, |session| session.audit())
+                    .transpose()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `change` to the session of a stream, if it has one.
+    pub fn update_stream_session(&mut self, id: StreamId, change: impl FnOnce(&mut ActiveSession<'_>)) {
+        self.tables.streams.find_session(id).map(|key| self.update_session(key, change));
+    }
+
+    pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
+        apply_to_stream!(self, fail(id, error));
+    }
+
+    fn insert_session(&mut self, key: SessionKey, session: Session) {
+        self.tables.calls.add_peer(key);
+        self.sessions.insert(key, session);
+    }
+
+    /// The effects of each transport event are complete before the next one.
+    fn drain_tasks(&mut self) {
+        loop {
+            while let Some(work) = self.tables.outbox.poll_work() {
+                match work {
+                    Work::AdvanceReference(id) => self.advance_reference(id),
+                    Work::Task(task) => self.run_task(task),
+                    Work::Message(message) => self.deliver_message(message),
+                }
+            }
+            match self.transport.has_inputs().then(|| self.transport.poll_keyed_event()).flatten() {
+                Some(event) => self.handle_transport_event(event),
+                None => return,
+            }
+        }
+    }
+
+    fn handle_transport_event(&mut self, event: TransportEvent<SessionKey>) {
+        match event {
+            TransportEvent::Data { session, channel, bytes } => {
+                self.update_session(session, |session| session.handle_data(channel, bytes));
+            }
+            TransportEvent::BacklogReduced(key) | TransportEvent::StatusChanged(key) => {
+                self.tables.outbox.schedule_session(key)
+            }
+            TransportEvent::Initiation(initiation) => {
+                let authorization = self.tables.node.authorize(initiation.initiator(), initiation.credential());
+                self.transport.admit_initiation(*initiation, authorization);
+            }
+            TransportEvent::Established(key, node_id, info) => self.handle_established(key, node_id, info),
+            TransportEvent::Refused(key, incarnation) => {
+                let (dial, now) = (self.sessions.get(key).and_then(Session::dial), self.tables.outbox.now());
+                if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, Time::ZERO)) {
+                    self.end_session(key, &error, now);
+                }
+            }
+            TransportEvent::Ended { session, error, last_arrival } => {
+                self.end_session(session, &ReferenceError::Session(error), last_arrival);
+            }
+        }
+    }
+
+    fn handle_established(&mut self, key: SessionKey, node_id: NodeId, info: Box<SessionInfo>) {
+        let mut admission = Ok(());
+        if self.sessions.get(key).is_none() {
+            admission = routing::admit_session(self, node_id, &info);
+            self.insert_session(key, Session::new(Peer::new(node_id, &self.tables.node.quota), None));
+        }
+        self.update_session(key, |session| {
+            session.handle_established(info);
+            admission.unwrap_or_else(|reason| session.close(reason));
+        });
+    }
+
+    fn end_session(&mut self, key: SessionKey, error: &ReferenceError, last_arrival: Time) {
+        self.sessions.mark_link_ended(key);
+        self.update_session(key, |session| session.end(error, last_arrival));
+    }
+
+    #[inline(never)]
+    fn deliver_message(&mut self, message: Message) {
+        match message {
+            Message::Session(key, message) if self.sessions.get(key).is_none() => self.tables.discard_message(message),
+            Message::Session(key, message) => drop(self.update_session(key, |session| session.handle_message(message))),
+            Message::Holder(message) => giving::handle_message(self, *message),
+        }
+    }
+
+    #[inline(never)]
+    fn run_task(&mut self, task: Task) {
+        match task {
+            Task::ExpireHandoff(id) => {
+                let error = ReferenceError::handoff_timeout(
+                    self.tables.outbox.config().handoff_timeout,
+                    self.describe_peer(id),
+                );
+                self.break_reference(id, error, Evidence::None);
+            }
+            Task::BreakReference(id, error) => self.break_reference(id, *error, Evidence::None),
+            Task::BreakPromise(id, evidence) => {
+                self.break_reference(id, ReferenceError::PipelineFailed, evidence);
+                self.tables.references.release(&mut self.tables.outbox, id);
+            }
+            Task::ReleaseReference(id) => self.tables.references.release(&mut self.tables.outbox, id),
+            Task::UpdateCall(id, position, update) => {
+                let Some(route) = self.tables.references.get(id).and_then(|reference| reference.route()) else {
+                    return;
+                };
+                let frame = ExportFrame::UpdateCall { call: CallName { reference: route.number, position }, update };
+                self.update_session(route.session, |session| session.context.send(&frame));
+            }
+            Task::FailStream(id, error) => self.fail_stream(id, *error),
+            Task::CloseStream(id) => apply_to_stream!(self, close(id)),
+            Task::SetStreamTimeout(id, timeout) => self.update_stream_session(id, |session| {
+                session.context.with_streams(|streams, context| streams.set_timeout(context, id, timeout));
+            }),
+        }
+    }
+
+    /// Does whatever the reference's state now allows.
+    fn advance_reference(&mut self, id: ReferenceId) {
+        let Some(reference) = self.tables.references.get(id) else { return };
+        let (calls, peer) = (&mut self.tables.calls, reference.peer());
+        match reference.error() {
+            Some(error) => calls.fail_unsent(&mut self.tables.outbox, id, error),
+            None if self.tables.phase == Phase::Closed => {
+                return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
+            }
+            None if reference.capability().is_some() && (!reference.is_unused() || calls.has_calls(id)) => {
+                routing::present_capability(self, id);
+            }
+            None => {}
+        }
+        if let Some(route) = self.tables.references[id].route() {
+            self.send_calls(route);
+        }
+        giving::resolve_deferred_gifts(self, id);
+
+        let Tables { references, calls, outbox, .. } = &mut self.tables;
+        calls.wake_reference_waiter(outbox, id, peer);
+        if references[id].is_unused() && references[id].route().is_none() && !calls.has_calls(id) {
+            calls.remove_reference(id);
+            references.remove(outbox, id);
+        }
+    }
+
+    fn send_calls(&mut self, Route { session: key, number }: Route) {
+        let mut gifts =
+            self.update_session(key, |session| session.imports.send_calls(&mut session.context, number, None));
+        while let Some(offers) = gifts.flatten().map(|gifts| giving::create_offers(self, key, gifts)) {
+            gifts = self.update_session(key, |ActiveSession { imports, exports, context, .. }| {
+                let rights = Rights::default();
+                let descriptors = offers.into_iter().map(|offer| exports.describe(context, offer, &rights)).collect();
+                imports.send_calls(context, number, Some(descriptors))
+            });
+        }
+    }
+
+    fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
+        self.tables.references.replace_speculation(id, None);
+        match self.tables.references[id].route() {
+            Some(Route { session, number }) => {
+                self.update_session(session, |session| {
+                    session.imports.fail(&mut session.context, number, error, evidence)
+                });
+            }
+            None => self.tables.fail_unrouted(id, error),
+        }
+    }
+
+    /// Describes the node that an unconfirmed reference waits for.
+    fn describe_peer(&self, id: ReferenceId) -> PeerDescription {
+        let reference = &self.tables.references[id];
+        match (reference.capability(), self.sessions.get(reference.peer())) {
+            (Some(capability), _) => PeerDescription::new(capability.host(), capability.addresses().to_vec()),
+            (None, Some(session)) => {
+                let advertised = session.peer().info().map(|info| &info.addresses);
+                let addresses = session.dial().map(|dial| &dial.addresses).or(advertised);
+                PeerDescription::new(session.peer().node_id(), addresses.cloned().unwrap_or_default())
+            }
+            (None, None) => PeerDescription::new(self.tables.node.id, Vec::<crate::Address>::new()),
+        }
+    }
+}

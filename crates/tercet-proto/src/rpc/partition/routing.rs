@@ -1,0 +1,123 @@
+//! Decides which sessions a partition uses, starts and accepts.
+
+use std::time::Duration;
+
+use super::{Partition, Phase};
+use crate::rpc::holder::{Capability, Dial, Origin};
+use crate::rpc::session::{Peer, Session};
+use crate::transport::{SessionInfo, SessionKey};
+use crate::{Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
+
+/// A lookup does not wait for an older handshake, since its name may lead to another address by now.
+const MAX_JOINABLE_AGE: Duration = Duration::from_millis(250);
+
+enum Selection {
+    Use(SessionKey),
+    /// Another credential's handshake is under way. Its failure must not fail this capability.
+    WaitFor(SessionKey),
+    Connect,
+}
+
+/// Presents the capability of reference `id` in a session with its host.
+pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
+    let key = match select_session(partition, id) {
+        Some(Selection::Use(key)) => key,
+        Some(Selection::WaitFor(key)) => {
+            partition.update_session(key, |session| session.add_handshake_waiter(id));
+            return;
+        }
+        Some(Selection::Connect) => match start_session(partition, id) {
+            Ok(key) => key,
+            Err(error) => return partition.tables.fail_unrouted(id, error.into()),
+        },
+        None => return,
+    };
+    let is_initiator = key == SessionKey::LOOPBACK || partition.sessions.get(key).and_then(Session::dial).is_some();
+    partition.update_session(key, |session| session.imports.present(&mut session.context, id, is_initiator));
+}
+
+/// Makes room for a session that a peer has started.
+pub(super) fn admit_session(
+    partition: &mut Partition,
+    node_id: NodeId,
+    info: &SessionInfo,
+) -> Result<(), SessionError> {
+    if partition.tables.phase == Phase::Closed {
+        return Err(SessionError::Shutdown);
+    }
+    let (sessions, config) = (&partition.sessions, partition.tables.outbox.config());
+    let (max_sessions, accepted) =
+        (config.max_sessions, || sessions.find_live(node_id).filter(|entry| entry.1.dial().is_none()));
+    if let Err(error) = Limit::SessionsPerPeer.check(accepted().count() + 1, config.max_sessions_per_peer) {
+        // A node that restarts often must not be locked out by its earlier incarnations.
+        let is_obsolete = |session: &Session| {
+            session.summarize().idle_since.is_some()
+                || session.peer().info().is_some_and(|old| old.incarnation != info.incarnation)
+        };
+        let candidates = accepted().filter(|(_, session)| is_obsolete(session)).map(|(key, _)| key);
+        let oldest = candidates.min_by_key(|&key| partition.transport.link(key).last_arrival());
+        log_limited!(INFO, peer = %node_id, %error, "closed a session");
+        partition.update_session(oldest.ok_or(error)?, |session| session.close(error.into()));
+    }
+    if partition.sessions.count_live() >= max_sessions - max_sessions / 8
+        && let Some(key) = partition.sessions.find_longest_idle()
+    {
+        log_limited!(INFO, max_sessions, "closed an idle session to admit another");
+        partition.update_session(key, |session| session.close(SessionError::Idle));
+    }
+    Ok(Limit::Sessions.check(partition.sessions.count_live() + 1, max_sessions)?)
+}
+
+fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selection> {
+    let Partition { transport, sessions, tables } = partition;
+    let capability = tables.references[id].capability()?;
+    if capability.host() == tables.node.id {
+        return Some(Selection::Use(SessionKey::LOOPBACK));
+    }
+    let (origin, mut selection) =
+        (capability.describe_origin(tables.node.id, tables.references[id].giver()), Selection::Connect);
+    for (key, session) in sessions.find_live(capability.host()) {
+        let (link, dial) =
+            (transport.link(key), session.dial().filter(|dial| dial.addresses == capability.addresses()));
+        match (session.peer().info(), dial, origin) {
+            (Some(_), Some(_), Origin::Publication(_))
+                if !link.is_suspect() && session.imports().host_state() == ReferenceState::Healthy =>
+            {
+                return Some(Selection::Use(key));
+            }
+            (Some(info), _, Origin::Certificate { incarnation, .. }) if info.incarnation == incarnation => {
+                if session.dial().is_some() {
+                    return Some(Selection::Use(key));
+                }
+                // The host has started this session, which may be the only way to reach it.
+                selection = Selection::Use(key);
+            }
+            (None, Some(dial), _) if link.can_join_handshake() && !matches!(selection, Selection::Use(_)) => {
+                selection = match origin {
+                    Origin::Publication(_) if tables.outbox.now() - dial.started_at > MAX_JOINABLE_AGE => selection,
+                    Origin::Certificate { giver: None, .. } => Selection::WaitFor(key),
+                    _ if dial.origin == origin => Selection::Use(key),
+                    Origin::Certificate { .. } => selection,
+                    Origin::Publication(_) => Selection::WaitFor(key),
+                };
+            }
+            _ => {}
+        }
+    }
+    Some(selection)
+}
+
+/// The session counts against the giver that made this node dial.
+fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKey, LimitError> {
+    let Partition { transport, sessions, tables } = partition;
+    let (node, giver) = (&tables.node, tables.references[id].giver());
+    let capability: &Capability = tables.references[id].capability().expect("`select_session` has found a capability");
+    let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer().quota()).unwrap_or(&node.quota);
+    let mut peer = Peer::new(capability.host(), &node.quota);
+    Limit::Sessions.check(sessions.count_live() + 1, tables.outbox.config().max_sessions)?;
+    peer.assign_quota(&giver_quota.open_child(capability.host()))?;
+    let key = transport.start_session(capability.host(), capability.addresses(), capability.create_credential(node.id));
+    let dial = Dial::new(capability, capability.describe_origin(node.id, giver), tables.outbox.now());
+    partition.insert_session(key, Session::new(peer, Some(dial)));
+    Ok(key)
+}

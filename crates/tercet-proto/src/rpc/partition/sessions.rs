@@ -1,0 +1,158 @@
+//! The sessions of a partition, with the totals and indexes that derive from them.
+
+use std::collections::BTreeSet;
+
+use slotmap::{KeyData, SecondaryMap};
+
+use super::Tables;
+use super::run_queue::RunQueue;
+use crate::rpc::session::{ActiveSession, Session, Summary};
+use crate::transport::{SessionKey, Transport};
+use crate::{NodeId, Time};
+
+/// A session changes only through [`Self::update`].
+#[derive(Default)]
+pub(in crate::rpc) struct Sessions {
+    entries: SecondaryMap<SessionKey, Box<Entry>>,
+    indexes: Indexes,
+    run_queue: RunQueue,
+}
+
+struct Entry {
+    session: Session,
+    summary: Summary,
+    is_in_run_queue: bool,
+    /// The link sends its last packets after the session has ended.
+    is_link_ended: bool,
+}
+
+#[derive(Default)]
+struct Indexes {
+    live: BTreeSet<(NodeId, SessionKey)>,
+    /// By the time at which they became idle.
+    idle: BTreeSet<(Time, SessionKey)>,
+    totals: Totals,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(in crate::rpc) struct Totals {
+    pub queued_call_count: usize,
+    /// Without the loopback session's.
+    pub gift_count: usize,
+    pub busy_count: usize,
+    pub congested_count: usize,
+}
+
+impl Sessions {
+    #[inline]
+    pub fn get(&self, key: SessionKey) -> Option<&Session> {
+        self.entries.get(key).map(|entry| &entry.session)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SessionKey, &Session)> {
+        let entries = self.entries.iter().filter(|(_, entry)| !entry.summary.is_finished);
+        entries.map(|(key, entry)| (key, &entry.session))
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.indexes.totals
+    }
+
+    /// Returns the sessions with another node that have not ended.
+    pub fn find_live(&self, node_id: NodeId) -> impl Iterator<Item = (SessionKey, &Session)> {
+        let entries = self.indexes.live.range((node_id, KeyData::from_ffi(0).into())..);
+        entries.take_while(move |entry| entry.0 == node_id).map(|&(_, key)| (key, &self.entries[key].session))
+    }
+
+    pub fn has_runnable(&self) -> bool {
+        !self.run_queue.is_empty()
+    }
+
+    pub(super) fn count_live(&self) -> usize {
+        self.indexes.live.len()
+    }
+
+    pub(super) fn find_longest_idle(&self) -> Option<SessionKey> {
+        self.indexes.idle.first().map(|entry| entry.1)
+    }
+
+    pub(super) fn insert(&mut self, key: SessionKey, session: Session) {
+        if key != SessionKey::LOOPBACK {
+            self.indexes.live.insert((session.peer().node_id(), key));
+        }
+        let entry = Entry { session, summary: Summary::default(), is_in_run_queue: false, is_link_ended: false };
+        self.entries.insert(key, Box::new(entry));
+    }
+
+    /// Applies `change` to a session if it exists, and removes the session once it and its link are finished.
+    #[inline]
+    pub(super) fn update<T>(
+        &mut self,
+        transport: &mut Transport,
+        tables: &mut Tables,
+        key: SessionKey,
+        change: impl FnOnce(&mut ActiveSession<'_>) -> T,
+    ) -> Option<T> {
+        let entry = &mut **self.entries.get_mut(key)?;
+        let output = change(&mut entry.session.activate(transport.link(key), tables));
+        if entry.session.exports().is_runnable() && !std::mem::replace(&mut entry.is_in_run_queue, true) {
+            self.run_queue.push(key);
+        }
+        self.indexes.update(key, entry);
+        if entry.summary.is_finished && entry.is_link_ended {
+            self.indexes.totals.replace(key, entry.summary, Summary::default());
+            self.entries.remove(key);
+            transport.release_session(key);
+        }
+        Some(output)
+    }
+
+    pub(super) fn mark_link_ended(&mut self, key: SessionKey) {
+        if let Some(entry) = self.entries.get_mut(key) {
+            entry.is_link_ended = true;
+        }
+    }
+
+    /// Returns the session that is to start the next call.
+    #[inline]
+    pub(super) fn select_runnable(&mut self, now: Time) -> Option<SessionKey> {
+        loop {
+            let key = self.run_queue.select(now)?;
+            match self.entries.get_mut(key) {
+                Some(entry) if entry.session.exports().is_runnable() => return Some(key),
+                Some(entry) => entry.is_in_run_queue = false,
+                None => {}
+            }
+            self.run_queue.remove_current();
+        }
+    }
+}
+
+impl Indexes {
+    #[inline]
+    fn update(&mut self, key: SessionKey, entry: &mut Entry) {
+        let after = entry.session.summarize();
+        let before = std::mem::replace(&mut entry.summary, after);
+        self.totals.replace(key, before, after);
+        if (before.idle_since, before.is_ended) != (after.idle_since, after.is_ended) {
+            before.idle_since.map(|time| self.idle.remove(&(time, key)));
+            self.idle.extend(after.idle_since.map(|time| (time, key)));
+            if after.is_ended {
+                self.live.remove(&(entry.session.peer().node_id(), key));
+            }
+        }
+    }
+}
+
+impl Totals {
+    #[inline]
+    fn replace(&mut self, key: SessionKey, before: Summary, after: Summary) {
+        self.queued_call_count = self.queued_call_count + after.queued_call_count - before.queued_call_count;
+        self.busy_count = self.busy_count + usize::from(after.is_busy) - usize::from(before.is_busy);
+        self.congested_count =
+            self.congested_count + usize::from(after.is_congested) - usize::from(before.is_congested);
+        if key != SessionKey::LOOPBACK {
+            self.gift_count = self.gift_count + after.gift_count - before.gift_count;
+        }
+    }
+}

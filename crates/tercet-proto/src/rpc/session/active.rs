@@ -1,0 +1,367 @@
+//! A session together with its link and its partition's tables: routes inputs to its parts, and runs its life cycle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
+use crate::lazy_box::LazyBox;
+use crate::memory::Category;
+use crate::rpc::compare_counts;
+use crate::rpc::frame::{ExportFrame, Frame, ImportFrame, Violation};
+use crate::rpc::holder::FencedGift;
+use crate::rpc::ids::ReferenceNumber;
+use crate::rpc::node::{Object, Rights};
+use crate::rpc::partition::{SessionMessage, TimerKey};
+use crate::stream::StreamEvent;
+use crate::time::Timer;
+use crate::transport::{ChannelId, SessionInfo};
+use crate::{
+    CallError, IncomingMessage, NodeId, ReferenceError, ReferenceId, SessionError, StreamError, Time, UnknownReason,
+    log_limited,
+};
+
+/// A session that holds less in frames is never closed to free memory.
+const MIN_CLOSABLE_BYTES: usize = 256 * crate::config::KIB;
+/// A giver hears of one host's failure at most this often.
+const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(in crate::rpc) struct ActiveSession<'a> {
+    pub imports: &'a mut Imports,
+    pub exports: &'a mut Exports,
+    control: &'a mut Control,
+    pub context: Context<'a>,
+}
+
+impl<'a> ActiveSession<'a> {
+    #[inline]
+    pub(super) fn new(
+        imports: &'a mut Imports,
+        exports: &'a mut Exports,
+        control: &'a mut Control,
+        context: Context<'a>,
+    ) -> Self {
+        Self { imports, exports, control, context }
+    }
+
+    pub fn handle_established(&mut self, info: Box<SessionInfo>) {
+        tracing::debug!(peer = ?self.context.peer.node_id(), "session established");
+        self.context.peer.set_info(info);
+        self.imports.handle_established(&mut self.context);
+        self.exports.handle_established(&mut self.context);
+        self.wake_handshake_waiters();
+    }
+
+    /// Handles the next bytes of a channel.
+    #[inline]
+    pub fn handle_data(&mut self, channel: ChannelId, bytes: Bytes) {
+        let result = match channel {
+            _ if self.context.peer.is_ended() => Ok(()),
+            ChannelId::MESSAGES => self.handle_frames(&bytes),
+            _ => self
+                .context
+                .with_streams(|streams, context| streams.handle_data(context, channel, bytes))
+                .map_err(Violation),
+        };
+        self.handle_stream_events();
+        if let Err(Violation(cause)) = result {
+            log_limited!(WARN, peer = %self.context.peer.node_id(), cause, "protocol violation");
+            self.close(SessionError::ProtocolViolation(cause.to_owned()));
+        }
+    }
+
+    pub fn handle_message(&mut self, message: SessionMessage) {
+        let context = &mut self.context;
+        match message {
+            SessionMessage::Export(number, message) => self.exports.handle_message(context, number, message),
+            SessionMessage::Redeem(redemption) => self.exports.redeem(context, redemption),
+            SessionMessage::Revoked(revoker) => self.exports.acknowledge_revocation(context, revoker),
+            SessionMessage::Resolve(placeholder, offer) => {
+                self.exports.resolve_placeholder(context, placeholder, *offer)
+            }
+            SessionMessage::RemoveImport(number) => self.imports.remove(context, number),
+            SessionMessage::RemovePlaceholder(number) => drop(self.imports.remove_placeholder(number)),
+            SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer().remove_revoker(context, revoker),
+            SessionMessage::SendRevocation { revoker, last_expiry } => {
+                context.send(&ExportFrame::Revoke { revoker, last_expiry });
+            }
+            SessionMessage::ReportHostFailure(host) => self.report_host_failure(host),
+        }
+    }
+
+    pub fn handle_timeout(&mut self) {
+        self.control.timer = Timer::default();
+        self.context.with_streams(|streams, context| streams.handle_timeout(context));
+        self.handle_stream_events();
+    }
+
+    /// In the loopback session: creates the first reference to `object`.
+    pub fn host_object(&mut self, object: Arc<Object>) -> ReferenceId {
+        let id = self.context.tables.references.create_local(self.context.peer.create_object_id(object.number));
+        let number = self.imports.insert_local(&mut self.context, id);
+        self.exports.insert_local(&mut self.context, number, object);
+        self.context.register_issuer();
+        id
+    }
+
+    /// In the loopback session: gives the local reference `number` to `fork`.
+    pub fn fork_local(
+        &mut self,
+        number: ReferenceNumber,
+        gift: &FencedGift,
+        fork: Fork,
+        rights: &Rights,
+    ) -> Result<(), ReferenceError> {
+        self.imports.issuer().bind_revokers(&mut self.context, &gift.gift.revokers, Time::ZERO);
+        self.exports.fork_local(&mut self.context, number, gift, fork, rights)
+    }
+
+    pub fn add_handshake_waiter(&mut self, id: ReferenceId) {
+        if self.control.handshake_waiters.last() != Some(&id) {
+            self.control.handshake_waiters.push(id);
+        }
+    }
+
+    /// Tells a peer that holds references that this node will shut down. Others learn it with their next confirmation.
+    pub fn announce_drain(&mut self) {
+        if self.exports.usage().unreleased_count > 0 {
+            self.context.send(&ImportFrame::Draining);
+        }
+    }
+
+    /// Breaks the references to this node's objects and ends the streams, because the node shuts down.
+    pub fn stop_serving(&mut self) {
+        let reason = if self.context.is_loopback() { SessionError::LocalShutdown } else { SessionError::Shutdown };
+        self.exports.fail_all(&mut self.context, &ReferenceError::Session(reason.clone()));
+        if self.context.is_loopback() {
+            self.fail_streams(&ReferenceError::Session(reason));
+        }
+    }
+
+    /// Ends the session and tells the peer why.
+    pub fn close(&mut self, reason: SessionError) {
+        if !self.context.is_loopback() && !self.context.peer.is_ended() {
+            self.context.link.close(reason.clone());
+            let reason = if reason == SessionError::Shutdown { SessionError::LocalShutdown } else { reason };
+            self.end(&ReferenceError::Session(reason), self.context.now());
+        }
+    }
+
+    /// Breaks what this node holds through the session. Calls that it has received still run.
+    pub fn end(&mut self, error: &ReferenceError, last_arrival: Time) {
+        if !self.context.peer.mark_ended() {
+            return;
+        }
+        tracing::debug!(peer = ?self.context.peer.node_id(), %error, "session ended");
+        let config = self.context.config();
+        // A live giver is never silent for half of the lease, so it issued no certificate later.
+        let mut last_expiry = self.context.now().min(last_arrival + config.lease_duration / 2) + config.certificate_ttl;
+        if *error == ReferenceError::Session(SessionError::Evicted) {
+            self.context.tables.node.issuers.remove(self.context.issuer_id());
+            last_expiry = Time::ZERO;
+        }
+        self.imports.end(&mut self.context, error);
+        self.exports.end(&mut self.context, last_expiry);
+        self.fail_streams(error);
+        (self.control.partial_frame, self.control.idle_since) = (LazyBox::default(), None);
+        self.wake_handshake_waiters();
+    }
+
+    /// Does the bookkeeping once for a whole batch of changes.
+    pub fn advance(&mut self) {
+        self.handle_stream_events();
+        self.context.with_streams(|streams, context| streams.advance(context));
+        if self.handle_stream_events() {
+            self.context.tables.outbox.schedule_session(self.context.link.key());
+        }
+        self.imports.advance(&mut self.context);
+        let deadline = self.exports.advance(&mut self.context).min(self.update_idleness());
+        self.update_account();
+
+        let Context { link, tables, peer, streams } = &mut self.context;
+        link.set_awaiting(self.imports.is_awaiting_peer() || streams.len() > 0 || self.exports.is_delaying_gifts());
+        link.set_may_give(self.imports.len() > 0);
+        tables.calls.wake_peer_waiters(&mut tables.outbox, link.key());
+        let key = TimerKey::Session(link.key());
+        let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
+        if peer.is_ended() && entry_count == 0 {
+            self.control.is_finished = true;
+            tables.timers.disarm(&mut self.control.timer, key);
+            return self.context.tables.node.issuers.remove(self.context.issuer_id());
+        }
+        let deadline =
+            [self.imports.next_deadline(), streams.next_deadline()].into_iter().flatten().fold(deadline, Time::min);
+        if deadline < Time::MAX {
+            tables.timers.arm(&mut self.control.timer, key, deadline);
+        }
+    }
+
+    /// Charges the unsent calls that wait for the peer.
+    #[inline]
+    pub fn charge_outgoing_calls(&mut self) {
+        let byte_count = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
+        self.context.peer.account.set(Category::OutgoingCalls, byte_count);
+    }
+
+    /// Compares the counters and the account with what the session holds. Valid after [`Self::advance`].
+    pub fn audit(&mut self) -> Result<(), String> {
+        self.imports.audit(&self.context).and(self.exports.audit())?;
+        let (account, usage) = (self.context.peer.account(), self.exports.usage());
+        let unsent_bytes = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
+        compare_counts("Category::OutgoingCalls", account.get(Category::OutgoingCalls), unsent_bytes)?;
+        compare_counts(
+            "Category::IncomingCalls",
+            account.get(Category::IncomingCalls),
+            usage.charged_bytes - usage.missing_bytes,
+        )?;
+        compare_counts("Category::Frames", account.get(Category::Frames), self.count_frame_bytes())?;
+        self.context.with_streams(|streams, context| streams.audit(context))
+    }
+
+    #[inline]
+    fn handle_frames(&mut self, bytes: &[u8]) -> Result<(), Violation> {
+        let mut buffer = std::mem::take(&mut self.control.partial_frame);
+        let mut input = bytes;
+        if !buffer.is_empty() {
+            buffer.extend_from_slice(bytes);
+            input = &buffer;
+        }
+        while let Some(frame) = Frame::decode_with_prefix(&mut input)? {
+            match frame {
+                Frame::Export(frame) => self.exports.handle_frame(&mut self.context, self.imports, frame)?,
+                Frame::Import(frame) => self.imports.handle_frame(&mut self.context, frame),
+                Frame::Stream(frame) => {
+                    self.context
+                        .with_streams(|streams, context| streams.handle_frame(context, frame))
+                        .map_err(Violation)?;
+                    self.handle_stream_events();
+                }
+                Frame::Unknown => {}
+            }
+        }
+        if !buffer.is_empty() && input.len() == buffer.len() {
+            self.control.partial_frame = buffer;
+        } else if !input.is_empty() {
+            self.control.partial_frame.extend_from_slice(input);
+        }
+        Ok(())
+    }
+
+    /// Returns whether there were any.
+    #[inline]
+    fn handle_stream_events(&mut self) -> bool {
+        let mut has_events = false;
+        while let Some(event) = self.context.streams.poll_event() {
+            self.handle_stream_event(event);
+            has_events = true;
+        }
+        has_events
+    }
+
+    fn handle_stream_event(&mut self, event: StreamEvent<StreamOwner>) {
+        let context = &mut self.context;
+        let (id, owner, payload, progress_at, error) = match event {
+            StreamEvent::Payload { id, owner, payload } => {
+                (id, owner, Some(payload), context.now(), StreamError::Stopped)
+            }
+            StreamEvent::Closed { id, owner, progress_at, error } => (id, owner, None, progress_at, error),
+        };
+        let (calls, outbox) = (&mut context.tables.calls, &mut context.tables.outbox);
+        match owner {
+            StreamOwner::Call(call) => calls.remove_channel(outbox, call, id, progress_at, &error),
+            StreamOwner::Result(call, message) => {
+                calls.remove_channel(outbox, call, id, progress_at, &error);
+                let result = match payload {
+                    Some(payload) => Ok(IncomingMessage { payload, ..*message }),
+                    None => {
+                        outbox.discard_message(*message);
+                        Err(CallError::OutcomeUnknown(explain_lost_result(error)))
+                    }
+                };
+                calls.end(outbox, call, result);
+            }
+            StreamOwner::Export(number) => self.exports.update(context, number, |export, _| export.remove_stream()),
+            StreamOwner::Arguments(call) => {
+                self.exports.update(context, call.reference, |export, context| match payload {
+                    Some(payload) => export.complete_payload(context, call.position, payload),
+                    None => export.fail_payload(context, call.position, &error),
+                })
+            }
+            StreamOwner::Reply => {}
+        }
+    }
+
+    fn fail_streams(&mut self, error: &ReferenceError) {
+        self.context.with_streams(|streams, context| streams.fail_all(context, &StreamError::Broken(error.clone())));
+        self.handle_stream_events();
+    }
+
+    fn wake_handshake_waiters(&mut self) {
+        for &id in std::mem::take(&mut self.control.handshake_waiters).iter() {
+            self.context.tables.outbox.schedule_reference(id);
+        }
+    }
+
+    fn report_host_failure(&mut self, host: NodeId) {
+        let (now, last_report) = (self.context.now(), self.control.last_failure_report.as_deref());
+        if last_report.is_none_or(|&(last_host, time)| last_host != host || now - time >= FAILURE_REPORT_INTERVAL) {
+            self.control.last_failure_report = Some(Box::new((host, now)));
+            self.context.send(&ExportFrame::HostFailed(host));
+        }
+    }
+
+    fn count_frame_bytes(&self) -> usize {
+        let message_bytes =
+            if self.context.peer.is_ended() { 0 } else { self.context.link.buffer_usage().message_bytes };
+        message_bytes + self.control.partial_frame.capacity() + self.exports.count_ledger_bytes()
+    }
+
+    /// Control frames cannot be refused, so a session that accumulates them beyond the node's limit is closed.
+    fn update_account(&mut self) {
+        self.charge_outgoing_calls();
+        let (frame_bytes, usage) = (self.count_frame_bytes(), self.exports.usage());
+        let account = &mut self.context.peer.account;
+        let has_grown = frame_bytes > account.get(Category::Frames).max(MIN_CLOSABLE_BYTES);
+        account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes);
+        account.set(Category::Frames, frame_bytes);
+        if has_grown && let Err(error) = self.context.tables.check_node_memory() {
+            self.close(SessionError::Limit(error));
+        }
+    }
+
+    /// Closes a session that has been idle for long enough. Returns when to check again.
+    fn update_idleness(&mut self) -> Time {
+        let context = &self.context;
+        let is_idle = self.imports.is_idle() && self.exports.is_idle() && context.streams.len() == 0;
+        if !is_idle || context.is_loopback() || context.peer.is_ended() {
+            self.control.idle_since = None;
+            return Time::MAX;
+        }
+        let linger = match (context.peer.info(), &self.control.dial) {
+            (None, _) => Duration::ZERO,
+            _ if context.link.buffer_usage().message_bytes > 0 => {
+                self.control.idle_since = None;
+                return Time::MAX;
+            }
+            (Some(info), Some(_)) => context.config().session_linger.min(info.lease_duration / 2),
+            // Only the initiator closes promptly, since a responder's close could cross a redemption.
+            (Some(info), None) => 2 * info.lease_duration,
+        };
+        let deadline = *self.control.idle_since.get_or_insert(context.now()) + linger;
+        if context.now() < deadline {
+            return deadline;
+        }
+        self.close(SessionError::Idle);
+        Time::MAX
+    }
+}
+
+fn explain_lost_result(error: StreamError) -> UnknownReason {
+    match error {
+        StreamError::Timeout { timeout } => UnknownReason::Timeout { timeout },
+        StreamError::Queued(cause) => UnknownReason::Queued(cause),
+        StreamError::Broken(error @ ReferenceError::Session(_)) => UnknownReason::BrokenReference(error),
+        error => UnknownReason::InvalidResult(error.to_string()),
+    }
+}

@@ -1,0 +1,161 @@
+//! Admits or refuses an incoming call.
+
+use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule};
+use super::context::{StreamOwner, create_stream_terms};
+use super::export::{Export, Source};
+use super::export_table::ExportTable;
+use super::imports::refuse_message;
+use super::{Context, Imports, Usage};
+use crate::memory::Category;
+use crate::rpc::frame::{CallFlags, CallFrame, ImportFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES, Violation};
+use crate::rpc::ids::{CallName, Position};
+use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
+use crate::rpc::partition::Phase;
+use crate::{CallError, IncomingMessage, Limit, RejectReason, StreamError, Time, log_limited};
+
+#[inline]
+pub(super) fn receive_call(
+    context: &mut Context<'_>,
+    table: &mut ExportTable,
+    imports: &mut Imports,
+    frame: CallFrame<'_>,
+) -> Result<(), Violation> {
+    let (number, usage, mut frame, mut promise) = (frame.reference, table.usage(), Some(frame), None);
+    let result = table.update(context, number, |export, context| {
+        let Some(frame) = frame.take_if(|_| export.accepts_calls()) else { return Ok(()) };
+        if export.is_promise() && frame.message.count_channels() > 0 {
+            return Err(Violation("a call on an unresolved promise has a stream or a large payload"));
+        }
+        if frame.flags.contains(CallFlags::ACCEPTS) {
+            export.accept();
+        }
+        let position = export.queue_mut().allocate_position();
+        match check_call(context, export, usage, &frame) {
+            Ok(charge) => {
+                promise = frame.promise.map(|number| (number, export.quota().cloned()));
+                let queued = open_call(context, imports, position, charge, frame);
+                export.enqueue(context, queued);
+            }
+            Err(reason) => refuse_call(context, export, position, frame, reason),
+        }
+        Ok(())
+    });
+    // The holder learns from an earlier `Break` or reply that the call did not run.
+    if let Some(frame) = frame {
+        refuse_message(context, frame.message, StreamError::Stopped);
+    }
+    // Without an export, pipelined calls are discarded, and the caller sends them again after the reply.
+    if let Some((number, quota)) = promise {
+        _ = table.insert(context, number, Source::Promise, quota.as_ref());
+    }
+    result.unwrap_or(Ok(()))
+}
+
+/// Reserves the call's memory, and returns its charge.
+#[inline]
+fn check_call(
+    context: &mut Context<'_>,
+    export: &Export,
+    usage: Usage,
+    frame: &CallFrame<'_>,
+) -> Result<usize, RejectReason> {
+    let (CallFrame { method, metadata, message, .. }, config) = (frame, context.config());
+    if context.tables.phase >= Phase::ShuttingDown && !context.is_loopback() && !export.serves_during_drain() {
+        return Err(RejectReason::ShuttingDown);
+    }
+    Limit::MethodNameBytes.check(method.len(), MAX_METHOD_NAME_BYTES)?;
+    Limit::MetadataBytes.check(metadata.len(), MAX_METADATA_BYTES)?;
+    export.rights().grant().check_method(method)?;
+    Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
+    let byte_count = method.len() + metadata.len() + message.payload.len();
+    let credit = compute_charge(byte_count, message.references.len(), message.stream_count);
+    // The caller asks for credit before it knows the descriptors, so only later calls are refused for their size.
+    if usage.charged_bytes > 0 {
+        Limit::BufferedBytesPerPeer.check(usage.charged_bytes + credit, config.max_buffered_bytes_per_peer)?;
+    }
+    let charge = credit + count_descriptor_bytes(&message.references);
+    // A large payload waits for memory by itself.
+    let held_bytes = charge - if let Payload::Channel { length } = message.payload { length } else { 0 };
+    context.peer.account.check(held_bytes)?;
+    context.peer.account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes + held_bytes);
+    Ok(charge)
+}
+
+/// Starts the handoffs and opens the channels of a call.
+#[inline]
+fn open_call(
+    context: &mut Context<'_>,
+    imports: &mut Imports,
+    position: Position,
+    charge: usize,
+    frame: CallFrame<'_>,
+) -> QueuedCall {
+    let CallFrame { reference, method, flags, timeout, elapsed, promise, metadata, message } = frame;
+    let terms = create_stream_terms(reference, true, timeout);
+    let references = imports.receive_references(context, message.references);
+    let mut streams = Vec::new();
+    for _ in 0..message.stream_count {
+        streams.push(
+            context.with_streams(|streams, context| streams.open_recv(context, terms, StreamOwner::Export(reference))),
+        );
+    }
+    let (payload, missing_payload) = match message.payload {
+        Payload::Inline(bytes) => (bytes.to_vec(), None),
+        Payload::Channel { length } => {
+            let owner = StreamOwner::Arguments(CallName { reference, position });
+            let stream =
+                context.with_streams(|streams, context| streams.receive_payload(context, length, terms, owner));
+            (Vec::new(), Some((stream, length)))
+        }
+    };
+    let attachments = (references.len() + streams.len() > 0)
+        .then(|| Box::new(Attachments { streams: streams.clone(), references: references.clone() }));
+    let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
+    QueuedCall {
+        call: IncomingCall {
+            position,
+            method: method.into(),
+            flags,
+            timeout,
+            arrived_at,
+            promise,
+            resolves_promise: true,
+            schedule: Schedule::Normal,
+            attachments,
+            charge,
+        },
+        metadata: metadata.into(),
+        message: IncomingMessage { payload, references, streams },
+        missing_payload,
+        made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
+        is_expired: false,
+    }
+}
+
+#[cold]
+fn refuse_call(
+    context: &mut Context<'_>,
+    export: &mut Export,
+    position: Position,
+    frame: CallFrame<'_>,
+    reason: RejectReason,
+) {
+    if export.is_promise() {
+        // Only the host answers calls, and this node may not be it: all return to the caller.
+        export.discard(context);
+    } else {
+        log_limited!(INFO, peer = %context.peer.node_id(), %reason, "refused a call");
+        context.link.counters().calls_refused += u64::from(!matches!(reason, RejectReason::NotGranted { .. }));
+        context.tables.report_dropped_call(if let Payload::Inline(bytes) = frame.message.payload {
+            bytes
+        } else {
+            &[]
+        });
+        let call = CallName { reference: frame.reference, position };
+        context.send(&ImportFrame::Failure { call, error: CallError::NotExecuted(reason.clone()) });
+        if let (RejectReason::Limit(error), true) = (reason, frame.flags.contains(CallFlags::DETACHED)) {
+            export.fail_from(context, position, error.into());
+        }
+    }
+    refuse_message(context, frame.message, StreamError::Stopped);
+}

@@ -1,0 +1,273 @@
+//! The incoming calls of one export, in order.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::lazy_box::LazyBox;
+use crate::rpc::frame::CallFlags;
+use crate::rpc::ids::{Position, ReferenceNumber};
+use crate::rpc::spare::SpareBuffers;
+use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
+
+/// What the host keeps of a call until it replies.
+pub(super) struct IncomingCall {
+    pub position: Position,
+    pub method: MethodName,
+    pub flags: CallFlags,
+    pub timeout: Duration,
+    pub arrived_at: Time,
+    /// The export that holds the calls which are pipelined on the result.
+    pub promise: Option<ReferenceNumber>,
+    /// Cleared if the first reference of the result is not the promised one.
+    pub resolves_promise: bool,
+    pub schedule: Schedule,
+    pub attachments: Option<Box<Attachments>>,
+    pub charge: usize,
+}
+
+/// How the throttling of its session has affected a running call.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Schedule {
+    Normal,
+    /// Its handler is not polled until its result has room.
+    Suspended,
+    /// It runs in spite of the throttle, because a confirmed gift waits for it.
+    Forced,
+}
+
+/// The parts of a call's arguments through which its handler can wait for the caller.
+pub(super) struct Attachments {
+    pub streams: Vec<StreamId>,
+    pub references: Vec<ReferenceId>,
+}
+
+pub(super) struct QueuedCall {
+    pub call: IncomingCall,
+    pub metadata: Box<[u8]>,
+    pub message: IncomingMessage,
+    /// The channel and the length of a large payload that is still arriving.
+    pub missing_payload: Option<(StreamId, usize)>,
+    /// When the caller made the call, in this node's clock and neglecting the network's delay.
+    pub made_at: Time,
+    /// The caller has said that the call has timed out.
+    pub is_expired: bool,
+}
+
+impl QueuedCall {
+    /// The timeout of a call with channels counts from their last progress, which the caller tracks.
+    #[inline]
+    pub fn deadline(&self) -> Time {
+        match self.is_expired {
+            true => self.made_at,
+            false if self.message.streams.is_empty() && self.missing_payload.is_none() => {
+                self.made_at + self.call.timeout
+            }
+            false => Time::MAX,
+        }
+    }
+
+    pub fn is_detached(&self) -> bool {
+        self.call.flags.contains(CallFlags::DETACHED)
+    }
+}
+
+/// The buffers of a partition's idle queues.
+#[derive(Default)]
+pub(in crate::rpc) struct SpareQueues {
+    queued: SpareBuffers<QueuedCall>,
+    running: SpareBuffers<IncomingCall>,
+}
+
+#[derive(Default)]
+pub(super) struct CallQueue {
+    next_position: Position,
+    queued: VecDeque<QueuedCall>,
+    incomplete: LazyBox<BTreeSet<Position>>,
+    running: VecDeque<IncomingCall>,
+    head: Head,
+    charged_bytes: usize,
+    /// The part of `charged_bytes` that has not arrived.
+    missing_bytes: usize,
+}
+
+/// The state of the latest call that left the queue.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Head {
+    /// It does not hold up later calls.
+    #[default]
+    Passed,
+    /// The driver has it, and has not reported the start of its handler.
+    Starting,
+    Blocking,
+}
+
+impl CallQueue {
+    pub fn next_position(&self) -> Position {
+        self.next_position
+    }
+
+    /// Returns the position of the first call that has not arrived whole.
+    pub fn first_incomplete(&self) -> Position {
+        self.incomplete.first().copied().unwrap_or(self.next_position)
+    }
+
+    pub fn first_unstarted(&self) -> Position {
+        self.queued.front().map_or(self.next_position, |queued| queued.call.position)
+    }
+
+    /// Returns the position of the first call that still holds up later ones.
+    pub fn first_unfinished(&self) -> Position {
+        self.blocking_call().map_or_else(|| self.first_unstarted(), |call| call.position)
+    }
+
+    pub fn blocking_call(&self) -> Option<&IncomingCall> {
+        self.running.back().filter(|_| self.head != Head::Passed)
+    }
+
+    pub fn blocking_call_mut(&mut self) -> Option<&mut IncomingCall> {
+        self.running.back_mut().filter(|_| self.head != Head::Passed)
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.head == Head::Starting
+    }
+
+    /// Reference order: a call starts only when the one before it no longer blocks the queue.
+    #[inline]
+    pub fn peek_startable(&self) -> Option<&QueuedCall> {
+        self.queued.front().filter(|queued| self.head == Head::Passed && queued.missing_payload.is_none())
+    }
+
+    pub fn queued(&self) -> &VecDeque<QueuedCall> {
+        &self.queued
+    }
+
+    pub fn running(&self) -> &VecDeque<IncomingCall> {
+        &self.running
+    }
+
+    pub fn charged_bytes(&self) -> usize {
+        self.charged_bytes
+    }
+
+    pub fn missing_bytes(&self) -> usize {
+        self.missing_bytes
+    }
+
+    pub fn skip_to(&mut self, position: Position) {
+        self.next_position = self.next_position.max(position);
+    }
+
+    /// Returns the position of a call that has just arrived. A refused call has one too.
+    pub fn allocate_position(&mut self) -> Position {
+        let position = self.next_position;
+        self.next_position = position.next();
+        position
+    }
+
+    #[inline]
+    pub fn push(&mut self, spare: &mut SpareQueues, queued: QueuedCall) {
+        self.charged_bytes += queued.call.charge;
+        if let Some((_, length)) = queued.missing_payload {
+            self.missing_bytes += length;
+            self.incomplete.insert(queued.call.position);
+        }
+        spare.queued.supply(&mut self.queued).push_back(queued);
+    }
+
+    pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, now: Time) {
+        let Some(queued) = self.find_queued(position) else { return };
+        (queued.message.payload, queued.made_at, queued.call.arrived_at) = (payload, now, now);
+        let missing_payload = queued.missing_payload.take();
+        self.forget_payload(position, missing_payload);
+    }
+
+    /// Removes a call that has not started.
+    #[inline]
+    pub fn remove_queued(&mut self, position: Position) -> Option<QueuedCall> {
+        let queued = match self.queued.pop_front_if(|queued| queued.call.position == position) {
+            Some(queued) => queued,
+            None => self.queued.remove(self.find_queued_index(position)?)?,
+        };
+        self.charged_bytes -= queued.call.charge;
+        self.forget_payload(position, queued.missing_payload);
+        Some(queued)
+    }
+
+    /// Removes the last call if its position is at least `start`.
+    pub fn pop_queued_from(&mut self, start: Position) -> Option<QueuedCall> {
+        self.remove_queued(self.queued.back().map(|queued| queued.call.position).filter(|&position| position >= start)?)
+    }
+
+    /// Forgets the positions from `end` on, whose calls were removed.
+    pub fn truncate(&mut self, end: Position) {
+        debug_assert!(self.queued.back().is_none_or(|queued| queued.call.position < end));
+        self.next_position = end;
+    }
+
+    /// Records the start of the call that [`Self::peek_startable`] returned and [`Self::remove_queued`] removed.
+    #[inline]
+    pub fn start(&mut self, spare: &mut SpareQueues, call: IncomingCall) {
+        debug_assert!(self.head == Head::Passed);
+        self.charged_bytes += call.charge;
+        self.head = Head::Starting;
+        spare.running.supply(&mut self.running).push_back(call);
+    }
+
+    pub fn mark_started(&mut self, position: Position, blocks_queue: bool) {
+        if self.blocking_call().is_some_and(|call| call.position == position) {
+            self.head = if blocks_queue { Head::Blocking } else { Head::Passed };
+        }
+    }
+
+    #[inline]
+    pub fn finish(&mut self, position: Position) -> Option<IncomingCall> {
+        self.mark_started(position, false);
+        let call = match self.running.pop_back_if(|call| call.position == position) {
+            Some(call) => call,
+            None => self.running.remove(self.find_running_index(position)?)?,
+        };
+        self.charged_bytes -= call.charge;
+        Some(call)
+    }
+
+    pub fn cancel_queued(&mut self) {
+        self.queued.iter_mut().for_each(|queued| queued.call.flags.set(CallFlags::CANCELLED, true));
+    }
+
+    pub fn find_queued(&mut self, position: Position) -> Option<&mut QueuedCall> {
+        self.queued.get_mut(self.find_queued_index(position)?)
+    }
+
+    pub fn find_running(&mut self, position: Position) -> Option<&mut IncomingCall> {
+        self.running.get_mut(self.find_running_index(position)?)
+    }
+
+    /// Returns whether the queue has no calls. If so, it also gives up its buffers.
+    #[inline]
+    pub fn free_if_idle(&mut self, spare: &mut SpareQueues) -> bool {
+        let is_idle = self.queued.is_empty() && self.running.is_empty();
+        if is_idle {
+            spare.queued.reclaim(&mut self.queued);
+            spare.running.reclaim(&mut self.running);
+        }
+        is_idle
+    }
+
+    #[inline]
+    fn forget_payload(&mut self, position: Position, missing_payload: Option<(StreamId, usize)>) {
+        if let Some((_, length)) = missing_payload {
+            self.missing_bytes -= length;
+            self.incomplete.remove(&position);
+            self.incomplete.free_if_empty();
+        }
+    }
+
+    fn find_queued_index(&self, position: Position) -> Option<usize> {
+        self.queued.binary_search_by_key(&position, |queued| queued.call.position).ok()
+    }
+
+    fn find_running_index(&self, position: Position) -> Option<usize> {
+        self.running.binary_search_by_key(&position, |call| call.position).ok()
+    }
+}

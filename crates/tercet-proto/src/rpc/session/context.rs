@@ -1,0 +1,114 @@
+//! What a session's imports and exports borrow for one operation. It reaches no other session.
+
+use std::time::Duration;
+
+use super::Peer;
+use crate::rpc::frame::encode_with_prefix;
+use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
+use crate::rpc::node::Issuer;
+use crate::rpc::partition::{SessionMessage, Tables};
+use crate::stream::{StreamContext, StreamTerms, Streams};
+use crate::transport::{LinkHandle, SessionKey};
+use crate::wire::Wire;
+use crate::{CallId, Config, Event, IncomingMessage, RequestId, SessionId, StreamError, StreamId, Time};
+
+pub(in crate::rpc) struct Context<'a> {
+    pub link: LinkHandle<'a>,
+    pub tables: &'a mut Tables,
+    pub peer: &'a mut Peer,
+    pub streams: &'a mut Streams<StreamOwner>,
+}
+
+/// What a channel belongs to.
+pub(in crate::rpc) enum StreamOwner {
+    /// At the caller: a stream of a call, or its large arguments.
+    Call(CallId),
+    /// At the caller: the large payload of this result.
+    Result(CallId, Box<IncomingMessage>),
+    /// At the host: a stream, which ends with the rights of the called reference.
+    Export(ReferenceNumber),
+    /// At the host: the large arguments of a call.
+    Arguments(CallName),
+    /// At the host: a large result.
+    Reply,
+}
+
+impl Context<'_> {
+    #[inline]
+    pub fn now(&self) -> Time {
+        self.tables.outbox.now()
+    }
+
+    #[inline]
+    pub fn config(&self) -> &Config {
+        self.tables.outbox.config()
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.link.key() == SessionKey::LOOPBACK
+    }
+
+    pub fn address(&self) -> SessionAddress {
+        self.tables.outbox.create_address(self.link.key())
+    }
+
+    pub fn create_export_address(&self, number: ReferenceNumber) -> ExportAddress {
+        ExportAddress { session: self.address(), number }
+    }
+
+    pub fn create_request_id(&self, call: CallName) -> RequestId {
+        RequestId { session: self.link.key(), call }
+    }
+
+    /// Returns the name of this session in the certificates that its peer issues.
+    pub fn issuer_id(&self) -> SessionId {
+        self.peer.info().filter(|_| self.is_loopback()).map_or(self.link.id(), |info| info.remote_session)
+    }
+
+    /// Lets every partition verify the peer's certificates.
+    pub fn register_issuer(&mut self) {
+        if self.peer.mark_issuer()
+            && let Some(info) = self.peer.info()
+        {
+            let node = &self.tables.node;
+            let issuer = Issuer { address: self.address(), quota: self.peer.quota().unwrap_or(&node.quota).clone() };
+            node.issuers.insert(self.issuer_id(), issuer, &info.verifying_key);
+        }
+    }
+
+    /// Returns the end offset of the frame in the message channel.
+    #[inline]
+    pub fn send<'f>(&mut self, frame: &impl Wire<'f>) -> u64 {
+        self.link.write_message(|output| encode_with_prefix(frame, output))
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.tables.outbox.emit(event);
+    }
+
+    pub fn post(&mut self, session: SessionAddress, message: SessionMessage) {
+        self.tables.outbox.post(session, message);
+    }
+
+    #[inline]
+    pub fn with_streams<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Streams<StreamOwner>, &mut StreamContext<'_, '_>) -> T,
+    ) -> T {
+        let mut context = StreamContext {
+            link: &mut self.link,
+            account: &mut self.peer.account,
+            table: &mut self.tables.streams,
+            encode_frame: |frame, output| encode_with_prefix(&frame, output),
+        };
+        operation(self.streams, &mut context)
+    }
+
+    pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
+        self.with_streams(|streams, context| streams.fail(context, id, error));
+    }
+}
+
+pub(super) fn create_stream_terms(number: ReferenceNumber, is_at_host: bool, timeout: Duration) -> StreamTerms {
+    StreamTerms { timeout, queue: number.0 << 1 | u64::from(is_at_host) }
+}

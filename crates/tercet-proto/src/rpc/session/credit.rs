@@ -1,0 +1,131 @@
+//! Flow control of calls. Each import has a credit within its session's, and queues for the latter.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Context;
+use crate::config::KIB;
+use crate::lazy_box::LazyBox;
+use crate::{ReferenceId, Time};
+
+/// The credit of an import that is not open, and half that of a session in its handshake. It is small, so that calls
+/// which wait for a fence cannot starve the calls of that fence.
+const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
+/// An import is heavy if it uses more than one part in this many of its session's credit.
+const HEAVY_DIVISOR: usize = 1024;
+/// The longest time for which calls to an overloaded host are collected, so that they share packets.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct SessionCredit {
+    used_bytes: usize,
+    waiters: LazyBox<BTreeMap<Rank, ReferenceId>>,
+    wait_count: u64,
+    paused_until: Option<Time>,
+    /// Something has changed that may let the first waiter proceed.
+    is_wake_due: bool,
+}
+
+#[derive(Default)]
+pub(super) struct ImportCredit {
+    used_bytes: usize,
+    /// Present while its next call waits for the session's credit.
+    rank: Option<Rank>,
+}
+
+/// The order in which waiting imports get their session's credit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_unopened: bool,
+    /// Heavy imports yield to the others, so that they cannot keep all of the credit.
+    is_heavy: bool,
+    /// A small call does not wait behind a large one.
+    size_class: u32,
+    sequence: u64,
+}
+
+impl SessionCredit {
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    /// Returns whether a call on `reference` can be sent now. A call that exceeds a credit by itself is sent alone.
+    #[inline]
+    pub fn request(
+        &mut self,
+        context: &Context<'_>,
+        import: &mut ImportCredit,
+        reference: ReferenceId,
+        charge: usize,
+        is_unopened: bool,
+    ) -> bool {
+        let info = context.peer.info();
+        let limit = info.map_or(2 * UNOPENED_CREDIT_BYTES, |info| info.limits.max_buffered_bytes_per_peer);
+        let fits = |used_bytes: usize, credit: usize| used_bytes == 0 || used_bytes + charge <= credit;
+        let has_own_credit = match is_unopened {
+            true => import.used_bytes + charge <= UNOPENED_CREDIT_BYTES,
+            false => fits(import.used_bytes, limit / 4),
+        };
+        let rank = Rank {
+            is_unopened,
+            is_heavy: import.used_bytes > limit / HEAVY_DIVISOR,
+            size_class: charge.ilog2(),
+            sequence: import.rank.map_or(self.wait_count, |rank| rank.sequence),
+        };
+        let has_session_credit = self.paused_until.is_none()
+            && fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
+            && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == reference));
+        if has_session_credit || !has_own_credit {
+            self.cancel_request(import);
+            return has_own_credit;
+        }
+        if let Some(previous) = import.rank.replace(rank) {
+            self.waiters.remove(&previous);
+            self.is_wake_due |= previous != rank;
+        }
+        self.waiters.insert(rank, reference);
+        self.wait_count += 1;
+        false
+    }
+
+    #[inline]
+    pub fn cancel_request(&mut self, import: &mut ImportCredit) {
+        if let Some(rank) = import.rank.take() {
+            self.waiters.remove(&rank);
+            self.waiters.free_if_empty();
+            self.is_wake_due = true;
+        }
+    }
+
+    pub fn acquire(&mut self, import: &mut ImportCredit, byte_count: usize) {
+        import.used_bytes += byte_count;
+        self.used_bytes += byte_count;
+    }
+
+    pub fn release(&mut self, import: &mut ImportCredit, byte_count: usize) {
+        import.used_bytes -= byte_count;
+        self.used_bytes -= byte_count;
+        self.is_wake_due = true;
+    }
+
+    pub fn release_all(&mut self, import: &mut ImportCredit) {
+        self.cancel_request(import);
+        self.release(import, import.used_bytes);
+    }
+
+    /// Holds calls back after the host has refused one that waited for `host_delay`.
+    pub fn pause(&mut self, now: Time, host_delay: Duration) {
+        self.paused_until.get_or_insert(now + host_delay.min(MAX_BATCH_DELAY));
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.paused_until
+    }
+
+    /// Returns only the first waiter. If that one proceeds, the next is due.
+    #[inline]
+    pub fn poll_waiter(&mut self, now: Time) -> Option<ReferenceId> {
+        self.is_wake_due |= self.paused_until.take_if(|end| *end <= now).is_some();
+        std::mem::take(&mut self.is_wake_due).then(|| self.waiters.values().next().copied())?
+    }
+}

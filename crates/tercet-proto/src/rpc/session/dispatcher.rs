@@ -1,0 +1,259 @@
+//! Starts one session's calls, serving its exports round-robin, and sends their replies.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use super::call_queue::{IncomingCall, Schedule};
+use super::context::{StreamOwner, create_stream_terms};
+use super::export_table::ExportTable;
+use super::throttle::{LARGE_REPLY_BYTES, Throttle, check_reply_memory};
+use super::{Context, Reply};
+use crate::error::truncate_text;
+use crate::lazy_box::LazyBox;
+use crate::rpc::frame::{CallFlags, ImportFrame};
+use crate::rpc::holder::Offer;
+use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::rpc::message::{Descriptor, Message, Payload};
+use crate::rpc::node::Rights;
+use crate::stream::PayloadKind;
+use crate::{
+    CallError, Event, Limit, RejectReason, Request, RequestError, StreamError, Time, UnknownReason, log_limited,
+};
+
+/// A suspect giver's handler is interrupted after half of `handoff_timeout`, but not sooner than this.
+const MIN_GIVER_SILENCE: Duration = Duration::from_secs(3);
+/// Each resumed handler may add a large reply, so only a few are resumed for each change of the session.
+const RESUME_BATCH: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Dispatcher {
+    throttle: Throttle,
+    /// Ready exports that a gift has waited too long for.
+    forced: LazyBox<Vec<ReferenceNumber>>,
+}
+
+/// A call that has left its export, and whose reply is not sent yet.
+pub(super) struct FinishedCall {
+    name: CallName,
+    call: IncomingCall,
+    /// Absent if the call was already answered with an error.
+    reply: Option<Reply>,
+    /// The rights of the called reference, which extend to the objects of this node in the reply.
+    rights: Option<Box<Rights>>,
+}
+
+impl FinishedCall {
+    #[inline]
+    pub fn take_offers(&mut self) -> Option<(Vec<Offer>, Box<Rights>)> {
+        let rights = self.rights.take()?;
+        Some((std::mem::take(&mut self.reply.as_mut()?.offers), rights))
+    }
+
+    /// Returns the promise that the first reference of the reply resolves.
+    pub fn promise(&self) -> Option<ReferenceNumber> {
+        self.call.promise.filter(|_| self.call.resolves_promise)
+    }
+
+    pub fn keep_promise(&mut self) {
+        self.call.promise = None;
+    }
+}
+
+impl Dispatcher {
+    #[inline]
+    pub fn start_call(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Option<Request> {
+        let has_room = self.throttle.update(context, table.usage().running_count);
+        loop {
+            let (number, schedule) = match has_room {
+                true => (table.pop_ready()?, Schedule::Normal),
+                false if self.forced.is_empty() => return None,
+                false => (self.forced.pop()?, Schedule::Forced),
+            };
+            if let Some(request) =
+                table.update(context, number, |export, context| export.start_call(context, schedule)).flatten()
+            {
+                return Some(Request { later_call_count: table.usage().queued_count, ..request });
+            }
+        }
+    }
+
+    pub fn poll_reply_capacity(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut ExportTable,
+        name: CallName,
+    ) -> Poll<()> {
+        self.throttle.update(context, table.usage().running_count);
+        if !self.throttle.suspends_handlers(context) {
+            return Poll::Ready(());
+        }
+        let schedule = table.update_running_call(context, name, |call| {
+            if call.schedule == Schedule::Normal && self.throttle.has_large_replies(&call.method) {
+                call.schedule = Schedule::Suspended;
+                self.throttle.suspend(name);
+            }
+            call.schedule
+        });
+        if schedule == Some(Schedule::Suspended) { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Takes a call out of its export. Sends the answer if it is an error.
+    #[inline]
+    pub fn finish_call(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut ExportTable,
+        name: CallName,
+        result: Result<Reply, RequestError>,
+    ) -> Option<FinishedCall> {
+        table.update(context, name.reference, |export, context| {
+            let call = export.queue_mut().finish(name.position)?;
+            let mut finished = FinishedCall { name, call, reply: None, rights: None };
+            match result
+                .map_err(|error| convert_error(error, &finished.call))
+                .and_then(|reply| admit_reply(context, &finished.call, reply))
+            {
+                Ok(reply) => {
+                    if !reply.streams.is_empty() {
+                        // A handler that outlives its gift's revocation cannot open a stream through it.
+                        let (count, maximum) = (reply.streams.len(), context.config().max_references_per_peer);
+                        let limit = Limit::ReferencesPerPeer.check(context.streams.send_count() + count, maximum);
+                        if let Some(error) = export.error().cloned().or(limit.err().map(Into::into)) {
+                            let error = StreamError::Broken(error);
+                            reply.streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
+                        }
+                        export.add_streams(count);
+                    }
+                    finished.rights = (!reply.offers.is_empty()).then(|| Box::new(export.rights().clone()));
+                    finished.reply = Some(reply);
+                }
+                Err(CallError::NotExecuted(reason @ RejectReason::Overloaded { .. })) => {
+                    let counters = context.link.counters();
+                    (counters.calls_handled, counters.calls_refused) =
+                        (counters.calls_handled - 1, counters.calls_refused + 1);
+                    export.report_drop(context, name.position, reason);
+                }
+                Err(error) => drop(context.send(&ImportFrame::Failure { call: name, error })),
+            }
+            Some(finished)
+        })?
+    }
+
+    #[inline]
+    pub fn send_reply(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut ExportTable,
+        FinishedCall { name, call, reply, .. }: FinishedCall,
+        references: Vec<Descriptor>,
+    ) {
+        if let Some(Reply { payload, streams, .. }) = reply {
+            let message = Message { references, stream_count: streams.len(), payload: Payload::new(&payload) };
+            let (has_payload_channel, length) = (matches!(message.payload, Payload::Channel { .. }), payload.len());
+            context.send(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
+            let terms = create_stream_terms(name.reference, true, call.timeout);
+            for stream in streams {
+                let owner = StreamOwner::Export(name.reference);
+                context.with_streams(|streams, context| streams.open_send(context, stream, terms, owner));
+            }
+            if has_payload_channel {
+                context.with_streams(|streams, context| {
+                    streams.send_payload(context, payload.into(), PayloadKind::Result, terms, StreamOwner::Reply)
+                });
+            }
+            if length > LARGE_REPLY_BYTES {
+                self.throttle.record_large_reply(call.method);
+                self.throttle.update(context, table.usage().running_count);
+            }
+        }
+        if let Some(unresolved) = call.promise {
+            table.update(context, unresolved, |promise, context| promise.discard(context));
+        }
+    }
+
+    #[inline]
+    pub fn is_runnable(&self, table: &ExportTable) -> bool {
+        if self.throttle.is_stalled() { !self.forced.is_empty() } else { table.has_ready() }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.throttle.is_congested()
+    }
+
+    /// Resumes what the throttle has stopped. Returns when to call it again.
+    #[inline]
+    pub fn advance(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
+        self.throttle.update(context, table.usage().running_count);
+        for _ in 0..RESUME_BATCH {
+            let Some(name) = self.throttle.pop_resumable(context) else { break };
+            resume_call(context, table, name, Schedule::Normal);
+        }
+        table.shrink_to_fit();
+        self.forced = LazyBox::default();
+        let deadline = self.throttle.next_deadline(context.now()).unwrap_or(Time::MAX);
+        if table.delaying_gifts().is_empty() { deadline } else { deadline.min(self.expedite_gifts(context, table)) }
+    }
+
+    /// Keeps a peer that is silent, or reads no replies, from holding up the recipients of its gifts.
+    fn expedite_gifts(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
+        let (is_forcing, is_suspect) = (self.throttle.is_delaying_gifts(context.now()), context.link.is_suspect());
+        let (timeout, mut deadline) = ((context.config().handoff_timeout / 2).max(MIN_GIVER_SILENCE), Time::MAX);
+        let numbers = table.delaying_gifts().iter().copied().take_while(|_| is_forcing || is_suspect);
+        for reference in numbers.collect::<Vec<_>>() {
+            if let Some(export) = table.get(reference).filter(|_| is_forcing) {
+                match export.queue().blocking_call().map(|call| call.position) {
+                    Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
+                    None if export.is_ready() => self.forced.push(reference),
+                    None => {}
+                }
+            }
+            if is_suspect {
+                let next_check = table
+                    .update(context, reference, |export, context| export.interrupt_blocking_call(context, timeout));
+                deadline = deadline.min(next_check.flatten().unwrap_or(Time::MAX));
+            }
+        }
+        deadline
+    }
+}
+
+fn resume_call(context: &mut Context<'_>, table: &mut ExportTable, name: CallName, schedule: Schedule) {
+    let previous = table.update_running_call(context, name, |call| std::mem::replace(&mut call.schedule, schedule));
+    if previous == Some(Schedule::Suspended) {
+        context.emit(Event::RequestResumed(context.create_request_id(name)));
+    }
+}
+
+/// Removes the parts of a reply that nobody will read, or that have no room.
+#[inline]
+fn admit_reply(context: &mut Context<'_>, call: &IncomingCall, mut reply: Reply) -> Result<Reply, CallError> {
+    if context.peer.is_ended() {
+        reply.streams.drain(..).for_each(|stream| context.fail_stream(stream, StreamError::Stopped));
+        reply.payload = Vec::new();
+    } else if reply.payload.len() > LARGE_REPLY_BYTES && reply.offers.is_empty() && reply.streams.is_empty() {
+        if call.flags.contains(CallFlags::DETACHED) {
+            reply.payload = Vec::new();
+        } else if (context.link.is_suspect() || call.schedule == Schedule::Forced)
+            && let Err(error) = check_reply_memory(context, if context.link.is_suspect() { 1 } else { 2 })
+        {
+            log_limited!(INFO, peer = %context.peer.node_id(), %error, "discarded a result");
+            context.link.counters().replies_discarded += 1;
+            let cause = format!("the host discarded the result, since earlier ones were not acknowledged: {error}");
+            return Err(CallError::OutcomeUnknown(UnknownReason::InvalidResult(cause)));
+        }
+    }
+    Ok(reply)
+}
+
+#[cold]
+fn convert_error(error: RequestError, call: &IncomingCall) -> CallError {
+    use CallError::{NotExecuted, OutcomeUnknown};
+    match error {
+        RequestError::UnknownMethod => NotExecuted(RejectReason::UnknownMethod { method: call.method.to_string() }),
+        RequestError::InvalidArguments(cause) => NotExecuted(RejectReason::InvalidArguments(truncate_text(cause))),
+        RequestError::Refused(cause) => NotExecuted(RejectReason::Refused(truncate_text(cause))),
+        RequestError::Overloaded { delay } => NotExecuted(RejectReason::Overloaded { delay }),
+        RequestError::HandlerPanicked(cause) => OutcomeUnknown(UnknownReason::HandlerPanicked(truncate_text(cause))),
+        RequestError::InvalidResult(cause) => OutcomeUnknown(UnknownReason::InvalidResult(truncate_text(cause))),
+    }
+}

@@ -1,0 +1,684 @@
+//! The host's side of one reference: its rights, its calls and the gifts that wait for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::call_queue::{CallQueue, IncomingCall, QueuedCall, Schedule};
+use super::context::StreamOwner;
+use super::forks::{Confirmation, DropLog, ForkRequest, Forks, Parent};
+use super::{Context, Usage};
+use crate::lazy_box::LazyBox;
+use crate::memory::{Permit, Quota};
+use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame, IssuedCertificates};
+use crate::rpc::holder::Calls;
+use crate::rpc::ids::{CallName, ExportAddress, Position, ReferenceNumber, SessionAddress};
+use crate::rpc::node::{Object, Rights};
+use crate::rpc::partition::{ExportMessage, Phase, SessionMessage, TimerKey};
+use crate::time::Timer;
+use crate::{CallError, Event, MethodName, ReferenceError, RejectReason, Request, RevokerId, StreamError, Time};
+
+/// The search for expired calls visits every queued call, so a long queue is searched less often.
+const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
+
+pub(super) struct Export {
+    number: ReferenceNumber,
+    state: State,
+    /// Present from the confirmation until the export is broken and has no running call.
+    object: Option<Arc<Object>>,
+    rights: Rights,
+    kind: Kind,
+    /// `None` for this node's own references, which have no limit.
+    permit: Option<Permit>,
+    parent: Option<Box<Parent>>,
+    acceptance: Acceptance,
+
+    queue: CallQueue,
+    /// The reference is broken for its holder from the queue's next position on. Earlier calls and gifts proceed.
+    is_truncated: bool,
+    /// No queued call needs attention before this time.
+    scan_at: Time,
+    /// The deadline of the latest call that started.
+    busy_until: Time,
+    is_blocker_reported: bool,
+    drops: DropLog,
+    forks: Forks,
+    stream_count: usize,
+    /// Revocations that wait for the start of a handler.
+    revocations: LazyBox<Vec<(SessionAddress, RevokerId)>>,
+
+    /// Present once the holder has released the reference or its session has ended.
+    release: Option<IssuedCertificates>,
+    redeemed_count: u64,
+    timer: Timer,
+}
+
+enum State {
+    /// Holds pipelined calls until the call that returns its object has finished.
+    Promised,
+    Unconfirmed {
+        deadline: Time,
+    },
+    Confirmed,
+    Open,
+    Broken(Box<ReferenceError>),
+}
+
+/// Whether the holder can still report its handoff as failed, after which no call may start.
+#[derive(Clone, Copy, PartialEq)]
+enum Acceptance {
+    /// Not before this time.
+    AssumedUntil(Time),
+    Awaited,
+    Accepted,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Lookup,
+    Certificate,
+    LocalGift,
+}
+
+/// How an export is requested.
+pub(super) enum Source {
+    Promise,
+    Lookup,
+    /// This node gives its own object.
+    LocalGift,
+    Certificate {
+        parent: Parent,
+        start_deadline: Time,
+    },
+}
+
+/// The reference.
+impl Export {
+    pub fn new(context: &Context<'_>, number: ReferenceNumber, source: Source, permit: Option<Permit>) -> Self {
+        let mut export = Self {
+            number,
+            state: State::Promised,
+            object: None,
+            rights: Rights::default(),
+            kind: match source {
+                Source::Lookup => Kind::Lookup,
+                Source::Certificate { .. } => Kind::Certificate,
+                Source::Promise | Source::LocalGift => Kind::LocalGift,
+            },
+            permit,
+            parent: None,
+            acceptance: Acceptance::Accepted,
+            queue: CallQueue::default(),
+            is_truncated: false,
+            scan_at: Time::MAX,
+            busy_until: Time::ZERO,
+            is_blocker_reported: false,
+            drops: DropLog::default(),
+            forks: Forks::default(),
+            stream_count: 0,
+            revocations: LazyBox::default(),
+            release: None,
+            redeemed_count: 0,
+            timer: Timer::default(),
+        };
+        if !matches!(source, Source::Promise) {
+            export.resolve(context);
+        }
+        if let Source::Certificate { parent, start_deadline } = source {
+            (export.parent, export.acceptance) = (Some(Box::new(parent)), Acceptance::AssumedUntil(start_deadline));
+        }
+        export
+    }
+
+    pub fn rights(&self) -> &Rights {
+        &self.rights
+    }
+
+    pub fn quota(&self) -> Option<&Quota> {
+        self.permit.as_ref().map(Permit::quota)
+    }
+
+    pub fn queue(&self) -> &CallQueue {
+        &self.queue
+    }
+
+    pub fn queue_mut(&mut self) -> &mut CallQueue {
+        &mut self.queue
+    }
+
+    pub fn error(&self) -> Option<&ReferenceError> {
+        if let State::Broken(error) = &self.state { Some(error) } else { None }
+    }
+
+    pub fn is_promise(&self) -> bool {
+        matches!(self.state, State::Promised)
+    }
+
+    pub fn accepts_calls(&self) -> bool {
+        self.release.is_none() && self.error().is_none() && !self.is_truncated
+    }
+
+    pub fn serves_during_drain(&self) -> bool {
+        self.object.as_ref().is_some_and(|object| object.options.serves_during_drain)
+    }
+
+    #[inline]
+    pub fn is_ready(&self) -> bool {
+        matches!(self.state, State::Open)
+            && self.acceptance != Acceptance::Awaited
+            && self.queue.peek_startable().is_some()
+    }
+
+    #[inline]
+    pub fn is_delaying_gift(&self) -> bool {
+        self.forks.has_confirmed()
+    }
+
+    #[inline]
+    pub fn usage(&self) -> Usage {
+        Usage {
+            charged_bytes: self.queue.charged_bytes(),
+            missing_bytes: self.queue.missing_bytes(),
+            queued_count: self.queue.queued().len(),
+            running_count: self.queue.running().len(),
+            unreleased_count: usize::from(self.release.is_none()),
+            gift_count: usize::from(self.rights.has_certificate() && self.accepts_calls()),
+        }
+    }
+
+    /// Starts to wait for a confirmation. Returns whether the export was a promise.
+    pub fn resolve(&mut self, context: &Context<'_>) -> bool {
+        let is_promise = self.is_promise();
+        if is_promise {
+            self.state = State::Unconfirmed { deadline: context.now() + context.config().handoff_timeout };
+        }
+        is_promise
+    }
+
+    pub fn confirm(&mut self, context: &mut Context<'_>, Confirmation { object, rights, parent }: Confirmation) {
+        (self.object, self.rights, self.parent) = (Some(object), rights, parent);
+        if self.error().is_some() {
+            return self.leave_parent(context);
+        }
+        let is_exempt = self.kind == Kind::LocalGift || context.is_loopback() || self.serves_during_drain();
+        let admission = context.tables.phase.admit_reference(self.kind == Kind::Lookup, is_exempt);
+        match admission.and_then(|()| self.rights.register(context.create_export_address(self.number), context.now())) {
+            Ok(()) => self.state = if self.parent.is_some() { State::Confirmed } else { State::Open },
+            Err(error) => self.fail(context, error),
+        }
+        self.send_confirmation(context);
+    }
+
+    pub fn open(&mut self, context: &mut Context<'_>) {
+        if matches!(self.state, State::Confirmed) {
+            (self.state, self.parent, self.is_blocker_reported) = (State::Open, None, false);
+            self.send_confirmation(context);
+        }
+    }
+
+    /// Does nothing during the handshake: the holder could issue a certificate that arrives before the key to verify it.
+    pub fn send_confirmation(&self, context: &mut Context<'_>) {
+        if let (State::Confirmed | State::Open, Some(object), Some(_)) =
+            (&self.state, &self.object, context.peer.info())
+        {
+            let interface =
+                if self.kind == Kind::Lookup { object.options.interface.to_string() } else { String::new() };
+            let (object_number, is_open) = (object.number, matches!(self.state, State::Open));
+            context.register_issuer();
+            if context.tables.phase != Phase::Running {
+                context.send(&ImportFrame::Draining);
+            }
+            context.send(&ImportFrame::Confirm { reference: self.number, object_number, is_open, interface });
+        }
+    }
+
+    /// Opens the export of a new local object.
+    pub fn set_object(&mut self, object: Arc<Object>) {
+        (self.state, self.object) = (State::Open, Some(object));
+    }
+
+    pub fn accept(&mut self) {
+        self.acceptance = Acceptance::Accepted;
+    }
+
+    pub fn release(&mut self, context: &mut Context<'_>, certificates: IssuedCertificates) {
+        match self.state {
+            _ if self.release.is_some() => {}
+            // The holder has given up on the handoff.
+            State::Promised | State::Unconfirmed { .. } => self.discard(context),
+            _ => self.mark_released(certificates),
+        }
+    }
+
+    /// Handles the end of the holder's session. The calls that arrived whole and in order still run.
+    pub fn abandon(&mut self, context: &mut Context<'_>, last_expiry: Time) {
+        let end = self.queue.first_incomplete();
+        self.discard_calls(context, end);
+        self.queue.truncate(end);
+        self.queue.cancel_queued();
+        self.queue.running().iter().for_each(|call| self.cancel_request(context, call.position));
+        self.mark_released(IssuedCertificates { count: u64::MAX, last_expiry });
+    }
+
+    /// Ends the export without telling the holder, which has released it or learns from a reply.
+    pub fn discard(&mut self, context: &mut Context<'_>) {
+        self.mark_released(IssuedCertificates::default());
+        self.fail(context, ReferenceError::PipelineFailed);
+    }
+
+    /// Stops the export for good. Running handlers finish and reply; no other call starts.
+    pub fn fail(&mut self, context: &mut Context<'_>, error: ReferenceError) {
+        if matches!(error, ReferenceError::Revoked | ReferenceError::GiftExpired) {
+            self.fail_streams(context, &error);
+        }
+        if self.error().is_some() {
+            return;
+        }
+        self.state = State::Broken(Box::new(error.clone()));
+        if self.release.is_none() {
+            let first_unstarted = Some(self.queue.first_unstarted());
+            context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted });
+        }
+        self.discard_calls(context, Position(0));
+        self.leave_parent(context);
+    }
+
+    /// Breaks the reference in place of dropping the detached call at `position`, which no later call may overtake.
+    pub fn fail_from(&mut self, context: &mut Context<'_>, position: Position, error: ReferenceError) {
+        self.discard_calls(context, position);
+        self.queue.truncate(position);
+        (self.is_truncated, self.scan_at) = (true, context.now() + SCAN_INTERVAL_PER_CALL);
+        context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted: Some(position) });
+    }
+
+    /// `issuer` gets an acknowledgement once no handler can start any more.
+    pub fn revoke(&mut self, context: &mut Context<'_>, issuer: SessionAddress, revoker: RevokerId) {
+        self.fail(context, ReferenceError::Revoked);
+        self.revocations.push((issuer, revoker));
+    }
+
+    /// Does whatever the export's state and the time now allow, except to start a call. Returns false once the export
+    /// has ended and must be removed.
+    #[inline]
+    pub fn advance(&mut self, context: &mut Context<'_>) -> bool {
+        let now = context.now();
+        if self.next_deadline() <= now {
+            self.handle_deadlines(context);
+        }
+        let retention = self.compute_retention(context);
+        if self.release.is_some() && retention.is_none() && self.acceptance != Acceptance::Accepted {
+            self.discard(context);
+        }
+        if !self.forks.is_empty() {
+            self.advance_forks(context);
+        }
+        if !self.revocations.is_empty() && !self.queue.is_starting() {
+            for &(issuer, revoker) in std::mem::take(&mut self.revocations).iter() {
+                context.post(issuer, SessionMessage::Revoked(revoker));
+            }
+        }
+        let key = TimerKey::Export(context.link.key(), self.number);
+        if self.queue.free_if_idle(&mut context.tables.spare_queues) {
+            self.scan_at = Time::MAX;
+            let is_unused = self.release.is_some() && retention.is_none() && self.forks.is_empty();
+            if let Some(object) = self.object.take_if(|_| is_unused || matches!(self.state, State::Broken(_))) {
+                context.tables.release_object(object);
+            }
+            if is_unused && self.stream_count == 0 {
+                self.leave_parent(context);
+                self.rights.unregister(context.create_export_address(self.number));
+                context.tables.timers.disarm(&mut self.timer, key);
+                return false;
+            }
+        }
+        let deadline = self.next_deadline().min(retention.unwrap_or(Time::MAX));
+        if deadline < Time::MAX {
+            context.tables.timers.arm(&mut self.timer, key, deadline);
+        }
+        true
+    }
+
+    pub fn clear_timer(&mut self) {
+        self.timer = Timer::default();
+    }
+
+    #[inline]
+    fn next_deadline(&self) -> Time {
+        match self.state {
+            State::Promised => Time::MAX,
+            State::Unconfirmed { deadline } => deadline,
+            State::Broken(_) if self.stream_count == 0 => Time::MAX,
+            State::Broken(_) => self.rights.expiry(),
+            // The calls of a ready export are checked when they start.
+            _ if self.is_ready() => self.rights.expiry(),
+            _ => self.rights.expiry().min(self.scan_at),
+        }
+    }
+
+    #[cold]
+    fn handle_deadlines(&mut self, context: &mut Context<'_>) {
+        match self.state {
+            State::Unconfirmed { .. } => self.fail(context, ReferenceError::FenceNotReached),
+            _ if self.rights.expiry() <= context.now() => self.fail(context, ReferenceError::GiftExpired),
+            _ => self.scan_calls(context),
+        }
+    }
+
+    /// Returns until when a released export waits for its certificates. A broken one tells them why.
+    #[inline]
+    fn compute_retention(&self, context: &Context<'_>) -> Option<Time> {
+        let release = self.release.filter(|release| self.redeemed_count < release.count)?;
+        Some(release.last_expiry).filter(|&expiry| context.now() < expiry && context.tables.phase != Phase::Closed)
+    }
+
+    /// A holder that has not accepted may have reported a failure. Only its certificates can still prove otherwise.
+    fn mark_released(&mut self, certificates: IssuedCertificates) {
+        self.release.get_or_insert(certificates);
+        if self.acceptance != Acceptance::Accepted {
+            self.acceptance = Acceptance::Awaited;
+        }
+    }
+
+    fn leave_parent(&mut self, context: &mut Context<'_>) {
+        if let Some(parent) = self.parent.take() {
+            let fork = context.create_export_address(self.number);
+            context
+                .tables
+                .outbox
+                .post_to_export(parent.address, ExportMessage::RemoveFork { fence: parent.fence, fork });
+        }
+    }
+}
+
+/// The gifts of the reference.
+impl Export {
+    /// Only a holder that has accepted its confirmation can issue a certificate, except for a promise.
+    pub fn record_redemption(&mut self) {
+        self.redeemed_count += 1;
+        self.accept();
+    }
+
+    pub fn object_number(&self) -> Option<u64> {
+        self.object.as_ref().map(|object| object.number)
+    }
+
+    pub fn add_fork(&mut self, context: &mut Context<'_>, request: ForkRequest) {
+        if matches!(self.state, State::Confirmed | State::Open) && request.fence.end <= self.queue.first_incomplete() {
+            self.confirm_fork(context, request);
+        } else {
+            self.forks.insert_unconfirmed(request);
+        }
+    }
+
+    pub fn remove_fork(&mut self, fence: Position, fork: ExportAddress) {
+        self.forks.remove(fence, fork);
+        self.scan_at = Time::ZERO;
+    }
+
+    fn advance_forks(&mut self, context: &mut Context<'_>) {
+        if let Some(error) = self.error().cloned() {
+            return self.fail_forks(context, Position(0), &error);
+        }
+        while matches!(self.state, State::Open)
+            && let Some(fork) = self.forks.pop_unopened(self.queue.first_unfinished())
+        {
+            context.tables.outbox.post_to_export(fork, ExportMessage::Open);
+        }
+        while matches!(self.state, State::Confirmed | State::Open)
+            && let Some(request) = self.forks.pop_unconfirmed(self.queue.first_incomplete())
+        {
+            self.confirm_fork(context, request);
+        }
+        if !self.accepts_calls() {
+            self.fail_forks(context, self.queue.next_position().next(), &ReferenceError::FenceNotReached);
+        }
+    }
+
+    fn confirm_fork(&mut self, context: &mut Context<'_>, ForkRequest { fork, fence, mut rights }: ForkRequest) {
+        let is_onward = ![context.peer.node_id(), context.tables.node.id].contains(&fork.holder);
+        let message = match &self.object {
+            None => ExportMessage::refuse(ReferenceError::InvalidCertificate),
+            Some(_) if is_onward && !self.rights.grant().allows_onward_gifts() => {
+                ExportMessage::refuse(ReferenceError::OnwardGiftForbidden)
+            }
+            Some(_) if self.drops.affects(fence) => ExportMessage::refuse(ReferenceError::CallDropped),
+            Some(object) => {
+                let (object, mut parent) = (object.clone(), None);
+                if !matches!(self.state, State::Open) || self.queue.first_unfinished() < fence.end {
+                    self.forks.insert_unopened(fence.end, fork.address);
+                    let next_method = self.queue.queued().front().map(|queued| &queued.call.method);
+                    let blocking_method = self.find_blocking_method().or(next_method).cloned();
+                    let address = context.create_export_address(self.number);
+                    parent = Some(Box::new(Parent { address, fence: fence.end, blocking_method }));
+                }
+                rights.restrict(&self.rights);
+                ExportMessage::Confirm(Confirmation { object, rights, parent })
+            }
+        };
+        context.tables.outbox.post_to_export(fork.address, message);
+    }
+
+    fn fail_forks(&mut self, context: &mut Context<'_>, first_fence: Position, error: &ReferenceError) {
+        while let Some(fork) = self.forks.pop_from(first_fence) {
+            context.tables.outbox.post_to_export(fork, ExportMessage::refuse(error.clone()));
+        }
+    }
+}
+
+/// The calls on the reference.
+impl Export {
+    #[inline]
+    pub fn enqueue(&mut self, context: &mut Context<'_>, queued: QueuedCall) {
+        self.stream_count += queued.message.streams.len();
+        self.scan_at = self.scan_at.min(queued.made_at + queued.call.timeout / 2);
+        self.queue.push(&mut context.tables.spare_queues, queued);
+    }
+
+    pub fn update_call(&mut self, context: &mut Context<'_>, position: Position, update: CallUpdate) {
+        let is_cancelled = matches!(update, CallUpdate::Cancel | CallUpdate::Expire);
+        let apply = |call: &mut IncomingCall| match update {
+            CallUpdate::Cancel | CallUpdate::Expire => call.flags.set(CallFlags::CANCELLED, true),
+            CallUpdate::Detach => call.flags.set(CallFlags::DETACHED, true),
+            CallUpdate::SetTimeout(timeout) => {
+                call.timeout = timeout;
+                call.flags.set(CallFlags::PROVISIONAL, false);
+            }
+        };
+        if let Some(queued) = self.queue.find_queued(position) {
+            apply(&mut queued.call);
+            // A call without channels expires by its own deadline.
+            queued.is_expired |= matches!(update, CallUpdate::Expire) && queued.deadline() == Time::MAX;
+            let scan_at = queued.deadline().min(queued.made_at + queued.call.timeout / 2);
+            self.scan_at = self.scan_at.min(scan_at.max(self.compute_earliest_scan(context.now())));
+        } else if let Some(call) = self.queue.find_running(position) {
+            let was_cancelled = call.flags.contains(CallFlags::CANCELLED);
+            apply(call);
+            if is_cancelled && !was_cancelled {
+                self.cancel_request(context, position);
+            }
+        }
+    }
+
+    pub fn complete_payload(&mut self, context: &Context<'_>, position: Position, payload: Vec<u8>) {
+        self.queue.complete_payload(position, payload, context.now());
+        self.scan_at = self.scan_at.min(self.compute_earliest_scan(context.now()));
+    }
+
+    pub fn fail_payload(&mut self, context: &mut Context<'_>, position: Position, error: &StreamError) {
+        let Some(queued) = self.queue.find_queued(position) else { return };
+        let (timeout, is_detached) = (queued.call.timeout, queued.is_detached());
+        match *error {
+            StreamError::Broken(ReferenceError::Limit(error)) if is_detached => {
+                self.fail_from(context, position, error.into())
+            }
+            _ if is_detached => self.fail_from(context, position, ReferenceError::IncompleteCall),
+            StreamError::Broken(ReferenceError::Limit(error)) => self.drop_call(context, position, error.into()),
+            _ => self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None }),
+        }
+    }
+
+    /// Returns the request of the next call, unless that call has expired or must wait.
+    #[inline]
+    pub fn start_call(&mut self, context: &mut Context<'_>, schedule: Schedule) -> Option<Request> {
+        let (now, queued) = (context.now(), self.queue.peek_startable().filter(|_| self.is_ready())?);
+        let (position, timeout, deadline) = (queued.call.position, queued.call.timeout, queued.deadline());
+        let is_droppable = !queued.is_detached() && !self.forks.waits_for(position);
+        if is_droppable && deadline <= now {
+            self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
+            return None;
+        }
+        if matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now) {
+            self.acceptance = Acceptance::Awaited;
+            context.send(&ImportFrame::RequestAccept(self.number));
+            return None;
+        }
+        let (name, object) = (CallName { reference: self.number, position }, self.object.as_ref()?.key);
+        let queued = self.queue.remove_queued(position)?;
+        // A call can arrive before its export's grant is known.
+        if let Err(reason) = self.rights.grant().check_method(&queued.call.method) {
+            context.send(&ImportFrame::Failure { call: name, error: CallError::NotExecuted(reason) });
+            context.tables.report_dropped_call(&queued.message.payload);
+            discard_call(context, queued);
+            return None;
+        }
+        let QueuedCall { call, metadata, message, .. } = queued;
+        let request = Request {
+            id: context.create_request_id(name),
+            object,
+            caller: context.peer.node_id(),
+            method: call.method.clone(),
+            message,
+            deadline: Some(deadline).filter(|&time| time < Time::MAX && !call.flags.contains(CallFlags::PROVISIONAL)),
+            is_cancelled: call.flags.contains(CallFlags::CANCELLED),
+            metadata,
+            arrived_at: call.arrived_at,
+            later_call_count: 0,
+            is_refusable: is_droppable && !context.is_loopback() && !self.serves_during_drain(),
+        };
+        (self.busy_until, self.is_blocker_reported) = (now + timeout, false);
+        self.queue.start(&mut context.tables.spare_queues, IncomingCall { schedule, ..call });
+        context.link.counters().calls_handled += 1;
+        Some(request)
+    }
+
+    /// Tells the holder of a call that is no longer queued and will not run, and fails the gifts that depend on it.
+    pub fn report_drop(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+        self.drops.record(position);
+        // The driver may refuse a call after a gift was confirmed behind it.
+        while let Some(fork) = self.forks.pop_unopened_from(position.next()) {
+            context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::CallDropped));
+        }
+        context.send(&ImportFrame::Dropped { call: CallName { reference: self.number, position }, reason });
+    }
+
+    pub fn add_streams(&mut self, count: usize) {
+        self.stream_count += count;
+    }
+
+    pub fn remove_stream(&mut self) {
+        self.stream_count -= 1;
+    }
+
+    /// Ends whatever the blocking handler may await from its caller, once that has been silent for `timeout`. Returns
+    /// when to check again.
+    pub fn interrupt_blocking_call(&mut self, context: &mut Context<'_>, timeout: Duration) -> Option<Time> {
+        let call = self.queue.blocking_call_mut()?;
+        // The call may have come through a wormhole, long after the caller's last packet.
+        let deadline = context.link.last_arrival().max(call.arrived_at) + timeout;
+        if context.now() < deadline {
+            return Some(deadline);
+        }
+        let (position, attachments) = (call.position, call.attachments.as_deref());
+        for &stream in attachments.iter().flat_map(|attachments| &attachments.streams) {
+            context.fail_stream(stream, StreamError::Timeout { timeout });
+        }
+        let callbacks = attachments.map_or(&[][..], |attachments| &attachments.references);
+        callbacks.iter().for_each(|&callback| context.tables.expire_calls(callback, context.link.key(), timeout));
+        // The handler may call back again.
+        let next_check = (!callbacks.is_empty()).then(|| context.now() + timeout / 8);
+        self.update_call(context, position, CallUpdate::Cancel);
+        next_check
+    }
+
+    fn cancel_request(&self, context: &mut Context<'_>, position: Position) {
+        context.emit(Event::RequestCancelled(context.create_request_id(CallName { reference: self.number, position })));
+    }
+
+    fn find_blocking_method(&self) -> Option<&MethodName> {
+        let own_method = self.queue.blocking_call().map(|call| &call.method);
+        own_method.or_else(|| self.parent.as_ref()?.blocking_method.as_ref())
+    }
+
+    /// Drops the calls that have expired behind a blocking call, and names that call to a holder whose calls have used
+    /// half of their time.
+    fn scan_calls(&mut self, context: &mut Context<'_>) {
+        let now = context.now();
+        let is_transferring =
+            self.stream_count > 0 && self.queue.blocking_call().is_some_and(|call| call.attachments.is_some());
+        let progress_at =
+            self.busy_until.max(if is_transferring || self.queue.missing_bytes() > 0 { now } else { Time::ZERO });
+        let (mut expired, mut scan_at, mut is_report_due) = (Vec::new(), Time::MAX, false);
+        for queued in self.queue.queued() {
+            let IncomingCall { position, timeout, .. } = queued.call;
+            let half_time = queued.made_at + timeout / 2;
+            is_report_due |= half_time <= now;
+            let deadline = match queued.is_detached() {
+                _ if self.forks.waits_for(position) => Time::MAX,
+                true => progress_at.max(queued.made_at) + Calls::compute_retention(context.config(), timeout),
+                false => queued.deadline(),
+            };
+            match deadline <= now {
+                true if queued.is_detached() => return self.fail_from(context, position, ReferenceError::CallDropped),
+                true => expired.push((position, timeout)),
+                false => scan_at = scan_at.min(if now < half_time { half_time.min(deadline) } else { deadline }),
+            }
+        }
+        let method = self.find_blocking_method().cloned();
+        for (position, timeout) in expired {
+            let blocked_by = method.as_ref().map(MethodName::to_string);
+            self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by });
+        }
+        if let Some(method) = method.filter(|_| is_report_due && !self.is_blocker_reported) {
+            self.is_blocker_reported = true;
+            let call = CallName { reference: self.number, position: self.queue.first_unstarted() };
+            context.send(&ImportFrame::Blocked { call, method });
+        }
+        self.scan_at = scan_at.max(self.compute_earliest_scan(now));
+    }
+
+    fn compute_earliest_scan(&self, now: Time) -> Time {
+        now + SCAN_INTERVAL_PER_CALL.saturating_mul(self.queue.queued().len().try_into().unwrap_or(u32::MAX))
+    }
+
+    fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+        let Some(queued) = self.queue.remove_queued(position) else { return };
+        context.link.counters().calls_expired += 1;
+        context.tables.report_dropped_call(&queued.message.payload);
+        discard_call(context, queued);
+        self.report_drop(context, position, reason);
+    }
+
+    /// Removes the queued calls from `start` on, without answering them.
+    fn discard_calls(&mut self, context: &mut Context<'_>, start: Position) {
+        while let Some(queued) = self.queue.pop_queued_from(start) {
+            discard_call(context, queued);
+        }
+    }
+
+    fn fail_streams(&self, context: &mut Context<'_>, error: &ReferenceError) {
+        let is_own = |owner: &StreamOwner| matches!(*owner, StreamOwner::Export(number) if number == self.number);
+        let streams = context.streams.iter().filter(|(_, owner)| is_own(owner)).take(self.stream_count);
+        for id in streams.map(|(id, _)| id).collect::<Vec<_>>() {
+            context.fail_stream(id, StreamError::Broken(error.clone()));
+        }
+    }
+}
+
+fn discard_call(context: &mut Context<'_>, queued: QueuedCall) {
+    if let Some(promise) = queued.call.promise {
+        context.tables.outbox.post_to_export(context.create_export_address(promise), ExportMessage::Discard);
+    }
+    if let Some((stream, _)) = queued.missing_payload {
+        context.fail_stream(stream, StreamError::Stopped);
+    }
+    context.tables.outbox.discard_message(queued.message);
+}

@@ -1,0 +1,150 @@
+//! The exports of one session, with the totals and indexes that derive from them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::call_queue::IncomingCall;
+use super::export::{Export, Source};
+use super::{Context, Usage};
+use crate::lazy_box::LazyBox;
+use crate::memory::{Quota, Resource};
+use crate::rpc::compare_counts;
+use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::{Limit, LimitError};
+
+/// An export changes only through [`Self::update`].
+#[derive(Default)]
+pub(super) struct ExportTable {
+    entries: BTreeMap<ReferenceNumber, Box<Entry>>,
+    usage: Usage,
+    /// The exports that may have a call to start, in the order in which they are served. The first needs no allocation.
+    first_ready: Option<ReferenceNumber>,
+    later_ready: LazyBox<VecDeque<ReferenceNumber>>,
+    delaying_gifts: LazyBox<BTreeSet<ReferenceNumber>>,
+}
+
+struct Entry {
+    export: Export,
+    is_listed_as_ready: bool,
+}
+
+impl ExportTable {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    pub fn get(&self, number: ReferenceNumber) -> Option<&Export> {
+        self.entries.get(&number).map(|entry| &entry.export)
+    }
+
+    pub fn last(&self) -> Option<&Export> {
+        self.entries.values().next_back().map(|entry| &entry.export)
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.first_ready.is_some()
+    }
+
+    /// Returns the exports that a confirmed gift waits for.
+    pub fn delaying_gifts(&self) -> &BTreeSet<ReferenceNumber> {
+        &self.delaying_gifts
+    }
+
+    /// Creates an export within the limits. `giver` is the quota of the node that gave the reference.
+    pub fn insert(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        source: Source,
+        giver: Option<&Quota>,
+    ) -> Result<(), LimitError> {
+        let mut permit = None;
+        if !context.is_loopback() {
+            Limit::ReferencesPerPeer.check(self.len() + 1, context.config().max_references_per_peer)?;
+            let giver = giver.or(context.peer.quota()).unwrap_or(&context.tables.node.quota);
+            let quota = giver.open_child(context.peer.node_id());
+            permit = Some(quota.acquire(Resource::References)?);
+            context.peer.assign_quota(&quota)?;
+        }
+        let export = Export::new(context, number, source, permit);
+        self.usage.replace(Usage::default(), export.usage());
+        self.entries.insert(number, Box::new(Entry { export, is_listed_as_ready: false }));
+        Ok(())
+    }
+
+    /// Applies `change` to an export if it exists, lets it advance, and removes it if it has ended.
+    #[inline]
+    pub fn update<'a, T>(
+        &mut self,
+        context: &mut Context<'a>,
+        number: ReferenceNumber,
+        change: impl FnOnce(&mut Export, &mut Context<'a>) -> T,
+    ) -> Option<T> {
+        let Entry { export, is_listed_as_ready } = &mut **self.entries.get_mut(&number)?;
+        let (before, was_delaying_gift) = (export.usage(), export.is_delaying_gift());
+        let output = change(export, context);
+        let is_alive = export.advance(context);
+        self.usage.replace(before, export.usage());
+        if export.is_ready() && !std::mem::replace(is_listed_as_ready, true) {
+            match self.first_ready {
+                None => self.first_ready = Some(number),
+                Some(_) => self.later_ready.push_back(number),
+            }
+        }
+        if export.is_delaying_gift() != was_delaying_gift && !self.delaying_gifts.insert(number) {
+            self.delaying_gifts.remove(&number);
+            self.delaying_gifts.free_if_empty();
+        }
+        if !is_alive {
+            self.entries.remove(&number);
+        }
+        Some(output)
+    }
+
+    pub fn update_running_call<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        name: CallName,
+        change: impl FnOnce(&mut IncomingCall) -> T,
+    ) -> Option<T> {
+        self.update(context, name.reference, |export, _| export.queue_mut().find_running(name.position).map(change))?
+    }
+
+    pub fn update_all<'a>(&mut self, context: &mut Context<'a>, change: impl Fn(&mut Export, &mut Context<'a>)) {
+        for number in self.entries.keys().copied().collect::<Vec<_>>() {
+            self.update(context, number, &change);
+        }
+    }
+
+    /// The next [`Self::update`] lists the export again if it is still ready.
+    #[inline]
+    pub fn pop_ready(&mut self) -> Option<ReferenceNumber> {
+        let number = self.first_ready.take()?;
+        if !self.later_ready.is_empty() {
+            self.first_ready = self.later_ready.pop_front();
+        }
+        self.entries.entry(number).and_modify(|entry| entry.is_listed_as_ready = false);
+        Some(number)
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.later_ready.free_if_empty();
+    }
+
+    pub fn audit(&self) -> Result<(), String> {
+        let mut usage = Usage::default();
+        for (number, entry) in &self.entries {
+            let (export, queue) = (&entry.export, entry.export.queue());
+            let calls = queue.queued().iter().map(|queued| &queued.call).chain(queue.running());
+            compare_counts("bytes of an export's calls", queue.charged_bytes(), calls.map(|call| call.charge).sum())?;
+            compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.is_delaying_gift())?;
+            let is_listed = self.first_ready == Some(*number) || self.later_ready.contains(number);
+            compare_counts("export is ready", is_listed && export.is_ready(), export.is_ready())?;
+            usage.replace(Usage::default(), export.usage());
+        }
+        compare_counts("usage of exports", self.usage, usage)
+    }
+}

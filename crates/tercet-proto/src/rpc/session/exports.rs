@@ -1,0 +1,515 @@
+//! The references that the peer holds through one session: how they are created, given on and ended.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::Poll;
+
+use super::dispatcher::Dispatcher;
+use super::export::{Export, Source};
+use super::export_table::ExportTable;
+use super::forks::{Fork, ForkRequest, Parent};
+use super::ledger::Ledger;
+use super::{Context, Imports, Usage, admission};
+use crate::crypto::{self, Secret, Tag};
+use crate::lazy_box::LazyBox;
+use crate::rpc::certificate::Claims;
+use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, RedeemFrame, Violation};
+use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
+use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber};
+use crate::rpc::message::Descriptor;
+use crate::rpc::node::{Object, Rights};
+use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
+use crate::{
+    ForeignGift, Limit, LimitError, ReferenceError, Request, RequestError, RevokerId, StreamId, Time, log_limited,
+};
+
+#[derive(Default)]
+pub(in crate::rpc) struct Exports {
+    table: ExportTable,
+    dispatcher: Dispatcher,
+    ledger: Ledger,
+    /// The gifts that this node must resolve, with the rights that their objects inherit if it hosts them.
+    placeholders: LazyBox<BTreeMap<PlaceholderNumber, Rights>>,
+    /// Gifts of promises whose calls have not arrived yet.
+    early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
+    last_holder_number: ReferenceNumber,
+    /// Counts the reference and placeholder numbers that this node has allocated.
+    number_count: u64,
+    /// The peer can still revoke gifts, which it can do only in this session.
+    is_kept_open: bool,
+}
+
+/// An authentic certificate, on its way to the session that issued it.
+pub(in crate::rpc) struct Redemption {
+    claims: Box<Claims>,
+    wormhole: Vec<u8>,
+    fork: Fork,
+    /// The recipient's session has refused it. That is proof only once the serial is consumed.
+    refusal: Option<LimitError>,
+}
+
+impl Redemption {
+    pub fn fork_address(&self) -> ExportAddress {
+        self.fork.address
+    }
+}
+
+/// A handler's result.
+pub(in crate::rpc) struct Reply {
+    pub payload: Vec<u8>,
+    pub offers: Vec<Offer>,
+    pub streams: Vec<StreamId>,
+}
+
+/// What the peer causes.
+impl Exports {
+    #[inline]
+    pub(super) fn handle_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        imports: &mut Imports,
+        frame: ExportFrame<'_>,
+    ) -> Result<(), Violation> {
+        match frame {
+            ExportFrame::Lookup { reference, publication, proof } => {
+                self.claim_holder_number(reference)?;
+                if let Err(error) = self.start_lookup(context, reference, publication, &proof) {
+                    refuse_reference(context, reference, error, true);
+                }
+            }
+            ExportFrame::Redeem(frame) => {
+                self.claim_holder_number(frame.reference)?;
+                self.start_redemption(context, frame);
+            }
+            ExportFrame::Call(frame) => {
+                let promise = frame.promise;
+                promise.map(|number| self.claim_holder_number(number)).transpose()?;
+                admission::receive_call(context, &mut self.table, imports, frame)?;
+                if let Some(number) = promise.filter(|_| !self.early_forks.is_empty()) {
+                    self.attach_early_forks(context, number);
+                }
+            }
+            ExportFrame::UpdateCall { call, update } => {
+                self.table.update(context, call.reference, |export, context| {
+                    export.update_call(context, call.position, update)
+                });
+            }
+            // Positions must stay distinct.
+            ExportFrame::Skip(call) if call.position.0 > u64::MAX / 2 => {
+                return Err(Violation("position is out of range"));
+            }
+            ExportFrame::Skip(call) => {
+                self.table.update(context, call.reference, |export, _| export.queue_mut().skip_to(call.position));
+            }
+            ExportFrame::Release { reference, certificates } => {
+                let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
+                let certificates = IssuedCertificates { last_expiry, ..certificates };
+                self.table.update(context, reference, |export, context| export.release(context, certificates));
+            }
+            ExportFrame::Accept(reference) => drop(self.table.update(context, reference, |export, _| export.accept())),
+            ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
+            ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
+            ExportFrame::HostFailed(host) => context.tables.outbox.broadcast(|| HolderMessage::ProbeHost(host)),
+        }
+        Ok(())
+    }
+
+    fn claim_holder_number(&mut self, number: ReferenceNumber) -> Result<(), Violation> {
+        let is_new = std::mem::replace(&mut self.last_holder_number, number) < number && !number.is_allocated_by_host();
+        if is_new { Ok(()) } else { Err(Violation("reference number is not new")) }
+    }
+
+    fn start_lookup(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        publication: Tag,
+        proof: &Secret,
+    ) -> Result<(), ReferenceError> {
+        let publications = &context.tables.node.publications;
+        let expected = publications.compute_proof(publication, context.peer.node_id());
+        expected.filter(|expected| crypto::is_equal(expected, proof)).ok_or(ReferenceError::NotPublished)?;
+        self.table.insert(context, number, Source::Lookup, None)?;
+        let (fork, outbox) = (create_fork(context, number), &mut context.tables.outbox);
+        outbox.post_to_holder(outbox.partition(), HolderMessage::Lookup { publication, fork });
+        Ok(())
+    }
+
+    fn start_redemption(&mut self, context: &mut Context<'_>, frame: RedeemFrame<'_>) {
+        let RedeemFrame { reference, claims, mac, wormhole, start_window } = frame;
+        let issuer = match context.tables.node.issuers.verify(context.peer.node_id(), &claims, &mac, context.now()) {
+            Ok(issuer) => issuer,
+            Err(error) => {
+                context.link.counters().certificates_refused += 1;
+                return refuse_reference(context, reference, error, false);
+            }
+        };
+        let address = ExportAddress { session: issuer.address, number: claims.reference };
+        let parent = Parent { address, fence: claims.fence.end, blocking_method: None };
+        let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
+        let source = Source::Certificate { parent, start_deadline };
+        let refusal = self.table.insert(context, reference, source, Some(&issuer.quota)).err();
+        let redemption =
+            Redemption { claims, wormhole: wormhole.to_vec(), fork: create_fork(context, reference), refusal };
+        context.post(issuer.address, SessionMessage::Redeem(redemption));
+    }
+
+    fn start_revocation(
+        &mut self,
+        context: &mut Context<'_>,
+        revoker: RevokerId,
+        last_expiry: Time,
+    ) -> Result<(), Violation> {
+        if self.ledger.byte_count() >= 2 * context.config().max_buffered_bytes_per_peer && !context.is_loopback() {
+            return Err(Violation("revocation records exceed twice max_buffered_bytes_per_peer"));
+        }
+        for member in self.ledger.revoke(revoker, last_expiry, context.now()) {
+            let issuer = context.address();
+            context.tables.outbox.post_to_export(member, ExportMessage::Revoke { issuer, revoker });
+        }
+        self.confirm_revocation(context, revoker);
+        Ok(())
+    }
+
+    fn confirm_revocation(&self, context: &mut Context<'_>, revoker: RevokerId) {
+        if !self.ledger.is_revoking(revoker) {
+            context.send(&ImportFrame::Revoked(revoker));
+        }
+    }
+}
+
+/// What other sessions cause.
+impl Exports {
+    /// Judges a certificate that the peer has issued, and forks the export that it names.
+    pub(super) fn redeem(&mut self, context: &mut Context<'_>, redemption: Redemption) {
+        let fork = redemption.fork.address;
+        let result = match self.consume_certificate(context, &redemption.claims) {
+            // This presentation did not consume the serial, so another copy of it may have, or still may.
+            Err(error) => Err((error, false)),
+            Ok(()) => self.fork_certified_export(context, redemption).map_err(|error| (error, true)),
+        };
+        if let Err((error, is_proof)) = result {
+            context.link.counters().certificates_refused += 1;
+            context.tables.outbox.post_to_export(fork, ExportMessage::Refuse { error: Box::new(error), is_proof });
+        } else {
+            context.link.counters().certificates_accepted += 1;
+        }
+    }
+
+    /// Forks an export of the loopback session for a gift of this node's own object.
+    pub(super) fn fork_local(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        FencedGift { gift, fence }: &FencedGift,
+        fork: Fork,
+        inherited: &Rights,
+    ) -> Result<(), ReferenceError> {
+        let mut rights = Rights::new(gift.grant.clone(), context.now(), false);
+        self.ledger.add_revokers(&mut rights, &gift.revokers, context.now() + context.config().certificate_ttl)?;
+        rights.restrict(inherited);
+        self.add_fork(context, number, ForkRequest { fork, fence: *fence, rights }).ok_or(ReferenceError::NotLocal)
+    }
+
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        message: ExportMessage,
+    ) {
+        let mut message = Some(message);
+        self.table.update(context, number, |export, context| match message.take() {
+            Some(ExportMessage::Confirm(confirmation)) => export.confirm(context, confirmation),
+            Some(ExportMessage::Open) => export.open(context),
+            Some(ExportMessage::Refuse { error, is_proof: true }) => export.fail(context, *error),
+            Some(ExportMessage::Refuse { error, is_proof: false }) => {
+                export.discard(context);
+                refuse_reference(context, number, *error, false);
+            }
+            Some(ExportMessage::Discard) => export.discard(context),
+            Some(ExportMessage::RemoveFork { fence, fork }) => export.remove_fork(fence, fork),
+            Some(ExportMessage::Revoke { issuer, revoker }) => export.revoke(context, issuer, revoker),
+            None => {}
+        });
+        match message {
+            Some(ExportMessage::Refuse { error, is_proof }) => refuse_reference(context, number, *error, is_proof),
+            Some(ExportMessage::RemoveFork { fork, .. }) => {
+                self.early_forks.remove(&(number, fork));
+                self.early_forks.free_if_empty();
+            }
+            Some(message) => context.tables.discard_message(SessionMessage::Export(number, message)),
+            None => {}
+        }
+    }
+
+    pub(super) fn acknowledge_revocation(&mut self, context: &mut Context<'_>, revoker: RevokerId) {
+        self.ledger.record_acknowledgement(revoker);
+        self.confirm_revocation(context, revoker);
+    }
+
+    /// Checks the expiry and consumes the serial in one step.
+    fn consume_certificate(&mut self, context: &Context<'_>, claims: &Claims) -> Result<(), ReferenceError> {
+        let (now, expiry, config) = (context.now(), claims.expiry(), context.config());
+        // The allowance beyond the TTL covers the error of the giver's clock estimate.
+        if expiry > now + 2 * config.certificate_ttl + config.lease_duration / 8 {
+            return Err(ReferenceError::InvalidCertificate);
+        }
+        if expiry <= now {
+            return Err(ReferenceError::CertificateExpired);
+        }
+        Limit::BufferedBytesPerPeer.check(self.ledger.byte_count(), config.max_buffered_bytes_per_peer)?;
+        if self.ledger.consume_serial(claims.serial, expiry) { Ok(()) } else { Err(ReferenceError::AlreadyRedeemed) }
+    }
+
+    fn fork_certified_export(
+        &mut self,
+        context: &mut Context<'_>,
+        redemption: Redemption,
+    ) -> Result<(), ReferenceError> {
+        let Redemption { claims, wormhole, fork, refusal } = redemption;
+        let (names_promise, Claims { object, reference, serial, fence, issued_at, grant, revokers, .. }) =
+            (claims.names_promise(), *claims);
+        let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
+        let admission =
+            self.ledger.add_revokers(&mut rights, &revokers, context.now() + context.config().certificate_ttl);
+        let admission = admission.and(refusal.map_or(Ok(()), |error| Err(error.into())));
+        let request = ForkRequest { fork, fence, rights };
+
+        let parent = self.table.get(reference);
+        if !wormhole.is_empty() && parent.is_none_or(|parent| parent.queue().next_position() < fence.end) {
+            context.link.receive_wormhole(serial.0, wormhole);
+        }
+        if names_promise && reference > self.last_holder_number && !context.peer.is_ended() {
+            admission?;
+            self.early_forks.insert((reference, fork.address), request);
+            return Ok(());
+        }
+        let result = self.table.update(context, reference, |parent, context| {
+            parent.record_redemption();
+            if !names_promise && parent.object_number().is_some_and(|number| number != object.number) {
+                return Err(ReferenceError::InvalidCertificate);
+            }
+            admission.map(|()| parent.add_fork(context, request))
+        });
+        result.unwrap_or(Err(if names_promise {
+            ReferenceError::PipelineFailed
+        } else {
+            ReferenceError::InvalidCertificate
+        }))
+    }
+
+    /// Continues the gifts of the promises up to `last_number`, whose calls have arrived or never will.
+    fn attach_early_forks(&mut self, context: &mut Context<'_>, last_number: ReferenceNumber) {
+        while let Some(entry) = self.early_forks.first_entry().filter(|entry| entry.key().0 <= last_number) {
+            let ((number, fork), request) = entry.remove_entry();
+            self.table.update(context, number, |parent, _| parent.record_redemption());
+            if self.add_fork(context, number, request).is_none() {
+                context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::PipelineFailed));
+            }
+        }
+        self.early_forks.free_if_empty();
+    }
+
+    fn add_fork(&mut self, context: &mut Context<'_>, parent: ReferenceNumber, request: ForkRequest) -> Option<()> {
+        self.table.update(context, parent, |parent, context| parent.add_fork(context, request))
+    }
+}
+
+/// What the application causes.
+impl Exports {
+    pub fn insert_local(&mut self, context: &mut Context<'_>, number: ReferenceNumber, object: Arc<Object>) {
+        self.table.insert(context, number, Source::LocalGift, None).expect("the loopback session has no limits");
+        self.table.update(context, number, |export, _| export.set_object(object));
+    }
+
+    #[inline]
+    pub fn start_call(&mut self, context: &mut Context<'_>) -> Option<Request> {
+        self.dispatcher.start_call(context, &mut self.table)
+    }
+
+    pub fn mark_started(&mut self, context: &mut Context<'_>, call: CallName, blocks_queue: bool) {
+        self.update(context, call.reference, |export, _| export.queue_mut().mark_started(call.position, blocks_queue));
+    }
+
+    pub fn fail_pipeline(&mut self, context: &mut Context<'_>, name: CallName) {
+        self.table.update_running_call(context, name, |call| call.resolves_promise = false);
+    }
+
+    pub fn poll_reply_capacity(&mut self, context: &mut Context<'_>, name: CallName) -> Poll<()> {
+        self.dispatcher.poll_reply_capacity(context, &mut self.table, name)
+    }
+
+    /// Answers a running call, and resolves or discards its promise.
+    #[inline]
+    pub fn finish_call(&mut self, context: &mut Context<'_>, name: CallName, result: Result<Reply, RequestError>) {
+        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, result) else { return };
+        let mut references = Vec::new();
+        if let Some((offers, rights)) = call.take_offers() {
+            references.reserve_exact(offers.len());
+            for offer in offers {
+                let promise = call.promise().filter(|_| references.is_empty());
+                references.push(match (offer, promise) {
+                    // Otherwise no pipelined call runs here, and the caller sends them to the real host.
+                    (Offer::Fork { gift, .. }, Some(number))
+                        if self.table.update(context, number, |promise, context| promise.resolve(context))
+                            == Some(true) =>
+                    {
+                        call.keep_promise();
+                        request_local_fork(context, number, gift, &rights);
+                        Descriptor::Promise
+                    }
+                    (offer, _) => self.describe(context, offer, &rights),
+                });
+            }
+        }
+        self.dispatcher.send_reply(context, &mut self.table, call, references);
+    }
+
+    /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.
+    pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
+        // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
+        context.link.prioritize();
+        match offer {
+            Offer::Certificate { certificate, is_lazy } => Descriptor::Certificate { certificate, is_lazy },
+            Offer::Fork { gift, object_number } => {
+                let reference = ReferenceNumber(2 * self.allocate_number() + 1);
+                if let Err(error) = self.table.insert(context, reference, Source::LocalGift, None) {
+                    context.tables.outbox.release_foreign_gift(gift);
+                    return Descriptor::Broken(error.into());
+                }
+                request_local_fork(context, reference, gift, rights);
+                Descriptor::Hosted { reference, object_number }
+            }
+            Offer::Deferred { gift, promise } => {
+                let (placeholder, (promise, certificate)) =
+                    (PlaceholderNumber(self.allocate_number()), promise.unzip());
+                self.placeholders.insert(placeholder, rights.clone());
+                let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
+                context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
+                Descriptor::Placeholder { number: placeholder, certificate }
+            }
+            Offer::Promise => Descriptor::Promise,
+            Offer::Broken(error) => Descriptor::Broken(error),
+        }
+    }
+
+    pub(super) fn resolve_placeholder(
+        &mut self,
+        context: &mut Context<'_>,
+        placeholder: PlaceholderNumber,
+        offer: Offer,
+    ) {
+        match self.placeholders.remove(&placeholder) {
+            Some(rights) => {
+                let descriptor = self.describe(context, offer, &rights);
+                context.send(&ImportFrame::Resolve { placeholder, descriptor });
+            }
+            None => context.tables.discard_offer(offer),
+        }
+        self.placeholders.free_if_empty();
+    }
+
+    fn allocate_number(&mut self) -> u64 {
+        self.number_count += 1;
+        self.number_count - 1
+    }
+}
+
+/// The life of the session.
+impl Exports {
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    #[inline]
+    pub fn usage(&self) -> Usage {
+        self.table.usage()
+    }
+
+    pub fn count_certificate_records(&self) -> usize {
+        self.ledger.len()
+    }
+
+    #[inline]
+    pub fn is_runnable(&self) -> bool {
+        self.dispatcher.is_runnable(&self.table)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.dispatcher.is_congested()
+    }
+
+    pub fn prefetch(&self) {
+        self.table.last().map(crate::prefetch::prefetch_value);
+    }
+
+    pub fn handle_timeout(&mut self, context: &mut Context<'_>, number: ReferenceNumber) {
+        self.table.update(context, number, |export, _| export.clear_timer());
+    }
+
+    pub(super) fn count_ledger_bytes(&self) -> usize {
+        self.ledger.byte_count()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.usage().call_count() + self.placeholders.len() > 0
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.usage().unreleased_count == 0 && !self.is_busy() && !self.is_kept_open
+    }
+
+    pub(super) fn is_delaying_gifts(&self) -> bool {
+        !self.table.delaying_gifts().is_empty()
+    }
+
+    pub(super) fn update<'a>(
+        &mut self,
+        context: &mut Context<'a>,
+        number: ReferenceNumber,
+        change: impl FnOnce(&mut Export, &mut Context<'a>),
+    ) {
+        self.table.update(context, number, change);
+    }
+
+    pub(super) fn handle_established(&mut self, context: &mut Context<'_>) {
+        self.table.update_all(context, |export, context| export.send_confirmation(context));
+    }
+
+    /// Returns when to call it again.
+    #[inline]
+    pub(super) fn advance(&mut self, context: &mut Context<'_>) -> Time {
+        self.ledger.purge(context.now(), context.config().certificate_ttl);
+        self.dispatcher.advance(context, &mut self.table).min(self.ledger.next_deadline().unwrap_or(Time::MAX))
+    }
+
+    /// The peer's certificates remain valid until `last_expiry`.
+    pub(super) fn end(&mut self, context: &mut Context<'_>, last_expiry: Time) {
+        (self.is_kept_open, self.placeholders) = Default::default();
+        self.table.update_all(context, |export, context| export.abandon(context, last_expiry));
+        self.attach_early_forks(context, ReferenceNumber(u64::MAX));
+    }
+
+    pub(super) fn audit(&self) -> Result<(), String> {
+        self.table.audit()
+    }
+
+    pub(super) fn fail_all(&mut self, context: &mut Context<'_>, error: &ReferenceError) {
+        self.table.update_all(context, |export, context| export.fail(context, error.clone()));
+    }
+}
+
+fn create_fork(context: &Context<'_>, number: ReferenceNumber) -> Fork {
+    Fork { address: context.create_export_address(number), holder: context.peer.node_id() }
+}
+
+fn request_local_fork(context: &mut Context<'_>, number: ReferenceNumber, gift: ForeignGift, rights: &Rights) {
+    let message = HolderMessage::Fork { gift: gift.gift, fork: create_fork(context, number), rights: rights.clone() };
+    context.tables.outbox.post_to_holder(gift.partition, message);
+}
+
+/// `is_proof`: no copy of the peer's calls on the reference has run or will run.
+fn refuse_reference(context: &mut Context<'_>, reference: ReferenceNumber, error: ReferenceError, is_proof: bool) {
+    log_limited!(INFO, peer = %context.peer.node_id(), %error, "refused a certificate or a lookup");
+    context.send(&ImportFrame::Break { reference, error, first_unstarted: is_proof.then_some(Position(0)) });
+}

@@ -1,0 +1,177 @@
+//! Gift order. Every gift forks a new export from its giver's, behind a fence.
+//!
+//! The fork is *confirmed* once the parent is confirmed and the calls before the fence have arrived. It *opens* once the
+//! parent is open and has run them. Parent and fork then forget each other, so a chain of gifts takes no more memory
+//! than its live references.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use crate::lazy_box::LazyBox;
+use crate::rpc::ids::{ExportAddress, Fence, Position};
+use crate::rpc::node::{Object, Rights};
+use crate::{MethodName, NodeId};
+
+/// Older drops are merged, which can only make a gift fail that could have succeeded.
+const MAX_DROP_RECORDS: usize = 32;
+
+/// The export that a gift creates.
+#[derive(Clone, Copy)]
+pub(in crate::rpc) struct Fork {
+    pub address: ExportAddress,
+    pub holder: NodeId,
+}
+
+pub(in crate::rpc) struct ForkRequest {
+    pub fork: Fork,
+    pub fence: Fence,
+    /// Restrictions beyond the parent's.
+    pub rights: Rights,
+}
+
+/// What a fork learns when it is confirmed.
+pub(in crate::rpc) struct Confirmation {
+    pub object: Arc<Object>,
+    pub rights: Rights,
+    /// Absent if the fork is also open.
+    pub parent: Option<Box<Parent>>,
+}
+
+/// The export that a fork waits for.
+pub(in crate::rpc) struct Parent {
+    pub address: ExportAddress,
+    pub fence: Position,
+    /// The method of the parent's current call.
+    pub blocking_method: Option<MethodName>,
+}
+
+/// The forks that wait for one export, by fence.
+#[derive(Default)]
+pub(super) struct Forks {
+    unconfirmed: LazyBox<BTreeMap<(Position, ExportAddress), ForkRequest>>,
+    unopened: LazyBox<BTreeSet<(Position, ExportAddress)>>,
+}
+
+impl Forks {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.unconfirmed.is_empty() && self.unopened.is_empty()
+    }
+
+    #[inline]
+    pub fn has_confirmed(&self) -> bool {
+        !self.unopened.is_empty()
+    }
+
+    /// Whether a fork waits for the call at `position`.
+    #[inline]
+    pub fn waits_for(&self, position: Position) -> bool {
+        self.unconfirmed.keys().next_back().into_iter().chain(self.unopened.last()).any(|fork| position < fork.0)
+    }
+
+    pub fn insert_unconfirmed(&mut self, request: ForkRequest) {
+        self.unconfirmed.insert((request.fence.end, request.fork.address), request);
+    }
+
+    pub fn insert_unopened(&mut self, fence: Position, fork: ExportAddress) {
+        self.unopened.insert((fence, fork));
+    }
+
+    pub fn remove(&mut self, fence: Position, fork: ExportAddress) -> Option<ForkRequest> {
+        let key = (fence, fork);
+        if self.unopened.contains(&key) {
+            self.unopened.remove(&key);
+            self.unopened.free_if_empty();
+            return None;
+        }
+        let request = self.unconfirmed.remove(&key);
+        self.unconfirmed.free_if_empty();
+        request
+    }
+
+    /// Removes an unconfirmed fork whose fence is at most `end`.
+    pub fn pop_unconfirmed(&mut self, end: Position) -> Option<ForkRequest> {
+        let &(fence, fork) = self.unconfirmed.keys().next().filter(|fork| fork.0 <= end)?;
+        self.remove(fence, fork)
+    }
+
+    /// Removes a confirmed fork whose fence is at most `end`.
+    pub fn pop_unopened(&mut self, end: Position) -> Option<ExportAddress> {
+        let &(fence, fork) = self.unopened.first().filter(|fork| fork.0 <= end)?;
+        self.remove(fence, fork);
+        Some(fork)
+    }
+
+    /// Removes any fork whose fence is at least `start`.
+    pub fn pop_from(&mut self, start: Position) -> Option<ExportAddress> {
+        let Some(&(fence, fork)) = self.unconfirmed.keys().next_back().filter(|fork| fork.0 >= start) else {
+            return self.pop_unopened_from(start);
+        };
+        self.remove(fence, fork);
+        Some(fork)
+    }
+
+    /// Removes a confirmed fork whose fence is at least `start`.
+    pub fn pop_unopened_from(&mut self, start: Position) -> Option<ExportAddress> {
+        let &(fence, fork) = self.unopened.last().filter(|fork| fork.0 >= start)?;
+        self.remove(fence, fork);
+        Some(fork)
+    }
+}
+
+/// The calls that the host has dropped on one export.
+#[derive(Default)]
+pub(super) struct DropLog(LazyBox<VecDeque<DropRecord>>);
+
+struct DropRecord {
+    first: Position,
+    last: Position,
+    /// The number of drops up to and including this record's.
+    drop_count: u64,
+}
+
+impl DropLog {
+    pub fn record(&mut self, position: Position) {
+        let drop_count = self.0.back().map_or(0, |record| record.drop_count) + 1;
+        if self.0.len() == MAX_DROP_RECORDS
+            && let Some((oldest, next)) = self.0.pop_front().zip(self.0.front_mut())
+        {
+            (next.first, next.last) = (next.first.min(oldest.first), next.last.max(oldest.last));
+        }
+        self.0.push_back(DropRecord { first: position, last: position, drop_count });
+    }
+
+    /// Whether a call was dropped that had no outcome when the gift with `fence` was made.
+    pub fn affects(&self, fence: Fence) -> bool {
+        let mut unknown_records = self.0.iter().filter(|record| record.drop_count > fence.known_drop_count);
+        fence.first_pending < fence.end
+            && unknown_records.any(|record| record.first < fence.end && fence.first_pending <= record.last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_fence(first_pending: u64, end: u64, known_drop_count: u64) -> Fence {
+        Fence { first_pending: Position(first_pending), end: Position(end), known_drop_count }
+    }
+
+    #[test]
+    fn fail_only_gifts_made_while_the_dropped_call_had_no_outcome() {
+        let mut log = DropLog::default();
+        log.record(Position(5));
+        assert!(log.affects(create_fence(2, 6, 0)));
+        for fence in [create_fence(2, 5, 0), create_fence(6, 9, 0), create_fence(2, 9, 1)] {
+            assert!(!log.affects(fence), "{fence:?}");
+        }
+    }
+
+    #[test]
+    fn remember_merged_drops() {
+        let mut log = DropLog::default();
+        (0..1000).for_each(|position| log.record(Position(position)));
+        assert_eq!(log.0.len(), MAX_DROP_RECORDS);
+        assert!(log.affects(create_fence(3, 4, 3)));
+    }
+}

@@ -1,0 +1,120 @@
+//! The redeemed serials and the revokers of one issuing session.
+//!
+//! A record lasts until the certificates that it covers have expired. The host refuses expired certificates by the same
+//! monotonic clock, so no purge can let one work twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crate::rpc::ids::{ExportAddress, Serial};
+use crate::rpc::node::{RevocationGroup, Rights};
+use crate::{ReferenceError, RevokerId, Time};
+
+const RECORD_BYTES: usize = 48;
+const GROUP_BYTES: usize = 96;
+/// A purge visits every record, so it is not repeated for each expiry.
+const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Most sessions issue no certificate, so the records are allocated on demand.
+#[derive(Default)]
+pub(super) struct Ledger(Option<Box<Records>>);
+
+#[derive(Default)]
+struct Records {
+    /// Serials are consecutive, so each record is a bitmap of 64 with their last expiry.
+    redeemed: BTreeMap<u64, (u64, Time)>,
+    revoked: BTreeMap<RevokerId, Time>,
+    groups: BTreeMap<RevokerId, Weak<RevocationGroup>>,
+    /// For each revocation under way, the number of exports that have not acknowledged it.
+    unacknowledged: BTreeMap<RevokerId, usize>,
+    purge_at: Option<Time>,
+}
+
+impl Ledger {
+    /// Counts the records of certificates that have not expired.
+    pub fn len(&self) -> usize {
+        self.0.as_ref().map_or(0, |records| records.redeemed.len() + records.revoked.len())
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |records| self.len() * RECORD_BYTES + records.groups.len() * GROUP_BYTES)
+    }
+
+    /// Returns whether the serial was unused.
+    pub fn consume_serial(&mut self, Serial(serial): Serial, expiry: Time) -> bool {
+        let (bitmap, last_expiry) = self.open_records(expiry).redeemed.entry(serial / 64).or_default();
+        let bit = 1 << (serial % 64);
+        *last_expiry = expiry.max(*last_expiry);
+        std::mem::replace(bitmap, *bitmap | bit) & bit == 0
+    }
+
+    /// Makes `rights` depend on each of `revokers`. Their groups are first checked for use at `purge_at`.
+    pub fn add_revokers(
+        &mut self,
+        rights: &mut Rights,
+        revokers: &[RevokerId],
+        purge_at: Time,
+    ) -> Result<(), ReferenceError> {
+        for revoker in revokers {
+            let records = self.open_records(purge_at);
+            if records.revoked.contains_key(revoker) {
+                return Err(ReferenceError::Revoked);
+            }
+            let entry = records.groups.entry(*revoker).or_default();
+            let group = entry.upgrade().unwrap_or_else(RevocationGroup::new);
+            *entry = Arc::downgrade(&group);
+            rights.add_group(group);
+        }
+        Ok(())
+    }
+
+    /// Returns the exports that must acknowledge the revocation.
+    pub fn revoke(&mut self, revoker: RevokerId, last_expiry: Time, now: Time) -> BTreeSet<ExportAddress> {
+        let records = self.open_records(last_expiry.max(now + MIN_PURGE_INTERVAL));
+        // A revocation can overtake the redemptions that it must stop.
+        if now < last_expiry {
+            records.revoked.insert(revoker, last_expiry);
+        }
+        let group = records.groups.remove(&revoker).and_then(|group| group.upgrade());
+        let members = group.map(|group| group.revoke()).unwrap_or_default();
+        if !members.is_empty() {
+            *records.unacknowledged.entry(revoker).or_default() += members.len();
+        }
+        members
+    }
+
+    pub fn record_acknowledgement(&mut self, revoker: RevokerId) {
+        let Some(records) = &mut self.0 else { return };
+        if let Some(count @ 2..) = records.unacknowledged.remove(&revoker) {
+            records.unacknowledged.insert(revoker, count - 1);
+        }
+    }
+
+    pub fn is_revoking(&self, revoker: RevokerId) -> bool {
+        self.0.as_ref().is_some_and(|records| records.unacknowledged.contains_key(&revoker))
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.0.as_ref()?.purge_at
+    }
+
+    pub fn purge(&mut self, now: Time, certificate_ttl: Duration) {
+        let Some(records) = self.0.as_mut().filter(|records| records.purge_at <= Some(now)) else { return };
+        records.redeemed.retain(|_, (_, last_expiry)| now < *last_expiry);
+        records.revoked.retain(|_, last_expiry| now < *last_expiry);
+        records.groups.retain(|_, group| group.strong_count() > 0);
+        let has_groups = records.groups.len() + records.unacknowledged.len() > 0;
+        let expiries = records.redeemed.values().map(|record| record.1).chain(records.revoked.values().copied());
+        match expiries.chain(has_groups.then(|| now + certificate_ttl)).min() {
+            Some(expiry) => records.purge_at = Some(expiry.max(now + MIN_PURGE_INTERVAL)),
+            None => self.0 = None,
+        }
+    }
+
+    fn open_records(&mut self, purge_at: Time) -> &mut Records {
+        let records = self.0.get_or_insert_default();
+        records.purge_at = Some(records.purge_at.map_or(purge_at, |earlier| earlier.min(purge_at)));
+        records
+    }
+}

@@ -1,0 +1,124 @@
+//! What this node and one peer hold of each other.
+//!
+//! A session changes only through an [`ActiveSession`], which reaches no other session. Its effects on others are
+//! [`SessionMessage`](super::partition::SessionMessage)s, whether they are in the same partition or not.
+
+mod active;
+mod admission;
+mod call_queue;
+mod context;
+mod credit;
+mod dispatcher;
+mod export;
+mod export_table;
+mod exports;
+mod forks;
+mod import;
+mod imports;
+mod issuer;
+mod ledger;
+mod peer;
+mod throttle;
+mod usage;
+
+pub(super) use self::active::ActiveSession;
+pub(super) use self::call_queue::SpareQueues;
+use self::context::{Context, StreamOwner};
+use self::exports::Exports;
+pub(super) use self::exports::{Redemption, Reply};
+pub(super) use self::forks::{Confirmation, Fork};
+use self::imports::Imports;
+use self::issuer::CertificateIssuer;
+pub(super) use self::peer::Peer;
+use self::usage::Usage;
+use super::holder::Dial;
+use super::partition::Tables;
+use crate::lazy_box::LazyBox;
+use crate::stream::Streams;
+use crate::time::Timer;
+use crate::transport::LinkHandle;
+use crate::{NodeId, ReferenceId, Time};
+
+pub(super) struct Session {
+    peer: Peer,
+    imports: Imports,
+    exports: Exports,
+    streams: Streams<StreamOwner>,
+    control: Control,
+}
+
+/// The state of the session as a whole.
+#[derive(Default)]
+struct Control {
+    /// Present if this node initiated the session.
+    dial: Option<Box<Dial>>,
+    /// References that wait for the end of the handshake before they choose a session.
+    handshake_waiters: LazyBox<Vec<ReferenceId>>,
+    /// The start of an incomplete frame.
+    partial_frame: LazyBox<Vec<u8>>,
+    /// The host of the latest `HostFailed` frame, and when that was sent.
+    last_failure_report: Option<Box<(NodeId, Time)>>,
+    idle_since: Option<Time>,
+    is_finished: bool,
+    timer: Timer,
+}
+
+/// What a partition keeps track of for each session.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Summary {
+    pub queued_call_count: usize,
+    pub gift_count: usize,
+    /// It has a call, a stream or a placeholder under way.
+    pub is_busy: bool,
+    pub is_congested: bool,
+    pub is_ended: bool,
+    /// An ended session is kept while its calls run or its certificates can be presented.
+    pub is_finished: bool,
+    pub idle_since: Option<Time>,
+}
+
+impl Session {
+    pub fn new(peer: Peer, dial: Option<Dial>) -> Self {
+        let (imports, exports, streams) = Default::default();
+        Self { peer, imports, exports, streams, control: Control { dial: dial.map(Box::new), ..Control::default() } }
+    }
+
+    #[inline]
+    pub fn activate<'a>(&'a mut self, link: LinkHandle<'a>, tables: &'a mut Tables) -> ActiveSession<'a> {
+        let context = Context { link, tables, peer: &mut self.peer, streams: &mut self.streams };
+        ActiveSession::new(&mut self.imports, &mut self.exports, &mut self.control, context)
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.peer
+    }
+
+    pub fn imports(&self) -> &Imports {
+        &self.imports
+    }
+
+    pub fn exports(&self) -> &Exports {
+        &self.exports
+    }
+
+    pub fn dial(&self) -> Option<&Dial> {
+        self.control.dial.as_deref()
+    }
+
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    #[inline]
+    pub fn summarize(&self) -> Summary {
+        Summary {
+            queued_call_count: self.exports.usage().queued_count,
+            gift_count: self.exports.usage().gift_count,
+            is_busy: self.exports.is_busy() || self.streams.len() > 0,
+            is_congested: self.exports.is_congested(),
+            is_ended: self.peer.is_ended(),
+            is_finished: self.control.is_finished,
+            idle_since: self.control.idle_since,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The other node of a session, and what it is charged.
+
+use crate::memory::{MemoryAccount, Permit, Quota, Resource};
+use crate::transport::SessionInfo;
+use crate::{LimitError, NodeId, ObjectId};
+
+pub(in crate::rpc) struct Peer {
+    node_id: NodeId,
+    /// Present once the session is established.
+    info: Option<Box<SessionInfo>>,
+    /// Present once the session has a place in the tree of gifts.
+    permit: Option<Permit>,
+    pub(super) account: MemoryAccount,
+    is_ended: bool,
+    is_issuer: bool,
+}
+
+impl Peer {
+    pub fn new(node_id: NodeId, root: &Quota) -> Self {
+        Self { node_id, info: None, permit: None, account: MemoryAccount::new(root), is_ended: false, is_issuer: false }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    pub fn info(&self) -> Option<&SessionInfo> {
+        self.info.as_deref()
+    }
+
+    pub fn quota(&self) -> Option<&Quota> {
+        self.permit.as_ref().map(Permit::quota)
+    }
+
+    pub fn account(&self) -> &MemoryAccount {
+        &self.account
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.is_ended
+    }
+
+    /// Charges the session, and from now on its memory, to `quota` unless it already has one.
+    pub fn assign_quota(&mut self, quota: &Quota) -> Result<(), LimitError> {
+        if self.permit.is_none() {
+            self.permit = Some(quota.acquire(Resource::Sessions)?);
+            self.account.set_quota(quota);
+        }
+        Ok(())
+    }
+
+    /// Returns the identity of one of the peer's objects.
+    pub(super) fn create_object_id(&self, number: u64) -> Option<ObjectId> {
+        self.info().map(|info| ObjectId { host: self.node_id, incarnation: info.incarnation, number })
+    }
+
+    pub(super) fn set_info(&mut self, info: Box<SessionInfo>) {
+        self.info = Some(info);
+    }
+
+    /// Returns whether the session was live.
+    pub(super) fn mark_ended(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_ended, true)
+    }
+
+    /// Returns true only the first time.
+    pub(super) fn mark_issuer(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_issuer, true)
+    }
+}
