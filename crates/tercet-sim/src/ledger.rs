@@ -40,6 +40,8 @@ pub enum Operation {
     Revocation(ReferenceId),
     Call(CallId),
     Streams(CallId),
+    /// Starting a call before it is dropped. Gifts that are made while it is pending depend on that.
+    Start(CallId),
 }
 
 /// A field of an event that its node does not know when it records the event.
@@ -63,10 +65,10 @@ pub struct Ledger {
     pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
     /// For each reference that is a gift, the reference that was given.
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
-    /// The number of calls that hosts refused because of a limit or a shutdown.
-    pub refusal_count: u64,
-    /// The number of those refusals that reached a caller which was still waiting.
-    pub observed_refusal_count: u64,
+    /// The calls that a host refused because of a limit, an overload or a shutdown.
+    pub refused_calls: FxHashSet<CallId>,
+    /// Whether a host refused a call whose large payload, which names the call, had not arrived.
+    pub has_unnamed_refusal: bool,
     pub terminated_nodes: Vec<usize>,
     pub faulted_nodes: Vec<usize>,
     pub outages: Vec<tercet_check::Outage>,
@@ -92,9 +94,7 @@ impl Ledger {
     }
 
     pub fn finish_histories(&mut self) -> &[History] {
-        if self.refusal_count > self.observed_refusal_count {
-            self.infer_refusals();
-        }
+        self.insert_unseen_refusals();
         &self.histories
     }
 
@@ -152,7 +152,7 @@ impl Ledger {
             _ if !profile.has_single_fault() => !profile.has_all_faults(),
             Operation::Hold(_) => true,
             Operation::Call(call) | Operation::Streams(call) => self.confirmed_calls.get(&call).is_some_and(is_spared),
-            Operation::Handoff(_) | Operation::Revocation(_) => false,
+            Operation::Handoff(_) | Operation::Revocation(_) | Operation::Start(_) => false,
         };
         let is_explained = |operation| {
             !must_succeed(operation)
@@ -176,6 +176,7 @@ impl Ledger {
                 Operation::Hold(reference) | Operation::Revocation(reference) => Some(Operation::Handoff(reference)),
                 Operation::Call(call) => Some(Operation::Handoff(call.reference)),
                 Operation::Streams(call) => Some(Operation::Call(call)),
+                Operation::Start(_) => None,
             };
             for &dependency in self.dependencies.get(&cause).into_iter().flatten().chain(&implicit_dependency) {
                 if !causes.contains(&dependency) {
@@ -188,26 +189,33 @@ impl Ledger {
     }
 
     /// A later call may follow a refused one, but a caller that has stopped waiting never records the refusal.
-    /// Records one for each call without a result that never ran, so that the checker does not see a gap.
-    fn infer_refusals(&mut self) {
-        let (mut executed_calls, mut ended_calls) = (FxHashSet::default(), FxHashSet::default());
-        for record in self.histories.iter().flat_map(|history| &history.records) {
-            match record.event {
-                Event::Run { call, .. } => _ = executed_calls.insert(call),
+    fn insert_unseen_refusals(&mut self) {
+        let (mut refused_calls, mut ended_calls) = (self.refused_calls.clone(), FxHashSet::default());
+        let list_events = || self.histories.iter().flat_map(|history| &history.records).map(|record| record.event);
+        for event in list_events() {
+            match event {
+                Event::Send { call, streaming: true, .. } if self.has_unnamed_refusal => _ = refused_calls.insert(call),
                 Event::End { call, .. } => _ = ended_calls.insert(call),
                 _ => {}
+            }
+        }
+        for event in list_events() {
+            if let Event::Run { call, .. } = event
+                && !self.refused_calls.contains(&call)
+            {
+                refused_calls.remove(&call);
             }
         }
         let create_refusal = |call| Event::End { call, outcome: Outcome::NotExecuted };
         for history in &mut self.histories {
             for Record { time_us, event } in std::mem::take(&mut history.records) {
                 match event {
-                    Event::Shorten { call, .. } if !executed_calls.contains(&call) && !ended_calls.contains(&call) => {}
-                    Event::Send { call, .. } if !executed_calls.contains(&call) && !ended_calls.contains(&call) => {
+                    Event::Shorten { call, .. } if refused_calls.contains(&call) && !ended_calls.contains(&call) => {}
+                    Event::Send { call, .. } if refused_calls.contains(&call) && !ended_calls.contains(&call) => {
                         history.push(time_us, event);
                         history.push(time_us, create_refusal(call));
                     }
-                    Event::End { call, outcome: Outcome::Unknown } if !executed_calls.contains(&call) => {
+                    Event::End { call, outcome: Outcome::Unknown } if refused_calls.contains(&call) => {
                         history.push(time_us, create_refusal(call));
                     }
                     _ => history.push(time_us, event),

@@ -63,7 +63,6 @@ impl Process {
     /// Closes the sockets. After a power loss, a TCP peer learns of it only when it sends.
     pub fn terminate(self, world: &mut World, is_power_loss: bool) {
         world.ledger.terminated_nodes.push(self.node);
-        world.ledger.refusal_count += self.application.endpoint.statistics().counters.calls_refused;
         let interface = &mut world.network.interfaces[self.node];
         (interface.is_running, interface.is_listening) = (false, false);
         let backlog = std::mem::take(&mut interface.backlog);

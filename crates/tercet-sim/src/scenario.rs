@@ -253,6 +253,7 @@ pub struct ProgramSettings {
     pub max_handler_duration: Duration,
     /// Many calls on one reference, for as long as it has capacity.
     pub flood: f64,
+    pub detachment: f64,
     pub gift: f64,
     pub pipelining: f64,
     pub explicit_certificate: f64,
@@ -277,6 +278,7 @@ impl ProgramSettings {
                 .min(2 * config.lease_duration),
             max_handler_duration: if has_long_handlers { config.lease_duration } else { Duration::from_millis(200) },
             flood: random.choose_item([0.0, 0.0, 0.0, 0.02]),
+            detachment: random.draw_probability(0.2),
             gift: random.choose_item([0.2, 0.35, 0.5]),
             pipelining: random.draw_probability(0.15),
             explicit_certificate: random.draw_probability(0.08),

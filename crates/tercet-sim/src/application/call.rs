@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tercet_check::{Event, ReferenceId};
-use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, RejectReason};
+use tercet_check::{Event, Outcome, ReferenceId};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
 
 use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::Origin;
@@ -44,10 +44,11 @@ impl Application {
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
-        self.record_end(world, call, result.as_ref());
-        if let Err(CallError::NotExecuted(RejectReason::Limit(_) | RejectReason::ShuttingDown)) = result {
-            world.ledger.observed_refusal_count += 1;
+        if result.as_ref().is_ok_and(|message| message.payload.is_empty()) {
+            assert!(self.detached_calls.contains(&call), "the result of {call} has no payload");
+            return world.record_event(self.node, Event::End { call, outcome: Outcome::Unknown });
         }
+        self.record_end(world, call, result.as_ref());
         if let Ok(mut message) = result {
             if let Some(target) = self.references.iter().find(|held| held.name == call.reference) {
                 self.update_reference(world, target.id);
@@ -66,6 +67,7 @@ impl Application {
 
     pub(super) fn shorten_timeout(&mut self, world: &mut World, id: CallId) {
         if let Some(&call) = self.calls.get(&id) {
+            world.ledger.permit_failure(Operation::Start(call));
             world.record_event(self.node, Event::Shorten { call, remaining_us: 0 });
         }
         self.endpoint.set_call_timeout(id, world.random.draw_delay(Duration::from_millis(500)));
@@ -83,7 +85,7 @@ impl Application {
             world.ledger.confirmed_calls.insert(name, [self.node, host]);
         }
 
-        let streams = call.message.streams.clone();
+        let (streams, has_default_timeout) = (call.message.streams.clone(), call.timeout.is_none());
         let (id, pipelined_id) = match self.endpoint.start_call(target.id, call) {
             Ok(ids) => ids,
             Err(reason) => {
@@ -101,6 +103,9 @@ impl Application {
             world.ledger.permit_failure(Operation::Call(name));
             let task = world.random.choose_item([Task::CancelCall(id), Task::ShortenTimeout(id)]);
             self.schedule_task(world, 4 * world.scenario.network.max_latency, task);
+        } else if has_default_timeout && pipelined_name.is_none() && world.random.draw_bool(program.detachment) {
+            self.detached_calls.insert(name);
+            self.endpoint.detach_call(id);
         }
         self.start_streams(world, &streams);
     }
@@ -117,6 +122,7 @@ impl Application {
         let method_index = world.random.draw_integer(0..=METHODS.len() - 1);
         let timeout = world.random.draw_bool(world.scenario.program.deliberate_failure).then(|| {
             world.ledger.permit_failure(Operation::Call(call));
+            world.ledger.permit_failure(Operation::Start(call));
             world.random.draw_delay(Duration::from_millis(500))
         });
         world.timeline.write_trace(self.node, format_args!("{call} has {} bytes", message.payload.len()));

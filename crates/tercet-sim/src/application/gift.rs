@@ -34,6 +34,9 @@ impl Application {
         world.record_event(self.node, Event::Give { gift: to_gift_id(name), reference: source.name, recipient });
         world.ledger.mark_incomplete(self.node, Detail::Recipient(name));
         world.ledger.gift_sources.insert(name, source.name);
+        for &call in self.calls.values().filter(|call| call.reference == source.name) {
+            world.ledger.add_dependency(Operation::Handoff(name), Operation::Start(call));
+        }
         if source.is_pending() {
             world.timeline.count_variant("gift", &format_args!("Unconfirmed"));
         }

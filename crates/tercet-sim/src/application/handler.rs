@@ -1,5 +1,7 @@
 //! The host's side of a call.
 
+use std::time::Duration;
+
 use tercet_check::{CallId, Event};
 use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
 
@@ -20,7 +22,31 @@ pub struct Handler {
 }
 
 impl Application {
-    pub(super) fn start_handler(&mut self, world: &mut World, request: Request) {
+    pub(super) fn handle_request(&mut self, world: &mut World, request: Request) {
+        if !(request.is_refusable && world.random.draw_bool(world.scenario.program.deliberate_failure)) {
+            return self.start_handler(world, request);
+        }
+        let call = find_description(world, &request.message.payload).call;
+        world.timeline.write_trace(self.node, format_args!("{call} is refused as overloaded"));
+        world.ledger.refused_calls.insert(call);
+        world.ledger.permit_failure(Operation::Call(call));
+        world.ledger.permit_failure(Operation::Start(call));
+        request.message.references.into_iter().for_each(|id| self.endpoint.release_reference(id));
+        request.message.streams.into_iter().for_each(|id| self.endpoint.close_stream(id));
+        self.endpoint.finish_request(request.id, Err(RequestError::Overloaded { delay: Duration::from_millis(20) }));
+    }
+
+    /// Notes a refusal. The checker needs no help with a call that is dropped at its deadline.
+    pub(super) fn record_dropped_call(&self, world: &mut World, payload: &[u8]) {
+        let call = (!payload.is_empty()).then(|| find_description(world, payload).call);
+        world.timeline.write_trace(self.node, format_args!("drops {call:?}"));
+        if self.endpoint.statistics().counters.calls_refused > 0 {
+            world.ledger.refused_calls.extend(call);
+            world.ledger.has_unnamed_refusal |= call.is_none();
+        }
+    }
+
+    fn start_handler(&mut self, world: &mut World, request: Request) {
         let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
         let call = description.call;
         let object = *self.objects.get(&request.object).expect("no call starts on a released object");

@@ -7,7 +7,7 @@ mod message;
 mod reference;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::time::Duration;
 
@@ -35,6 +35,7 @@ pub struct Application {
     presentations: Vec<gift::Presentation>,
     revokers: BTreeMap<RevokerId, gift::Revoker>,
     calls: BTreeMap<CallId, tercet_check::CallId>,
+    detached_calls: BTreeSet<tercet_check::CallId>,
     /// The number of calls that each reference makes once it has capacity.
     floods: BTreeMap<ReferenceId, usize>,
     handlers: BTreeMap<RequestId, handler::Handler>,
@@ -66,6 +67,7 @@ impl Application {
             presentations: Vec::new(),
             revokers: BTreeMap::new(),
             calls: BTreeMap::new(),
+            detached_calls: BTreeSet::new(),
             floods: BTreeMap::new(),
             handlers: BTreeMap::new(),
             streams: BTreeMap::new(),
@@ -129,9 +131,18 @@ impl Application {
     }
 
     pub fn handle_events(&mut self, world: &mut World) {
-        while let Some(event) = self.endpoint.poll_event() {
+        loop {
+            while let Some(request) = self.endpoint.poll_request() {
+                self.handle_request(world, request);
+            }
+            let Some(event) = self.endpoint.poll_event() else {
+                if self.endpoint.has_ready_request() {
+                    continue;
+                }
+                return;
+            };
             match event {
-                Event::Request(request) => self.start_handler(world, request),
+                Event::CallDropped { payload } => self.record_dropped_call(world, &payload),
                 Event::CallEnded { call, result, .. } => self.end_call(world, call, result),
                 Event::ReferenceChanged(reference) => {
                     self.update_reference(world, reference);
@@ -190,7 +201,7 @@ impl Application {
             Operation::Handoff(_) => "handoff",
             Operation::Hold(_) => "confirmed reference",
             Operation::Revocation(_) => "revocation",
-            Operation::Call(_) => "call",
+            Operation::Call(_) | Operation::Start(_) => "call",
             Operation::Streams(_) => "stream",
         };
         world.timeline.count_variant(category, &result);

@@ -3,8 +3,7 @@
 use std::task::Poll;
 
 use tercet_check::{Event, ObjectId};
-use tercet_proto::ReferenceError::{GiftExpired, PipelineFailed, Revoked, Session};
-use tercet_proto::{ReferenceId, Uri};
+use tercet_proto::{ReferenceId, ReferenceState, Uri};
 
 use super::Application;
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -133,10 +132,8 @@ impl Application {
         match (previous, reference.state) {
             (State::Pending, _) => {
                 if origin == Origin::Gift {
-                    world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed: result.is_ok() });
-                    if let Err(Session(_) | Revoked | GiftExpired | PipelineFailed) = result {
-                        world.ledger.mark_incomplete(self.node, Detail::Confirmation(name));
-                    }
+                    let confirmed = !matches!(self.endpoint.reference_state(id), ReferenceState::Failed(_));
+                    world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed });
                 } else if origin == Origin::Uri && result.is_ok() {
                     let object_id = self.endpoint.object_id(id).expect("a confirmed reference has an object ID");
                     bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
