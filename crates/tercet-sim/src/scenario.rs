@@ -54,8 +54,16 @@ pub struct Scenario {
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
         use Profile::*;
-        let profile =
-            random.choose_item([FaultFree, MaskedFaults, SingleFault, AllFaults, AllFaults, AllFaults, TinyLimits]);
+        let profile = random.choose_item([
+            FaultFree,
+            MaskedFaults,
+            SingleFault,
+            LargeReplies,
+            AllFaults,
+            AllFaults,
+            AllFaults,
+            TinyLimits,
+        ]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
             config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));
@@ -107,6 +115,10 @@ impl Scenario {
     /// Returns the true time in which no clock advances by more than `duration`.
     pub fn scale_to_fastest_clock(&self, duration: Duration) -> Duration {
         duration * 100 / self.nodes.iter().fold(100, |fastest, node| node.clock_percent.max(fastest))
+    }
+
+    pub fn has_similar_clock_rates(&self) -> bool {
+        self.nodes.iter().all(|node| node.clock_percent.abs_diff(100) <= 5)
     }
 
     /// Converts a duration on any node's clock to an upper bound in milliseconds of true time.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_check::{Options, Verdict};
+use tercet_check::{Options, Verdict, ViolationKind};
 use tercet_proto::Address;
 
 use crate::application::Application;
@@ -151,9 +151,13 @@ impl Simulation {
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);
         self.world.timeline.coverage.insert("order races".to_owned(), report.counts.order_races);
-        match report.violations.first() {
+        // A host infers from its own clock that a recipient has not timed out, so that rule needs similar rates.
+        let is_applicable = |kind| kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates();
+        match report.violations.iter().find(|violation| is_applicable(violation.kind)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
-            None if is_complete && report.verdict != Verdict::Pass => Err(format!("inconclusive history: {report}")),
+            None if is_complete && report.verdict == Verdict::Inconclusive => {
+                Err(format!("inconclusive history: {report}"))
+            }
             None => Ok(()),
         }
     }

@@ -7,6 +7,16 @@ use crate::report::add_violation;
 use crate::summary::{Origin, Summary};
 use crate::{Options, Report};
 
+/// Checks that no call started after the holder learned that the handoff had failed.
+pub(super) fn check_failure(reference: &JoinedReference<'_>, report: &mut Report) {
+    if let (Some(failed_us), Some(execution)) = (reference.held.failed_us, reference.execution)
+        && let Some(delay_us @ 1..) = execution.last_run_us.checked_sub(failed_us)
+    {
+        let id = execution.reference;
+        add_violation!(report, RunAfterFailedHandoff, "a call on {id} started {delay_us} us after its handoff failed");
+    }
+}
+
 /// Checks that a confirmed gift needed only its holder and its host.
 pub(super) fn check_progress(
     reference: &JoinedReference<'_>,

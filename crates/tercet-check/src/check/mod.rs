@@ -28,6 +28,7 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);
         if options.shared_clock {
+            handoff::check_failure(reference, &mut report);
             handoff::check_progress(reference, index.get_host(lineage.object), options, &mut report);
         }
         if options.fault_free {

@@ -263,6 +263,20 @@ fn handoff_must_settle_in_time_and_permanently() {
 }
 
 #[test]
+fn no_call_may_start_after_a_failed_handoff() {
+    let scenario = Scenario::new().with_options(Options { shared_clock: true, ..Options::default() });
+    let sent = scenario.give_reference(GIVER, RECIPIENT).receive_gift(RECIPIENT, GIFT).send_call(RECIPIENT);
+    let fail_handoff = |scenario: &Scenario| {
+        let failure = Event::Settle { gift: GIFT, confirmed: false };
+        scenario.add_event(RECIPIENT, failure).end_call(RECIPIENT, 0, Outcome::Unknown)
+    };
+    fail_handoff(&sent.run_call(RECIPIENT, 0)).assert_violations([]);
+    fail_handoff(&sent).run_call(RECIPIENT, 0).assert_violations([RunAfterFailedHandoff]);
+    let released = sent.add_event(RECIPIENT, Event::Release { reference: get_reference(RECIPIENT) });
+    fail_handoff(&released).run_call(RECIPIENT, 0).assert_violations([]);
+}
+
+#[test]
 fn certificate_must_work_once_and_only_for_its_recipient() {
     let create_presentation = |accepted| Event::Present { gift: GIFT, accepted };
     let redeemed = Scenario::new().complete_handoff(GIVER, RECIPIENT);

@@ -109,11 +109,11 @@ impl Application {
     pub(super) fn release_reference(&mut self, world: &mut World, index: usize) {
         let reference = self.references.swap_remove(index);
         self.floods.remove(&reference.id);
+        world.record_event(self.node, Event::Release { reference: reference.name });
         if reference.is_pending() && reference.origin == Origin::Gift {
             world.record_event(self.node, Event::Settle { gift: to_gift_id(reference.name), confirmed: false });
             world.ledger.mark_incomplete(self.node, Detail::Confirmation(reference.name));
         }
-        world.record_event(self.node, Event::Release { reference: reference.name });
         self.endpoint.release_reference(reference.id);
     }
 
