@@ -32,8 +32,6 @@
 //! | Call without generated code | [`Reference`], [`Value`], [`DynamicObject`] |
 //! | Observe a node | [`TraceContext`], [`Node::record_metrics`], [`Node::check_health`], [`Administration`] |
 
-#![forbid(unsafe_code)]
-
 // Generated code names this crate by its absolute path.
 extern crate self as tercet;
 

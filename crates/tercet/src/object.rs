@@ -49,7 +49,7 @@ impl HostedObject {
     ) -> Result<Handler, RequestError> {
         let Request { caller, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
-        let metadata = Metadata::decode(&metadata).map_err(RequestError::InvalidArguments)?;
+        let metadata = Metadata::decode(metadata).map_err(RequestError::InvalidArguments)?;
         let mut call = IncomingCall { node, method: &method, arguments, caller, metadata, deadline, cancellation };
         if Observation::is_needed(node, &call.metadata) {
             self.dispatch_observed(&mut call)

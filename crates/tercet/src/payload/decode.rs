@@ -1,73 +1,88 @@
 //! Decodes an untrusted payload, and explains where and why that failed.
 
+use std::ops::Range;
+
+use bytes::Buf;
 use rmp::Marker;
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
 use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, MapAccess, SeqAccess, Visitor,
 };
 
-use super::attachment::{self, IncomingTables};
 use super::format::{
     BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, REFERENCE_TYPE, SOME_NIL_TYPE, STREAM_TYPE, U128_TYPE,
     WrapperDepth,
 };
+use super::shortcut::bypass_visitor;
+use crate::Bytes;
 
 /// Some collections reserve memory for a size hint, which comes from a length prefix that can be false.
 const MAX_SIZE_HINT: usize = 4096;
+/// A shorter value is copied, which costs little and lets an error name its field.
+const MIN_KEPT_BYTES: usize = 4096;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
-pub(crate) fn decode_payload<T: DeserializeOwned>(
-    payload: &[u8],
-    tables: Option<Box<IncomingTables>>,
-) -> Result<T, String> {
-    attachment::provide(tables, || {
-        let mut decoder = Decoder { input: payload, ..Decoder::default() };
-        let value = T::deserialize(&mut decoder).map_err(|error| explain_error::<T>(payload, error))?;
-        match decoder.input.len() {
-            0 => Ok(value),
-            length => Err(format!("the payload has {length} bytes after its value")),
-        }
-    })
+#[inline]
+pub(crate) fn decode_payload<T: DeserializeOwned>(payload: Vec<u8>) -> Result<T, String> {
+    let mut decoder = Decoder { payload, ..Decoder::default() };
+    match T::deserialize(&mut decoder) {
+        Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
+        Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
+        Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
+        Err(error) => Err(explain_error::<T>(decoder.payload, error)),
+    }
 }
 
 /// Decodes the payload again to find the failing field. Tracking the path allocates, so valid payloads skip it.
 #[cold]
-fn explain_error<T: DeserializeOwned>(payload: &[u8], error: Error) -> String {
-    match serde_path_to_error::deserialize::<_, T>(&mut Decoder { input: payload, ..Decoder::default() }) {
+fn explain_error<T: DeserializeOwned>(payload: Vec<u8>, error: Error) -> String {
+    match serde_path_to_error::deserialize::<_, T>(&mut Decoder { payload, ..Decoder::default() }) {
         Err(located) if located.path().iter().len() > 0 => format!("`{}`: {error}", located.path()),
         _ => error.to_string(),
     }
 }
 
 /// A scalar, or the header of an array or map.
-enum Token<'de> {
+enum Token {
     Nil,
     Bool(bool),
     Unsigned(u64),
     Signed(i64),
     F32(f32),
     F64(f64),
-    Text(&'de [u8]),
-    Binary(&'de [u8]),
+    Text(Range<usize>),
+    Binary(Range<usize>),
     Array(usize),
     Map(usize),
-    Extension(u8, &'de [u8]),
+    Extension(u8, Range<usize>),
 }
 
 #[derive(Default)]
-struct Decoder<'de> {
-    input: &'de [u8],
+struct Decoder {
+    payload: Vec<u8>,
+    offset: usize,
+    /// Whether `payload` is only what followed the value that took its buffer.
+    is_buffer_taken: bool,
     containers: ContainerDepth,
     wrappers: WrapperDepth,
-    /// How many `Some` of the `SOME_NIL_TYPE` value at the start of `input` were visited.
+    /// How many `Some` of the `SOME_NIL_TYPE` value at `offset` were visited.
     visited_some_count: u8,
 }
 
-impl<'de> Decoder<'de> {
+impl Decoder {
     #[inline]
-    fn read_bytes(&mut self, length: usize) -> Result<&'de [u8]> {
-        self.input.split_off(..length).ok_or_else(|| Error::new("the payload ends inside a value"))
+    fn read_range(&mut self, length: usize) -> Result<Range<usize>> {
+        if length > self.payload.len() - self.offset {
+            return Err(Error::new("the payload ends inside a value"));
+        }
+        self.offset += length;
+        Ok(self.offset - length..self.offset)
+    }
+
+    #[inline]
+    fn read_bytes(&mut self, length: usize) -> Result<&[u8]> {
+        self.read_range(length).map(|range| &self.payload[range])
     }
 
     #[inline]
@@ -81,30 +96,46 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
-    fn read_prefixed(&mut self, width: usize) -> Result<&'de [u8]> {
-        self.read_integer(width).and_then(|length| self.read_bytes(length as usize))
+    fn read_prefixed(&mut self, width: usize) -> Result<Range<usize>> {
+        self.read_integer(width).and_then(|length| self.read_range(length as usize))
     }
 
-    fn read_extension(&mut self, length: u64) -> Result<Token<'de>> {
+    fn read_extension(&mut self, length: u64) -> Result<Token> {
         let [extension_type] = self.read_array()?;
-        Ok(Token::Extension(extension_type, self.read_bytes(length as usize)?))
+        Ok(Token::Extension(extension_type, self.read_range(length as usize)?))
     }
 
     /// Reads an extension of one byte. A `SOME_NIL_TYPE` is read once for each `Some`, and then as a nil.
-    fn read_short_extension(&mut self, start: &'de [u8]) -> Result<Token<'de>> {
+    fn read_short_extension(&mut self, start: usize) -> Result<Token> {
         let token = self.read_extension(1)?;
-        let Token::Extension(SOME_NIL_TYPE, &[some_count]) = token else { return Ok(token) };
+        let [.., SOME_NIL_TYPE, some_count] = self.payload[..self.offset] else { return Ok(token) };
         if self.visited_some_count >= some_count {
             self.visited_some_count = 0;
             return Ok(Token::Nil);
         }
         self.visited_some_count += 1;
-        self.input = start;
+        self.offset = start;
         Ok(token)
     }
 
-    fn read_token(&mut self) -> Result<Token<'de>> {
-        let start = self.input;
+    /// Inlines the markers of field names and small values.
+    #[inline]
+    fn read_token(&mut self) -> Result<Token> {
+        let start = self.offset;
+        let [marker] = self.read_array()?;
+        match Marker::from_u8(marker) {
+            Marker::FixPos(value) => Ok(Token::Unsigned(value.into())),
+            Marker::FixStr(length) => self.read_range(length.into()).map(Token::Text),
+            Marker::FixMap(count) => Ok(Token::Map(count.into())),
+            _ => {
+                self.offset = start;
+                self.read_any_token()
+            }
+        }
+    }
+
+    fn read_any_token(&mut self) -> Result<Token> {
+        let start = self.offset;
         let [marker] = self.read_array()?;
         Ok(match Marker::from_u8(marker) {
             Marker::Null => Token::Nil,
@@ -122,7 +153,7 @@ impl<'de> Decoder<'de> {
             Marker::I64 => Token::Signed(i64::from_be_bytes(self.read_array()?)),
             Marker::F32 => Token::F32(f32::from_be_bytes(self.read_array()?)),
             Marker::F64 => Token::F64(f64::from_be_bytes(self.read_array()?)),
-            Marker::FixStr(length) => Token::Text(self.read_bytes(length.into())?),
+            Marker::FixStr(length) => Token::Text(self.read_range(length.into())?),
             Marker::Str8 => Token::Text(self.read_prefixed(1)?),
             Marker::Str16 => Token::Text(self.read_prefixed(2)?),
             Marker::Str32 => Token::Text(self.read_prefixed(4)?),
@@ -148,7 +179,7 @@ impl<'de> Decoder<'de> {
     }
 
     #[inline]
-    fn visit_token<V: Visitor<'de>>(&mut self, token: Token<'de>, visitor: V) -> Result<V::Value> {
+    fn visit_token<'de, V: Visitor<'de>>(&mut self, token: Token, visitor: V) -> Result<V::Value> {
         match token {
             Token::Nil => visitor.visit_unit(),
             Token::Bool(value) => visitor.visit_bool(value),
@@ -156,29 +187,30 @@ impl<'de> Decoder<'de> {
             Token::Signed(value) => visitor.visit_i64(value),
             Token::F32(value) => visitor.visit_f32(value),
             Token::F64(value) => visitor.visit_f64(value),
-            Token::Text(bytes) => visitor.visit_borrowed_str(parse_text(bytes)?),
-            Token::Binary(bytes) => visitor.visit_borrowed_bytes(bytes),
+            Token::Text(range) => visitor.visit_str(self.parse_text(range)?),
+            Token::Binary(range) => visitor.visit_bytes(&self.payload[range]),
             Token::Array(count) => self.visit_container(count, |elements| visitor.visit_seq(elements)),
             Token::Map(count) => self.visit_container(count, |entries| visitor.visit_map(entries)),
-            Token::Extension(kind @ (REFERENCE_TYPE | STREAM_TYPE), &[a, b, c, d]) => {
+            Token::Extension(kind, range) => self.visit_extension(kind, range, visitor),
+        }
+    }
+
+    fn visit_extension<'de, V: Visitor<'de>>(&mut self, kind: u8, range: Range<usize>, visitor: V) -> Result<V::Value> {
+        let bytes = &self.payload[range.clone()];
+        match (kind, bytes, bytes.try_into()) {
+            (REFERENCE_TYPE | STREAM_TYPE, &[a, b, c, d], _) => {
                 visitor.visit_newtype_struct(u64::from_be_bytes([0, 0, 0, kind, a, b, c, d]).into_deserializer())
             }
-            Token::Extension(BYTE_SEQUENCE_TYPE, bytes) => visit_byte_sequence(bytes, visitor),
-            Token::Extension(SOME_NIL_TYPE, [_]) => self.visit_wrapped(|decoder| visitor.visit_some(decoder)),
-            Token::Extension(kind, bytes) => match (kind, bytes.try_into()) {
-                (I128_TYPE, Ok(bytes)) => visitor.visit_i128(i128::from_be_bytes(bytes)),
-                (U128_TYPE, Ok(bytes)) => visitor.visit_u128(u128::from_be_bytes(bytes)),
-                _ => Err(Error::new(format_args!("unknown extension of type {kind} and {} bytes", bytes.len()))),
-            },
+            (BYTE_SEQUENCE_TYPE, ..) => self.visit_byte_sequence(range, visitor),
+            (SOME_NIL_TYPE, [_], _) => self.visit_wrapped(|decoder| visitor.visit_some(decoder)),
+            (I128_TYPE, _, Ok(bytes)) => visitor.visit_i128(i128::from_be_bytes(bytes)),
+            (U128_TYPE, _, Ok(bytes)) => visitor.visit_u128(u128::from_be_bytes(bytes)),
+            _ => Err(Error::new(format_args!("unknown extension of type {kind} and {} bytes", bytes.len()))),
         }
     }
 
     #[inline]
-    fn visit_container<T>(
-        &mut self,
-        count: usize,
-        visit: impl FnOnce(&mut Elements<'_, 'de>) -> Result<T>,
-    ) -> Result<T> {
+    fn visit_container<T>(&mut self, count: usize, visit: impl FnOnce(&mut Elements<'_>) -> Result<T>) -> Result<T> {
         self.containers.enter()?;
         let mut elements = Elements { decoder: self, remaining_count: count };
         let result = visit(&mut elements);
@@ -197,15 +229,28 @@ impl<'de> Decoder<'de> {
         self.wrappers.leave();
         result
     }
-}
 
-#[inline]
-fn parse_text(bytes: &[u8]) -> Result<&str> {
-    str::from_utf8(bytes).map_err(Error::new)
-}
+    fn visit_byte_sequence<'de, V: Visitor<'de>>(&mut self, range: Range<usize>, visitor: V) -> Result<V::Value> {
+        let vector = bypass_visitor::<V, _>(|| Vec::from(self.extract_bytes(range.clone())));
+        vector.map_or_else(|| SeqDeserializer::new(self.payload[range].iter().copied()).deserialize_any(visitor), Ok)
+    }
 
-fn visit_byte_sequence<'de, V: Visitor<'de>>(bytes: &[u8], visitor: V) -> Result<V::Value> {
-    SeqDeserializer::new(bytes.iter().copied()).deserialize_any(visitor)
+    /// Returns the bytes that were just read. They keep the payload's buffer if they are most of a large one.
+    fn extract_bytes(&mut self, range: Range<usize>) -> Bytes {
+        if range.len() < MIN_KEPT_BYTES || range.len() <= self.payload.len() / 2 {
+            return Bytes::copy_from_slice(&self.payload[range]);
+        }
+        let rest = self.payload.split_off(range.end);
+        (self.offset, self.is_buffer_taken) = (0, true);
+        let mut bytes = Bytes::from(std::mem::replace(&mut self.payload, rest));
+        bytes.advance(range.start);
+        bytes
+    }
+
+    #[inline]
+    fn parse_text(&self, range: Range<usize>) -> Result<&str> {
+        str::from_utf8(&self.payload[range]).map_err(Error::new)
+    }
 }
 
 macro_rules! deserialize_integers {
@@ -219,7 +264,7 @@ macro_rules! deserialize_integers {
     )+};
 }
 
-impl<'de> Deserializer<'de> for &mut Decoder<'de> {
+impl<'de> Deserializer<'de> for &mut Decoder {
     type Error = Error;
 
     serde::forward_to_deserialize_any! { bool i128 u128 f32 f64 char str string unit map struct }
@@ -232,10 +277,10 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        let start = self.input;
+        let start = self.offset;
         match self.read_token()? {
             Token::Nil => return visitor.visit_none(),
-            _ => self.input = start,
+            _ => self.offset = start,
         }
         self.visit_wrapped(|decoder| visitor.visit_some(decoder))
     }
@@ -253,7 +298,10 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.read_token()? {
-            Token::Extension(BYTE_SEQUENCE_TYPE, bytes) => visitor.visit_borrowed_bytes(bytes),
+            Token::Binary(range) | Token::Extension(BYTE_SEQUENCE_TYPE, range) => {
+                let bytes = bypass_visitor::<V, _>(|| self.extract_bytes(range.clone()));
+                bytes.map_or_else(|| visitor.visit_bytes(&self.payload[range]), Ok)
+            }
             token => self.visit_token(token, visitor),
         }
     }
@@ -264,7 +312,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.read_token()? {
-            Token::Binary(bytes) => visit_byte_sequence(bytes, visitor),
+            Token::Binary(range) => self.visit_byte_sequence(range, visitor),
             token => self.visit_token(token, visitor),
         }
     }
@@ -279,7 +327,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
         match self.read_token()? {
-            Token::Text(name) => visitor.visit_enum(parse_text(name)?.into_deserializer()),
+            Token::Text(name) => visitor.visit_enum(self.parse_text(name)?.into_deserializer()),
             Token::Map(1) => self.visit_container(1, |entry| visitor.visit_enum(MapAccessDeserializer::new(entry))),
             token => self.visit_token(token, visitor),
         }
@@ -299,12 +347,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 }
 
 /// The elements of an array, or the entries of a map.
-struct Elements<'a, 'de> {
-    decoder: &'a mut Decoder<'de>,
+struct Elements<'a> {
+    decoder: &'a mut Decoder,
     remaining_count: usize,
 }
 
-impl<'de> SeqAccess<'de> for Elements<'_, 'de> {
+impl<'de> SeqAccess<'de> for Elements<'_> {
     type Error = Error;
 
     #[inline]
@@ -321,7 +369,7 @@ impl<'de> SeqAccess<'de> for Elements<'_, 'de> {
     }
 }
 
-impl<'de> MapAccess<'de> for Elements<'_, 'de> {
+impl<'de> MapAccess<'de> for Elements<'_> {
     type Error = Error;
 
     #[inline]

@@ -4,6 +4,7 @@ pub(crate) mod attachment;
 mod decode;
 mod encode;
 mod format;
+mod shortcut;
 #[cfg(test)]
 mod tests;
 
@@ -117,6 +118,6 @@ impl Received {
     /// Decodes the payload, and releases the references and streams that `T` has no field for.
     #[inline]
     pub(crate) fn decode<T: DeserializeOwned>(self) -> Result<T, String> {
-        decode_payload(&self.payload, self.tables)
+        attachment::provide(self.tables, || decode_payload(self.payload))
     }
 }

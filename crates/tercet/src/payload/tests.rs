@@ -8,8 +8,8 @@ use std::time::Duration;
 use arbitrary::{Arbitrary, Unstructured};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::de::{DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Encoded, decode_payload};
 use crate::{Bytes, Value};
@@ -99,7 +99,7 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, String> {
-    decode_payload(payload, None)
+    decode_payload(payload.to_vec())
 }
 
 fn generate_value(random: &mut StdRng) -> Root {
@@ -182,4 +182,41 @@ fn byte_vector_is_compact_and_interchangeable_with_bytes() {
     assert_eq!(decode(&encode(&vector)), Ok(bytes.clone()));
     assert_eq!(decode(&encode(&bytes)), Ok(vector));
     assert_eq!(decode(&encode(&vec![7_u8])), Ok(Value::Array(vec![7.into()])));
+}
+
+#[test]
+fn only_a_dominant_bytes_value_shares_the_payload() {
+    let value = (Bytes::from(vec![1; 50_000]), Some(Bytes::from(vec![2; 40_000])));
+    let payload = encode(&value);
+    let buffer = payload.as_ptr_range();
+    let decoded: (Bytes, Option<Bytes>) = decode_payload(payload).unwrap();
+    assert_eq!(decoded, value);
+    assert!(buffer.contains(&decoded.0.as_ptr()) && !buffer.contains(&decoded.1.unwrap().as_ptr()));
+}
+
+#[test]
+fn custom_visitor_of_a_byte_vector_is_not_bypassed() {
+    struct FirstElement;
+
+    impl<'de> Visitor<'de> for FirstElement {
+        type Value = Vec<u8>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Vec<u8>, A::Error> {
+            Ok(Vec::from_iter(elements.next_element::<u8>()?))
+        }
+    }
+
+    fn deserialize_first<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        deserializer.deserialize_seq(FirstElement)
+    }
+
+    #[derive(Debug, Deserialize)]
+    struct Single(#[serde(deserialize_with = "deserialize_first")] Vec<u8>);
+
+    assert_eq!(decode::<Single>(&encode(&vec![7_u8])).unwrap().0, [7]);
+    assert!(decode::<Single>(&encode(&vec![7_u8; 100])).is_err());
 }

@@ -59,7 +59,7 @@ fn report_missing_recorder() {
 }
 
 fn list_integer_fields(statistics: &impl serde::Serialize) -> impl Iterator<Item = (String, u64)> {
-    let value = Encoded::new(statistics).and_then(|encoded| decode_payload(&encoded.payload, None));
+    let value = Encoded::new(statistics).and_then(|encoded| decode_payload(encoded.payload));
     let Ok(Value::Map(fields)) = value else { unreachable!("statistics are a struct of plain data") };
     fields.into_iter().filter_map(|field| match field {
         (Value::String(name), Value::Integer(value)) => Some((name, value as u64)),
