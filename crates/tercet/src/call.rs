@@ -170,7 +170,7 @@ impl UntypedCall {
         let (node, shared) = (target.node(), target.node().shared());
         held_call::flush();
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
-        let arguments = arguments.and_then(|arguments| arguments.check_holder(node));
+        let arguments = arguments.and_then(|arguments| arguments.prepare_gifts(node));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
         if self.parent.as_ref().is_some_and(ParentWatch::has_ended) {
             return Err(RejectReason::Cancelled);

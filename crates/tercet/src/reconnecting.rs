@@ -33,7 +33,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(600);
 pub struct Reconnecting<R> {
     reference: watch::Receiver<Option<R>>,
     last_error: Arc<parking_lot::Mutex<ReferenceError>>,
-    timeout: Duration,
+    node: Node,
 }
 
 impl<R: Remote> Reconnecting<R> {
@@ -57,7 +57,7 @@ impl<R: Remote> Reconnecting<R> {
                 () = connector.maintain_reference(&sender) => {}
             }
         });
-        Self { reference, last_error, timeout: node.config().handoff_timeout }
+        Self { reference, last_error, node: node.clone() }
     }
 
     /// Returns the reference if it is healthy.
@@ -73,6 +73,9 @@ impl<R: Remote> Reconnecting<R> {
     /// Returns the latest failure after [`Config::handoff_timeout`](crate::Config::handoff_timeout), or when the node
     /// shuts down. The attempts continue after a timeout.
     pub async fn ready(&self) -> Result<R, ReferenceError> {
+        if let Some(reference) = self.current() {
+            return Ok(reference);
+        }
         let mut receiver = self.reference.clone();
         let wait = async {
             loop {
@@ -84,7 +87,12 @@ impl<R: Remote> Reconnecting<R> {
                 }
             }
         };
-        tokio::time::timeout(self.timeout, wait).await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
+        let wait = {
+            // The caller may be outside any runtime.
+            let _entered = self.node.shared().runtime.handle().enter();
+            tokio::time::timeout(self.node.config().handoff_timeout, wait)
+        };
+        wait.await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
     }
 
     /// Waits for a reference that this handle has not returned from this method: the first, or the latest replacement.

@@ -87,7 +87,16 @@ impl Reference {
 
     /// Reference IDs are local to a node; another node would take this one for a different object.
     pub(crate) fn is_held_by(&self, node: &Node) -> bool {
-        Arc::ptr_eq(self.node().shared(), node.shared())
+        self.node().is_same_node(node)
+    }
+
+    /// Replaces a reference of another partition by one that stands for its gift in one message of `sender`.
+    pub(crate) fn lend_to(&mut self, sender: &Node) {
+        if !Arc::ptr_eq(self.node().shared(), sender.shared()) {
+            let gift = self.node().shared().update(|state| state.endpoint.lend_gift(self.to_gift()));
+            let id = sender.shared().lock().endpoint.adopt_gift(gift);
+            *self = Self::new(sender, id);
+        }
     }
 
     pub(crate) fn with_options<R: Remote>(&self, change: impl FnOnce(&mut ReferenceOptions)) -> R {

@@ -41,13 +41,18 @@ impl Encoded {
         self.payload.starts_with(ERR_PREFIX)
     }
 
-    /// Fails unless `node` holds every reference, and each has a valid grant.
+    /// Fails unless `node` holds every reference and each has a valid grant. Lends them to the partition of `node`.
     #[inline]
-    pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
-        if let Some(attachments) = &self.attachments {
-            attachments.check_holder(node)?;
+    pub(crate) fn prepare_gifts(mut self, node: &Node) -> Result<Self, String> {
+        if let Some(attachments) = &mut self.attachments {
+            attachments.check_references(node)?;
+            attachments.references.iter_mut().for_each(|reference| reference.lend_to(node));
         }
         Ok(self)
+    }
+
+    pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
+        self.prepare_gifts(node)
     }
 
     /// Returns the message. [`Attachments::start_streams`] must follow, without the node's lock.
@@ -79,7 +84,7 @@ impl Attachments {
         }
     }
 
-    fn check_holder(&self, node: &Node) -> Result<(), String> {
+    fn check_references(&self, node: &Node) -> Result<(), String> {
         self.references.iter().try_for_each(Reference::check_grant).map_err(|error| error.to_string())?;
         let Some(reference) = self.references.iter().find(|reference| !reference.is_held_by(node)) else {
             return Ok(());

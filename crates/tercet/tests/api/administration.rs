@@ -1,7 +1,7 @@
 //! The administration object and the health check.
 
 use anyhow::Result;
-use tercet::{AdministrationRef, Config, Health, ReferenceError, Remote, SessionError};
+use tercet::{AdministrationRef, Config, Health, ReferenceError, ReferenceState, Remote, SessionError};
 
 use crate::support::*;
 
@@ -44,4 +44,24 @@ async fn eviction_voids_certificates_of_released_references() -> Result<()> {
     let gift: ServiceRef = recipient.redeem(certificate);
     assert_eq!(gift.ready().await, Err(ReferenceError::InvalidCertificate));
     Ok(())
+}
+
+#[tokio::test]
+async fn new_operator_is_served_during_a_shutdown() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let (uri, service_uri) = (host.node.publish_administration("administration")?, publish_server(&host.node));
+    let call = host.service.append_then_wait(1);
+    host.server.wait_for_log(&[1]).await;
+    let inspect = async {
+        host.service.wait_for_state(|state| *state == ReferenceState::Draining).await;
+        let operator = start_node().await;
+        let administration: AdministrationRef = operator.connect(&uri).await?;
+        assert_eq!(administration.health().await?, Health::ShuttingDown);
+        assert_eq!(administration.as_reference().describe().await?.name, "Administration");
+        let refusal = operator.connect::<ServiceRef>(&service_uri).await.unwrap_err();
+        assert_eq!(refusal, ReferenceError::Session(SessionError::Draining));
+        host.server.permits.add_permits(1);
+        Ok(call.await?)
+    };
+    tokio::join!(host.node.shutdown(), inspect).1
 }

@@ -133,3 +133,30 @@ async fn references_travel_anywhere_inside_serde_values() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn lazy_gift_is_redeemed_on_first_use() -> Result<()> {
+    let (_giver, host, recipient) = start_triple().await;
+    host.service.append(1).detach()?;
+    let lazy = host.service.lazy();
+    drop(recipient.receive_gift(&lazy).await);
+    let (called, awaited) = (recipient.receive_gift(&lazy).await, recipient.receive_gift(&lazy).await);
+    host.service.append(2).await?;
+    assert_eq!((called.state(), host.node.statistics().session_count), (tercet::ReferenceState::Pending, 1));
+
+    assert_eq!(called.read_log().await?, [1, 2]);
+    awaited.ready().await?;
+    assert_eq!(host.node.statistics().counters.certificates_accepted, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn unused_lazy_gift_is_redeemed_before_it_expires() -> Result<()> {
+    let certificate_ttl = std::time::Duration::from_secs(4);
+    let giver = start_node_with(tercet::Config { certificate_ttl, ..create_config() }).await;
+    let (host, recipient) = (Host::start(&giver).await, Host::start(&giver).await);
+    let gift = recipient.receive_gift(&host.service.lazy()).await;
+    let state = gift.wait_for_state(|state| *state != tercet::ReferenceState::Pending).await;
+    assert_eq!(state, tercet::ReferenceState::Healthy);
+    Ok(())
+}

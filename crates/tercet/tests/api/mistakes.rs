@@ -1,5 +1,7 @@
 //! Programming mistakes that are reported where they are made.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tercet::{AdministrationRef, Grant, ReferenceError, Remote};
 
@@ -35,5 +37,24 @@ async fn misspelled_grant_fails_wherever_a_gift_is_made() -> Result<()> {
 
     let untyped = service.as_reference().restrict(grant);
     assert_eq!(host.service.append_to(untyped.cast(), 1).await?, Ok(1));
+    Ok(())
+}
+
+#[tokio::test]
+async fn timeout_names_the_earlier_call() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    host.service.append_after_permit(1).detach()?;
+    let error = host.service.with_timeout(Duration::from_millis(300)).read_log().await.unwrap_err();
+    assert_contains(error, "append_after_permit");
+    Ok(())
+}
+
+#[tokio::test]
+async fn timeout_of_a_gift_names_the_call_before_its_fence() -> Result<()> {
+    let (_giver, host, recipient) = start_triple().await;
+    host.service.append_after_permit(1).detach()?;
+    let gift = recipient.receive_gift(&host.service).await;
+    gift.ready().await?;
+    assert_contains(gift.with_timeout(Duration::from_secs(1)).read_log().await.unwrap_err(), "append_after_permit");
     Ok(())
 }

@@ -91,3 +91,40 @@ async fn dropping_the_handle_releases_the_reference() -> Result<()> {
 fn follow_uri(client: &tercet::Node, uri: Arc<Mutex<Uri>>) -> Reconnecting<ServiceRef> {
     Reconnecting::from_fn(client, move || uri.lock().unwrap().clone())
 }
+
+/// Blocks the only thread of its node, as a pause of the process would.
+#[tercet::interface]
+trait Pausable {
+    async fn pause(&self);
+}
+
+impl Pausable for std::sync::Barrier {
+    async fn pause(&self) {
+        self.wait();
+        self.wait();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn paused_host_is_suspect_and_revocation_ends_in_time() -> Result<()> {
+    let client = start_node_with(Config { handoff_timeout: Duration::from_secs(2), ..create_config() }).await;
+    let (host, barrier) = (create_builder().start_on_thread().await?, Arc::new(std::sync::Barrier::new(2)));
+    let uri = host.publish("pausable", &PausableRef::new(&host, barrier.clone()))?;
+    let handle = Reconnecting::<PausableRef>::new(&client, uri);
+    let (reference, revoker) = handle.ready().await?.revocable();
+    reference.issue_certificate(host.id()).await?;
+
+    let call = reference.pause();
+    barrier.wait();
+    let (revocation, state) =
+        tokio::join!(revoker.revoke(), reference.wait_for_state(|state| *state != ReferenceState::Healthy));
+    assert_contains(revocation.unwrap_err(), "handoff_timeout");
+    assert_eq!((state, handle.current().is_some()), (ReferenceState::Suspect, false));
+
+    barrier.wait();
+    call.await?;
+    revoker.revoke().await?;
+    assert_eq!(reference.wait_for_state(|state| *state == ReferenceState::Healthy).await, ReferenceState::Healthy);
+    handle.ready().await?;
+    Ok(())
+}
