@@ -50,11 +50,17 @@ pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let message = match format {
-        Format::Text => format!("error: {error:#}"),
-        Format::Json => json!({ "error": failure, "message": format!("{error:#}") }).to_string(),
+        Format::Text => format!("error: {}", format_error(error)),
+        Format::Json => json!({ "error": failure, "message": format_error(error) }).to_string(),
     };
     eprintln!("{}", escape_controls(message.trim_end()));
     ExitCode::from(failure as u8)
+}
+
+/// Joins the causes of `error`, except those that the message before them already includes.
+fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }
 
 fn classify_error(error: &anyhow::Error) -> Failure {

@@ -56,7 +56,7 @@ impl Revoker {
         let handle = self.handle.clone();
         async move {
             let _handle = handle;
-            receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::Shutdown)))
+            receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::LocalShutdown)))
         }
     }
 }

@@ -89,16 +89,16 @@ pub struct Fixture {
     pub node: Node,
     total: Arc<AtomicU64>,
     directory: TempDir,
-    _runtime: Runtime,
+    pub runtime: Runtime,
 }
 
 impl Fixture {
     pub fn start() -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let key = NodeKey::generate();
-        let builder = Node::builder().key(key.clone()).listen("127.0.0.1:0".parse().unwrap());
+        let builder = Node::builder().name("shard-3").key(key.clone()).listen("127.0.0.1:0".parse().unwrap());
         let node = runtime.block_on(builder.start()).unwrap();
-        let fixture = Self { node, total: Arc::default(), directory: TempDir::new().unwrap(), _runtime: runtime };
+        let fixture = Self { node, total: Arc::default(), directory: TempDir::new().unwrap(), runtime };
 
         let node = &fixture.node;
         let service = ServiceRef::new(node, Server { node: node.clone(), total: fixture.total.clone() });

@@ -117,3 +117,22 @@ fn list_peers_with_rates_from_the_second_sample() {
 fn explain_that_top_needs_the_administration_object() {
     Fixture::start().run_command(&["top", "@service.uri"]).expect_failure(2, "publish_administration");
 }
+
+#[test]
+fn show_the_name_and_health_of_a_draining_node() {
+    let fixture = Fixture::start();
+    fixture.runtime.block_on(fixture.node.drain());
+    let text = fixture.run_command(&["top", "@admin.uri"]).expect_text();
+    assert!(text.starts_with("Node:     shard-3 (shutting down)\n"), "{text}");
+    assert_eq!(fixture.run_command(&["call", "@admin.uri", "health"]).expect_json(), "shutting_down");
+    let output = fixture.run_command(&["ping", "@service.uri"]).expect_failure(3, "shutting down");
+    assert_eq!(output.stderr.matches("shutting down").count(), 1, "{output:?}");
+}
+
+#[test]
+fn explain_that_a_stopped_host_does_not_listen() {
+    let fixture = Fixture::start();
+    fixture.runtime.block_on(fixture.node.shutdown());
+    let output = fixture.run_command(&["ping", "@service.uri"]).expect_failure(3, "nothing listens");
+    assert!(output.stderr.contains(&fixture.node.addresses()[0].to_string()) && !output.stderr.contains("giver"));
+}
