@@ -1,4 +1,4 @@
-//! Streams from and to files. The system calls run on the blocking pool, and use the stream's own chunks as buffers.
+//! Streams from and to files. System calls that may block run on the blocking pool, with the chunks as their buffers.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
@@ -12,24 +12,35 @@ use rustix::buffer::spare_capacity;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::ByteStream;
+use super::source::MAX_READ_BYTES;
 
-/// Chunks that have arrived are written together, up to about this size.
+/// Each job of the blocking pool costs two switches of threads, so it moves up to about this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 pub(crate) struct FileReader {
     file: Arc<File>,
     read: Option<JoinHandle<io::Result<Vec<u8>>>>,
+    /// Cleared if the file system cannot read without blocking.
+    supports_cached_reads: bool,
 }
 
 impl FileReader {
     pub(super) fn new(file: File) -> Self {
-        Self { file: Arc::new(file), read: None }
+        Self { file: Arc::new(file), read: None, supports_cached_reads: true }
     }
 
     /// Returns an empty buffer at the end of the file.
     pub(super) fn poll_read(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Vec<u8>>> {
+        if self.read.is_none() && self.supports_cached_reads {
+            match read_cached_bytes(&self.file, max_length.min(MAX_READ_BYTES)) {
+                // Linux 5.9 and 5.10 can return no bytes before the end of the file.
+                Ok(buffer) if buffer.is_empty() => {}
+                Ok(buffer) => return Poll::Ready(Ok(buffer)),
+                Err(error) => self.supports_cached_reads = error.kind() == io::ErrorKind::WouldBlock,
+            }
+        }
         let read = self.read.get_or_insert_with(|| {
-            let (file, mut buffer) = (self.file.clone(), Vec::with_capacity(max_length));
+            let (file, mut buffer) = (self.file.clone(), Vec::with_capacity(max_length.min(MAX_BATCH_BYTES)));
             spawn_blocking(move || {
                 rustix::io::retry_on_intr(|| rustix::io::read(&file, spare_capacity(&mut buffer)))?;
                 Ok(buffer)
@@ -39,6 +50,22 @@ impl FileReader {
         self.read = None;
         Poll::Ready(result?)
     }
+}
+
+/// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
+#[cfg(target_os = "linux")]
+fn read_cached_bytes(file: &File, max_length: usize) -> io::Result<Vec<u8>> {
+    use rustix::io::{ReadWriteFlags, preadv2};
+    const CURRENT_POSITION: u64 = u64::MAX;
+    let mut buffer = vec![0; max_length];
+    let length = preadv2(file, &mut [io::IoSliceMut::new(&mut buffer)], CURRENT_POSITION, ReadWriteFlags::NOWAIT)?;
+    buffer.truncate(length);
+    Ok(buffer)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached_bytes(_: &File, _: usize) -> io::Result<Vec<u8>> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 pub(super) async fn write_stream(mut stream: ByteStream, mut file: File) -> io::Result<(File, u64)> {

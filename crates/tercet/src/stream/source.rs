@@ -14,9 +14,7 @@ use super::file::FileReader;
 
 /// Reads start small and grow while the reader fills them, since a reader may keep a buffer of the same size.
 const MIN_READ_BYTES: usize = 16 * 1024;
-const MAX_READ_BYTES: usize = 256 * 1024;
-/// A file's read costs a switch of threads.
-const MAX_FILE_READ_BYTES: usize = 512 * 1024;
+pub(super) const MAX_READ_BYTES: usize = 256 * 1024;
 
 pub(crate) enum Source {
     /// Empty at the end of any source.
@@ -66,9 +64,7 @@ impl Source {
                 *read_size = (length * 4).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
                 freeze_buffer(buffer)
             }
-            Self::File(reader) => {
-                freeze_buffer(ready!(reader.poll_read(context, max_length.min(MAX_FILE_READ_BYTES)))?)
-            }
+            Self::File(reader) => freeze_buffer(ready!(reader.poll_read(context, max_length))?),
             Self::Stream(stream) => loop {
                 let budget = ready!(coop::poll_proceed(context));
                 match ready!(stream.as_mut().poll_next(context)).transpose()? {
