@@ -11,12 +11,13 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::{Buf, Bytes};
 use futures_core::Stream;
 use parking_lot::Mutex;
-use tercet_proto::StreamId;
+use tercet_proto::{StreamId, Time};
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
 use tokio::task::coop;
 
@@ -24,6 +25,9 @@ pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
 use crate::{Node, StreamError};
+
+/// How often a reader that is slow to use a chunk reports its progress.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A sequence of bytes of any length, as an argument or result of a call.
 ///
@@ -66,6 +70,8 @@ struct Inner {
     origin: Mutex<Origin>,
     /// The rest of a chunk that was read partially.
     unread: Bytes,
+    /// When the use of `unread` was last reported as progress.
+    progress_at: Time,
 }
 
 enum Origin {
@@ -171,7 +177,7 @@ impl ByteStream {
     }
 
     fn new(origin: Origin) -> Self {
-        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new() }))
+        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new(), progress_at: Time::ZERO }))
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
@@ -214,7 +220,11 @@ impl AsyncBufRead for ByteStream {
     }
 
     fn consume(mut self: Pin<&mut Self>, length: usize) {
-        self.0.unread.advance(length);
+        let Inner { origin, unread, progress_at } = &mut *self.0;
+        unread.advance(length);
+        if let (Origin::Remote(receiver), 1.., 1..) = (origin.get_mut(), length, unread.len()) {
+            receiver.record_progress(progress_at);
+        }
     }
 }
 
@@ -251,6 +261,14 @@ impl Receiver {
             ready!(self.node.shared().poll_stream(self.id, context.waker(), |endpoint| endpoint.read_stream(self.id)));
         budget.made_progress();
         Poll::Ready(result.map_err(convert_error))
+    }
+
+    fn record_progress(&self, progress_at: &mut Time) {
+        let shared = self.node.shared();
+        if shared.now() >= *progress_at + PROGRESS_INTERVAL {
+            *progress_at = shared.now();
+            shared.update(|state| state.endpoint.record_stream_progress(self.id));
+        }
     }
 }
 

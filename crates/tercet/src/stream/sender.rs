@@ -46,7 +46,12 @@ impl Future for Sender {
                 if !unsent.is_empty() {
                     ready!(endpoint.write_stream(id, unsent))?;
                 }
-                if source.is_exhausted() { Poll::Ready(Ok(0)) } else { endpoint.poll_stream_capacity(id) }
+                let capacity = if source.is_exhausted() { 0 } else { ready!(endpoint.poll_stream_capacity(id))? };
+                // Only a file's read keeps its buffer while it is pending.
+                if matches!(source, Source::File(_)) {
+                    endpoint.reserve_stream_capacity(id, capacity);
+                }
+                Poll::Ready(Ok(capacity))
             }))?;
             match ready!(source.poll_chunk(context, capacity)) {
                 Ok(Some(chunk)) => *unsent = releaser.wrap_chunk(shared, chunk),

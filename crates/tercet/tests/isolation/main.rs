@@ -1,0 +1,8 @@
+//! A slow, hung, dead or greedy peer costs the others at most its share. These tests assert counts and memory; the
+//! benchmarks measure the ratios of throughput and latency.
+
+mod calls;
+mod harness;
+mod shard;
+mod streams;
+mod transfers;
