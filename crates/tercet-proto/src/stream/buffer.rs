@@ -18,11 +18,11 @@ pub(super) struct RecvBuffer {
 
 impl RecvBuffer {
     pub fn push(&mut self, bytes: Bytes) {
-        if bytes.len() < MIN_SHARED_BYTES {
-            return self.tail.extend_from_slice(&bytes);
+        // This also bounds the tail's spare capacity.
+        if self.tail.len() + bytes.len() >= MIN_SHARED_BYTES {
+            self.freeze_tail();
         }
-        self.freeze_tail();
-        self.chunks.push_back(bytes);
+        if bytes.len() < MIN_SHARED_BYTES { self.tail.extend_from_slice(&bytes) } else { self.chunks.push_back(bytes) }
     }
 
     /// Removes between 1 and `max_length` bytes.

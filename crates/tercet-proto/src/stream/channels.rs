@@ -95,7 +95,7 @@ impl<T> Channels<T> {
     ) -> StreamId {
         let id = context.table.insert_open(context.link.key(), Recv(channel));
         self.open(context, Recv(channel), id, terms, owner);
-        self.recv.insert(channel, id, terms.timeout);
+        self.recv.insert(channel, id);
         id
     }
 
@@ -280,9 +280,7 @@ impl<T> Channels<T> {
 
     pub fn set_timeout(&mut self, context: &mut StreamContext, key: ChannelKey, timeout: Duration) {
         self.timeouts.set_timeout(key, timeout);
-        if let Recv(channel) = key {
-            self.recv.set_timeout(context, channel, timeout);
-        }
+        self.record_timeout(timeout);
         if !self.is_at_host(key) {
             let (Send(channel) | Recv(channel)) = key;
             context.send_frame(StreamFrame::SetTimeout { channel, is_upload: key == Send(channel), timeout });
@@ -297,7 +295,13 @@ impl<T> Channels<T> {
     fn open(&mut self, context: &mut StreamContext, key: ChannelKey, id: StreamId, terms: StreamTerms, owner: T) {
         context.link.open_channel(key);
         self.timeouts.insert(key, terms, context.link.now());
+        self.record_timeout(terms.timeout);
         self.owners.insert(key, (id, owner));
+    }
+
+    fn record_timeout(&mut self, timeout: Duration) {
+        self.recv.record_timeout(timeout);
+        self.recv_payloads.record_timeout(timeout);
     }
 
     fn end(&mut self, context: &mut StreamContext, key: ChannelKey, error: StreamError) {
@@ -322,12 +326,12 @@ impl<T> Channels<T> {
 
     fn store_data(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) -> Result<(), DataError> {
         let key = Recv(channel);
-        let Some(terms) = self.timeouts.terms(key).filter(|_| self.recv_payloads.contains(channel)) else {
+        if !self.recv_payloads.contains(channel) {
             self.timeouts.record_progress(key, context.link.now());
             return self.recv.handle_data(context, channel, bytes);
-        };
+        }
         self.record_consumption(context, key);
-        if self.recv_payloads.handle_data(context, channel, &bytes, terms.timeout)? {
+        if self.recv_payloads.handle_data(context, channel, &bytes)? {
             self.fail(context, key, StreamError::Stopped);
             context.account.set(Category::RecvStreams, self.count_recv_bytes());
         }

@@ -26,7 +26,12 @@ impl StreamContext<'_, '_> {
 
     /// Returns how many bytes the session's streams of one direction may hold or be promised.
     pub(super) fn compute_stream_share(&self) -> usize {
-        self.account.compute_stream_share().min(self.link.config().max_buffered_bytes_per_peer)
+        self.account.compute_stream_share().min(self.stream_limit())
+    }
+
+    /// Streams leave half of the peer's limit to messages.
+    pub(super) fn stream_limit(&self) -> usize {
+        self.link.config().max_buffered_bytes_per_peer / 2
     }
 
     pub(super) fn compute_credit_lifetime(&self) -> Duration {

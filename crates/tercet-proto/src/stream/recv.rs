@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::buffer::RecvBuffer;
-use super::timeout::compute_report_interval;
+use super::timeout::ReportInterval;
 use super::window::{Window, WindowInputs};
 use super::{
     DataError, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES,
@@ -31,6 +31,7 @@ pub(super) struct RecvStreams {
     credit_queue: Vec<ChannelId>,
     timers: TimerSet<ChannelId>,
     usage: Usage,
+    report_interval: ReportInterval,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -57,7 +58,6 @@ struct RecvStream {
     initial_end: Option<u64>,
     /// Present from the first read on.
     reader: Option<Reader>,
-    report_interval: Duration,
     is_credit_queued: bool,
     timer: Timer,
 }
@@ -72,7 +72,7 @@ struct Reader {
 }
 
 impl RecvStreams {
-    pub fn insert(&mut self, channel: ChannelId, id: StreamId, timeout: Duration) {
+    pub fn insert(&mut self, channel: ChannelId, id: StreamId) {
         let stream = RecvStream {
             id,
             buffer: RecvBuffer::default(),
@@ -83,7 +83,6 @@ impl RecvStreams {
             length: None,
             initial_end: None,
             reader: None,
-            report_interval: compute_report_interval(timeout),
             is_credit_queued: false,
             timer: Timer::default(),
         };
@@ -110,8 +109,8 @@ impl RecvStreams {
         self.timers.next_deadline()
     }
 
-    pub fn set_timeout(&mut self, context: &mut StreamContext, channel: ChannelId, timeout: Duration) {
-        self.update(context, channel, |stream, _| stream.report_interval = compute_report_interval(timeout));
+    pub fn record_timeout(&mut self, timeout: Duration) {
+        self.report_interval.record_timeout(timeout);
     }
 
     /// Returns the next bytes, or `None` after the last one.
@@ -190,7 +189,7 @@ impl RecvStreams {
 
     /// Reports slow progress, and takes back credit that was not used.
     pub fn handle_timeout(&mut self, context: &mut StreamContext) {
-        let now = context.link.now();
+        let (now, report_interval) = (context.link.now(), self.report_interval.duration());
         while let Some(channel) = self.timers.pop_expired(now) {
             let budget = self.compute_budget(context);
             self.update(context, channel, |stream, context| {
@@ -200,7 +199,7 @@ impl RecvStreams {
                     let retained_limit = limit.min(stream.received + MIN_WINDOW_BYTES as u64);
                     limit = stream.resize_window(context, &budget, 0).max(retained_limit);
                 }
-                if limit != stream.limit || stream.compute_report_time() <= now {
+                if limit != stream.limit || stream.compute_report_time(report_interval) <= now {
                     stream.send_limit(context, channel, limit);
                 }
             });
@@ -235,7 +234,8 @@ impl RecvStreams {
         if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
             self.credit_queue.push(channel);
         }
-        let deadline = stream.compute_report_time().min(stream.compute_shrink_time(context));
+        let deadline =
+            stream.compute_report_time(self.report_interval.duration()).min(stream.compute_shrink_time(context));
         if deadline < Time::MAX {
             self.timers.arm(&mut stream.timer, channel, deadline);
         }
@@ -313,11 +313,8 @@ impl RecvStream {
         }
     }
 
-    fn compute_report_time(&self) -> Time {
-        self.reader
-            .as_ref()
-            .and_then(|reader| reader.unreported_since)
-            .map_or(Time::MAX, |at| at + self.report_interval)
+    fn compute_report_time(&self, interval: Duration) -> Time {
+        self.reader.as_ref().and_then(|reader| reader.unreported_since).map_or(Time::MAX, |at| at + interval)
     }
 
     fn compute_shrink_time(&self, context: &StreamContext) -> Time {
@@ -343,7 +340,7 @@ impl RecvStream {
         let size = match demand.max(min_demand).min(allowed) {
             size @ MIN_WINDOW_BYTES.. => size,
             _ if !reader.is_waiting => 0,
-            _ => (config.max_buffered_bytes_per_peer / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES),
+            _ => (context.stream_limit() / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES),
         };
         reader.window.resize(now, size);
         self.consumed + size as u64

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::timeout::compute_report_interval;
+use super::timeout::ReportInterval;
 use super::{DataError, INITIAL_PAYLOAD_WINDOW_BYTES, StreamContext, StreamFrame, compare_counts};
 use crate::memory::{Category, RETRY_INTERVAL};
 use crate::transport::ChannelId;
@@ -26,6 +26,7 @@ pub(super) struct RecvPayloads {
     extra_window: usize,
     window_used_at: Time,
     window_lifetime: Duration,
+    report_interval: ReportInterval,
 }
 
 struct RecvPayload {
@@ -75,6 +76,10 @@ impl RecvPayloads {
         self.compute_window_expiry().into_iter().chain(self.queue_limit.map(|(_, retry_at)| retry_at)).min()
     }
 
+    pub fn record_timeout(&mut self, timeout: Duration) {
+        self.report_interval.record_timeout(timeout);
+    }
+
     pub fn handle_blocked(&mut self, channel: ChannelId) {
         if self.payloads.get(&channel).is_some_and(|payload| payload.buffer.is_none()) {
             self.blocked.insert(channel);
@@ -87,19 +92,18 @@ impl RecvPayloads {
         context: &mut StreamContext,
         channel: ChannelId,
         bytes: &[u8],
-        timeout: Duration,
     ) -> Result<bool, DataError> {
         let Some(RecvPayload { length, buffer: Some(buffer), reported_at, .. }) = self.payloads.get_mut(&channel)
         else {
             self.admit_uncredited(context, channel)?;
-            return self.handle_data(context, channel, bytes, timeout);
+            return self.handle_data(context, channel, bytes);
         };
         let (now, length) = (context.link.now(), *length);
         if buffer.len() + bytes.len() > length {
             return Err(DataError::Violation("payload data exceeds its length"));
         }
         buffer.extend_from_slice(bytes);
-        if buffer.len() < length && now - *reported_at >= compute_report_interval(timeout) {
+        if buffer.len() < length && now - *reported_at >= self.report_interval.duration() {
             *reported_at = now;
             context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });
         }

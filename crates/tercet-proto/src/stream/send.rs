@@ -202,9 +202,9 @@ impl SendStream {
     }
 }
 
-/// Returns how many unacknowledged bytes the session's streams may have. They leave half of its limit to messages.
+/// Returns how many unacknowledged bytes the session's streams may have.
 fn compute_share(context: &StreamContext) -> usize {
-    context.compute_stream_share().min(context.link.config().max_buffered_bytes_per_peer / 2).max(MIN_WINDOW_BYTES)
+    context.compute_stream_share().max(MIN_WINDOW_BYTES)
 }
 
 fn find_stream(streams: &mut BTreeMap<ChannelId, SendStream>, channel: ChannelId) -> &mut SendStream {

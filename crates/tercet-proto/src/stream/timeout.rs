@@ -10,11 +10,24 @@ use super::context::{ChannelKey, StreamLink};
 use crate::time::{Timer, TimerSet};
 use crate::{LimitError, QueueTimeout, StreamError, Time};
 
-const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a slow receiver reports progress, which the sender cannot see otherwise. It follows the shortest timeout
+/// of the session's channels, since those that are queued depend on the reports of the others.
+pub(super) struct ReportInterval(Duration);
 
-/// Returns how often a slow receiver reports progress, which the sender cannot see otherwise.
-pub(super) fn compute_report_interval(timeout: Duration) -> Duration {
-    (timeout / 8).min(MAX_REPORT_INTERVAL)
+impl Default for ReportInterval {
+    fn default() -> Self {
+        Self(Duration::from_secs(2))
+    }
+}
+
+impl ReportInterval {
+    pub fn duration(&self) -> Duration {
+        self.0
+    }
+
+    pub fn record_timeout(&mut self, timeout: Duration) {
+        self.0 = self.0.min(timeout / 8);
+    }
 }
 
 #[derive(Default)]
