@@ -1,7 +1,7 @@
 //! Streams from and to files. System calls that may block run on the blocking pool, with the chunks as their buffers.
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -34,7 +34,7 @@ impl FileReader {
         if self.read.is_none() && self.supports_cached_reads {
             match read_cached_bytes(&self.file, max_length.min(MAX_READ_BYTES)) {
                 // Linux 5.9 and 5.10 can return no bytes before the end of the file.
-                Ok(buffer) if buffer.is_empty() => {}
+                Ok(buffer) if buffer.is_empty() && !is_at_end(&self.file).unwrap_or(false) => {}
                 Ok(buffer) => return Poll::Ready(Ok(buffer)),
                 Err(error) => self.supports_cached_reads = error.kind() == io::ErrorKind::WouldBlock,
             }
@@ -50,6 +50,10 @@ impl FileReader {
         self.read = None;
         Poll::Ready(result?)
     }
+}
+
+fn is_at_end(mut file: &File) -> io::Result<bool> {
+    Ok(file.stream_position()? == file.metadata()?.len())
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.

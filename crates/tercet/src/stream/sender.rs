@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
 use tercet_proto::StreamId;
+use tokio::runtime::Handle;
 use tokio::task::coop;
 
 use super::Source;
@@ -18,8 +19,12 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
     let mut sender =
         Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
     // Bytes that are in memory and fit the initial credit need no task.
-    let is_finished = matches!(sender.source, Source::Bytes(_))
-        && Pin::new(&mut sender).poll(&mut Context::from_waker(Waker::noop())).is_ready();
+    let can_poll_here = match sender.source {
+        Source::Bytes(_) => true,
+        Source::File(_) => Handle::try_current().is_ok(),
+        _ => false,
+    };
+    let is_finished = can_poll_here && Pin::new(&mut sender).poll(&mut Context::from_waker(Waker::noop())).is_ready();
     if !is_finished {
         shared.spawn(async move { _ = sender.await });
     }
