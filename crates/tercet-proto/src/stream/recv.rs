@@ -1,6 +1,6 @@
 //! The incoming streams of a session: their buffers, and the credit that they grant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use crate::{Limit, LimitError, Time};
 
 /// A waiting reader gets at least this much credit, so that unread streams cannot block it.
 const MIN_CREDIT_BYTES: usize = 4 * KIB;
+/// With less free budget, a window makes too many round trips and too small packets.
+const EFFICIENT_BUDGET_BYTES: usize = 512 * KIB;
+/// Windows count as unused if nothing has arrived for this long, plus two round trips.
+const IDLE_DELAY: Duration = Duration::from_millis(20);
 /// Only reads count as progress, so a reader that pauses for `SLOW_READ_INTERVAL` gets chunks of at most this size.
 const SLOW_CHUNK_BYTES: usize = 16 * KIB;
 const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,8 +31,11 @@ const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct RecvStreams {
     streams: BTreeMap<ChannelId, Box<RecvStream>>,
-    /// Streams that get credit in the next batch.
-    credit_queue: Vec<ChannelId>,
+    /// Streams that need credit, and since when.
+    credit_queue: VecDeque<(ChannelId, Time)>,
+    /// When the first of them stops waiting for the others to free their windows.
+    credit_deadline: Option<Time>,
+    received_at: Time,
     timers: TimerSet<ChannelId>,
     usage: Usage,
     report_interval: ReportInterval,
@@ -39,6 +46,7 @@ struct Usage {
     buffered: usize,
     /// The part of `buffered` that is beyond the streams' limits.
     uncredited: usize,
+    /// Unused credit beyond each stream's minimum window.
     promised: usize,
 }
 
@@ -106,7 +114,7 @@ impl RecvStreams {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
+        self.timers.next_deadline().into_iter().chain(self.credit_deadline).min()
     }
 
     pub fn record_timeout(&mut self, timeout: Duration) {
@@ -130,6 +138,7 @@ impl RecvStreams {
         channel: ChannelId,
         bytes: Bytes,
     ) -> Result<(), DataError> {
+        self.received_at = context.link.now();
         let usage = self.usage;
         let result = self.update(context, channel, |stream, context| {
             let end = stream.received + bytes.len() as u64;
@@ -170,8 +179,20 @@ impl RecvStreams {
 
     /// Grants the credit that reads have made due. `path_window` is the size that an earlier stream needed.
     pub fn send_credit(&mut self, context: &mut StreamContext, path_window: &mut usize) {
-        for channel in std::mem::take(&mut self.credit_queue) {
-            let (budget, is_alone) = (self.compute_budget(context), self.streams.len() == 1);
+        self.credit_deadline = None;
+        while let Some(&(channel, queued_at)) = self.credit_queue.front() {
+            let budget = self.compute_budget(context, channel);
+            // While granted bytes keep arriving, waiting for a large window costs less than using a small one.
+            if budget.free_bytes < EFFICIENT_BUDGET_BYTES.min(self.usage.promised / 2) && budget.stream_count > 1 {
+                let idle_at = self.received_at + IDLE_DELAY + 2 * context.link.round_trip();
+                let deadline = idle_at.max(queued_at + IDLE_DELAY).min(queued_at + self.report_interval.duration());
+                if context.link.now() < deadline {
+                    self.credit_deadline = Some(deadline);
+                    return;
+                }
+            }
+            self.credit_queue.pop_front();
+            let is_alone = budget.stream_count == 1;
             self.update(context, channel, |stream, context| {
                 stream.is_credit_queued = false;
                 let is_new_bulk = stream.limit == 0 && stream.initial_end == Some(INITIAL_CREDIT_BYTES as u64);
@@ -191,7 +212,7 @@ impl RecvStreams {
     pub fn handle_timeout(&mut self, context: &mut StreamContext) {
         let (now, report_interval) = (context.link.now(), self.report_interval.duration());
         while let Some(channel) = self.timers.pop_expired(now) {
-            let budget = self.compute_budget(context);
+            let budget = self.compute_budget(context, channel);
             self.update(context, channel, |stream, context| {
                 stream.timer = Timer::default();
                 let mut limit = stream.limit;
@@ -212,12 +233,14 @@ impl RecvStreams {
         compare_counts("promised", self.usage.promised, streams().map(|stream| stream.compute_usage().promised).sum())
     }
 
-    fn compute_budget(&self, context: &StreamContext) -> Budget {
-        Budget {
-            share: context.compute_stream_share(),
-            committed_bytes: self.usage.buffered + self.usage.promised,
-            stream_count: self.streams.len(),
-        }
+    fn compute_budget(&self, context: &StreamContext, channel: ChannelId) -> Budget {
+        let mut others = self.usage;
+        others.replace(
+            self.streams.get(&channel).map(|stream| stream.compute_usage()).unwrap_or_default(),
+            Usage::default(),
+        );
+        let free_bytes = context.compute_stream_share().saturating_sub(others.buffered + others.promised);
+        Budget { free_bytes, stream_count: self.streams.len() }
     }
 
     /// Applies `change` to an open stream, and keeps the totals, the credit queue and the timers consistent.
@@ -232,7 +255,7 @@ impl RecvStreams {
         let output = change(stream, context);
         self.usage.replace(before, stream.compute_usage());
         if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
-            self.credit_queue.push(channel);
+            self.credit_queue.push_back((channel, context.link.now()));
         }
         let deadline =
             stream.compute_report_time(self.report_interval.duration()).min(stream.compute_shrink_time(context));
@@ -243,10 +266,9 @@ impl RecvStreams {
     }
 }
 
-/// The memory that a session's incoming streams divide.
+/// The memory that the session's other incoming streams leave to one.
 struct Budget {
-    share: usize,
-    committed_bytes: usize,
+    free_bytes: usize,
     stream_count: usize,
 }
 
@@ -300,7 +322,7 @@ impl RecvStream {
         Usage {
             buffered: (self.received - self.consumed) as usize,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
-            promised: limit.saturating_sub(self.received) as usize,
+            promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,
         }
     }
 
@@ -318,14 +340,12 @@ impl RecvStream {
     }
 
     fn compute_shrink_time(&self, context: &StreamContext) -> Time {
-        let reader =
-            self.reader.as_ref().filter(|_| self.length.is_none() && self.compute_usage().promised > MIN_WINDOW_BYTES);
+        let reader = self.reader.as_ref().filter(|_| self.length.is_none() && self.compute_usage().promised > 0);
         reader.map_or(Time::MAX, |reader| reader.window.resized_at() + context.compute_credit_lifetime())
     }
 
     /// Returns the limit that the new size allows.
     fn resize_window(&mut self, context: &StreamContext, budget: &Budget, min_demand: usize) -> u64 {
-        let Usage { buffered, promised, .. } = self.compute_usage();
         let Some(reader) = &mut self.reader else { return self.limit };
         let (now, config) = (context.link.now(), context.link.config());
         let demand = reader.window.compute_demand(&WindowInputs {
@@ -335,12 +355,12 @@ impl RecvStream {
             sent_bytes: self.received.max(*self.initial_end.get_or_insert(self.received)),
         });
         // A stream leaves half of the free budget to the session's other streams.
-        let free_bytes = budget.share.saturating_sub(budget.committed_bytes - buffered - promised);
-        let allowed = (free_bytes / budget.stream_count.min(2)).min(config.max_stream_window_bytes);
-        let size = match demand.max(min_demand).min(allowed) {
-            size @ MIN_WINDOW_BYTES.. => size,
-            _ if !reader.is_waiting => 0,
-            _ => (context.stream_limit() / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES),
+        let allowed = (budget.free_bytes / budget.stream_count.min(2)).min(config.max_stream_window_bytes);
+        let min_size = (context.stream_limit() / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES);
+        let size = match (allowed >= 2 * MIN_WINDOW_BYTES, reader.is_waiting) {
+            (true, _) => demand.max(min_demand).clamp(min_size, allowed),
+            (false, true) => min_size,
+            (false, false) => 0,
         };
         reader.window.resize(now, size);
         self.consumed + size as u64

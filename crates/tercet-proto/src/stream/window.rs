@@ -6,7 +6,7 @@ use super::MIN_WINDOW_BYTES;
 use crate::Time;
 use crate::config::MIB;
 
-/// A window is at most this many times what the stream has sent so far.
+/// A window is at most this many times what the stream has sent so far, or the minimum window.
 const GROWTH_FACTOR: u64 = 16;
 /// Enough for full records on a short path. A window grows further only while round trips limit it.
 const BULK_WINDOW_BYTES: usize = 2 * MIB;
@@ -58,14 +58,16 @@ impl Window {
     pub fn compute_demand(&self, inputs: &WindowInputs) -> usize {
         let elapsed = inputs.now - self.resized_at;
         let is_window_limited = self.was_drained && elapsed < 2 * inputs.round_trip;
-        let earned = inputs.sent_bytes.saturating_mul(GROWTH_FACTOR).min(BULK_WINDOW_BYTES as u64) as usize;
+        let earned =
+            inputs.sent_bytes.max(MIN_WINDOW_BYTES as u64).saturating_mul(GROWTH_FACTOR).min(BULK_WINDOW_BYTES as u64)
+                as usize;
         let demand = earned.max(self.size.unwrap_or(0) * if is_window_limited { 2 } else { 1 });
         // A reader that has only just started has no rate yet.
         let has_rate = self.read_bytes > 0 || elapsed >= inputs.credit_lifetime;
         let usable =
             (u128::from(self.read_bytes) * inputs.credit_lifetime.as_micros()).checked_div(elapsed.as_micros());
         let usable = usable.filter(|_| has_rate).and_then(|usable| usable.try_into().ok());
-        demand.min(usable.unwrap_or(usize::MAX)).max(MIN_WINDOW_BYTES)
+        demand.min(usable.unwrap_or(usize::MAX))
     }
 
     pub fn resize(&mut self, now: Time, size: usize) {

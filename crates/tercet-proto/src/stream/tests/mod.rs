@@ -49,7 +49,7 @@ fn grow_a_window_with_use_and_take_it_back_when_unused() {
     let stream = pair.open_stream(TIMEOUT);
     for _ in 0..2 {
         assert!(pair.transfer_bytes(stream, 20) > 8 * MIB);
-        assert!(pair.receiver.quota.count_committed_bytes() >= MIB);
+        assert!(pair.receiver.quota.count_committed_bytes() >= MIB - MIN_WINDOW_BYTES);
         pair.advance_time(5 * SECOND);
         assert!(pair.receiver.quota.count_committed_bytes() <= MIN_WINDOW_BYTES);
     }
