@@ -24,7 +24,6 @@ const STREAM_DIVISOR: usize = 4;
 pub(crate) enum Category {
     OutgoingCalls,
     IncomingCalls,
-    Replies,
     Frames,
     SendStreams,
     RecvStreams,
@@ -32,7 +31,7 @@ pub(crate) enum Category {
 
 pub(crate) struct MemoryAccount {
     quota: Quota,
-    byte_counts: [usize; 6],
+    byte_counts: [usize; 5],
     /// Credit that the peer has not used yet. It limits further credit, but nothing that exists.
     promised_bytes: usize,
 }
@@ -89,12 +88,6 @@ impl MemoryAccount {
             return Ok(());
         }
         self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR))
-    }
-
-    /// Returns the largest total for which [`Self::check`] succeeds now.
-    pub fn share(&self) -> usize {
-        let free_bytes = self.capacity().saturating_sub(self.quota.count_unavailable(Resource::Bytes));
-        free_bytes.max(self.compute_guarantee()).max(GRANULE_BYTES)
     }
 
     /// Returns the most that one session can hold, on a node that holds nothing else.

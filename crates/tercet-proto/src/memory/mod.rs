@@ -3,8 +3,6 @@
 //! A [`Quota`] is a branch of the tree of gifts, and a [`MemoryAccount`] charges one session's bytes to a branch.
 //! Partitions share the tree through atomic counters.
 
-#![allow(dead_code, unused_imports, reason = "the RPC layer is moving to this module")]
-
 mod account;
 mod quota;
 

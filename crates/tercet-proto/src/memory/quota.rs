@@ -101,7 +101,7 @@ impl Quota {
     }
 
     /// Returns what the whole node holds, plus what this branch must leave free.
-    pub(super) fn count_unavailable(&self, resource: Resource) -> usize {
+    fn count_unavailable(&self, resource: Resource) -> usize {
         let headrooms = self.iterate_ancestors().map(|quota| match quota.0.position {
             Position::Root(_) => 0,
             Position::Child { depth, .. } => 2 * quota.usage(resource) / THRESHOLDS[usize::from(depth)],

@@ -50,10 +50,6 @@ impl<T> Channels<T> {
         self.owners.values().map(|(id, owner)| (*id, owner))
     }
 
-    pub fn progress_at(&self, key: ChannelKey) -> Option<Time> {
-        self.timeouts.progress_at(key)
-    }
-
     pub fn poll_event(&mut self) -> Option<StreamEvent<T>> {
         self.events.pop_front()
     }

@@ -3,8 +3,6 @@
 //! A sender may send a small amount without asking, so that a small transfer costs no round trip. Beyond that it needs
 //! the receiver's credit, which follows the reader's rate and the session's share of the node's memory.
 
-#![allow(dead_code, unused_imports, reason = "the RPC layer is moving to this module")]
-
 mod buffer;
 mod channels;
 mod context;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::channels::Channels;
 use super::context::ChannelKey::{self, Recv, Send};
 use super::table::create_abort_error;
-use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTable, StreamTerms};
+use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::transport::ChannelId;
 use crate::{StreamError, Time};
 
@@ -207,10 +207,6 @@ impl<T> Streams<T> {
     /// Returns the size of the outgoing payloads that the peer does not have yet.
     pub fn payload_bytes(&self) -> usize {
         self.channels.as_ref().map_or(0, |channels| channels.payload_bytes())
-    }
-
-    pub fn progress_at(&self, table: &StreamTable, id: StreamId) -> Option<Time> {
-        self.channels.as_ref()?.progress_at(table.find_channel(id)?.1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &T)> {

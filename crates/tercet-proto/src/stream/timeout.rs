@@ -81,7 +81,7 @@ impl ProgressTimeouts {
     }
 
     /// Returns the last progress of the channel, or of the channels behind which it is queued.
-    pub fn progress_at(&self, key: ChannelKey) -> Option<Time> {
+    fn progress_at(&self, key: ChannelKey) -> Option<Time> {
         let Channel { terms, progress_at, is_started, .. } = *self.channels.get(&key)?;
         Some(if is_started { progress_at } else { progress_at.max(self.queues[&terms.queue].progress_at) })
     }

@@ -158,7 +158,6 @@ impl ByteStream {
     }
 
     /// Returns another handle to a received stream, unless one exists. The stream closes with its last handle.
-    #[allow(dead_code)]
     pub(crate) fn share_incoming(&self) -> Option<Self> {
         let Origin::Remote(receiver) = &*self.0.origin.lock() else { return None };
         (Arc::strong_count(receiver) == 1).then(|| Self::new(Origin::Remote(receiver.clone())))

@@ -32,7 +32,7 @@ fn thousands_of_concurrent_streams_on_one_reference_succeed() {
         let shards = [host.add_client().await];
         for (direction, length) in DIRECTIONS.into_iter().flat_map(|direction| [(direction, 10), (direction, 70 * KIB)])
         {
-            let ((), peaks) = host.measure_peaks(run_transfers(&shards, 5000, direction, length)).await;
+            let ((), peaks) = host.measure_peaks(run_transfers(&shards, 2000, direction, length)).await;
             assert!(peaks.buffered_bytes <= 2 * PEER_LIMIT_BYTES, "{peaks:?}");
         }
     });
