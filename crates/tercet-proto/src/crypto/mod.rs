@@ -1,10 +1,7 @@
 //! Thin wrappers of the primitives: X25519 and AES-GCM from aws-lc-rs, and keyed BLAKE3.
 
-#![allow(dead_code)]
-
 mod entropy;
 pub(crate) mod keys;
-pub(crate) mod noise;
 
 use aws_lc_rs::aead::{Algorithm, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};

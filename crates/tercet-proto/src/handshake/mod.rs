@@ -3,8 +3,6 @@
 //! [`Handshakes`] routes packets, timeouts and jobs to one `Initiator` for each outgoing handshake, and to the
 //! `Responder`. It knows nothing of sessions or connections: its owner performs the [`HandshakeAction`]s that it emits.
 
-#![allow(dead_code, unused_imports)]
-
 mod admission;
 mod agreement;
 mod candidates;
