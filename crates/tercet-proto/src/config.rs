@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
-/// Fits an MTU of 1,500 bytes with room for a tunnel's headers.
-const BASE_DATAGRAM_BYTES: usize = 1400;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
@@ -57,7 +55,8 @@ pub struct Config {
     /// packets follow each other so closely that this takes less CPU time than sleeping. Default: 100 µs.
     #[serde(with = "humantime_serde")]
     pub max_spin_duration: Duration,
-    /// Most TCP connections, dialled and accepted. Sessions take turns beyond it. Default: 64.
+    /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Sessions wait
+    /// for a slot beyond it. Default: 16,384.
     pub max_connections: usize,
     /// Largest encoded argument list or result. Default: 16 MiB.
     pub max_message_bytes: usize,
@@ -86,7 +85,7 @@ pub struct Config {
     /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
     /// Default: 1,024.
     pub max_wormhole_bytes: usize,
-    /// Largest UDP payload. A session uses at most 1,400 bytes until a probe of this size has arrived. Default: 8,952.
+    /// Largest UDP payload. A session starts at 1,232 bytes and probes upwards. Default: 8,952.
     pub max_datagram_bytes: usize,
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
     pub socket_buffer_bytes: usize,
@@ -163,7 +162,7 @@ impl Default for Config {
             session_linger: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(10),
             max_spin_duration: Duration::from_micros(100),
-            max_connections: 64,
+            max_connections: 16_384,
             max_message_bytes: 16 * MIB,
             max_references_per_peer: 65_536,
             max_references: 2_097_152,
@@ -226,11 +225,6 @@ impl Config {
         check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
         check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
         Ok(())
-    }
-
-    /// Returns the size of datagrams on a path that has not been probed.
-    pub(crate) fn get_base_datagram_bytes(&self) -> usize {
-        self.max_datagram_bytes.min(BASE_DATAGRAM_BYTES)
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {

@@ -142,4 +142,8 @@ pub struct PeerStatistics {
     pub bytes_sent: u64,
     /// Bytes of session packets received.
     pub bytes_received: u64,
+    /// Whether the peer is silent although this node awaits an answer.
+    pub is_suspect: bool,
+    /// The largest UDP payload that the path is known to carry.
+    pub datagram_bytes: usize,
 }
