@@ -369,9 +369,9 @@ impl Initiator {
 
     fn handle_refusal(&mut self, context: &mut Context, refusal: Refusal) {
         match refusal {
-            Refusal::InvalidCredential(incarnation) => {
+            Refusal::InvalidCredential { incarnation, clock } => {
                 self.stage = Stage::Ended;
-                context.emit(HandshakeAction::Refused(self.id, incarnation));
+                context.emit(HandshakeAction::Refused(self.id, incarnation, clock));
             }
             Refusal::PeerFilter => self.fail(context, SessionError::PeerRefused(self.describe_host())),
             Refusal::NoCommonVersion(remote) => {

@@ -55,8 +55,8 @@ pub(crate) enum HandshakeAction {
     /// Look up the credential, and call `admit_initiation`.
     Authorize(Box<Initiation>),
     Established(Agreement),
-    /// The host, in this incarnation, did not accept the credential.
-    Refused(SessionId, Incarnation),
+    /// The host, in this incarnation and at this reading of its clock, did not accept the credential.
+    Refused(SessionId, Incarnation, Time),
     Failed(SessionId, SessionError),
     /// Resolve a host name, and call `handle_resolved`.
     Resolve {

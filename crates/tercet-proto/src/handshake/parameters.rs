@@ -123,11 +123,14 @@ wire_enum!(Answer { 0 => Accepted(parameters), 1 => Refused(refusal) });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Refusal {
-    /// The incarnation tells whether the host has restarted.
-    InvalidCredential(Incarnation),
+    /// The incarnation tells whether the host has restarted, and the clock whether a certificate has expired.
+    InvalidCredential {
+        incarnation: Incarnation,
+        clock: Time,
+    },
     PeerFilter,
     /// Holds the responder's latest version.
     NoCommonVersion(u8),
 }
 
-wire_enum!(Refusal { 0 => InvalidCredential(incarnation), 1 => PeerFilter, 2 => NoCommonVersion(version) });
+wire_enum!(Refusal { 0 => InvalidCredential { incarnation, clock }, 1 => PeerFilter, 2 => NoCommonVersion(version) });

@@ -139,7 +139,8 @@ impl ResponseJob {
         } else if self.node.versions.negotiate(remote.versions).is_none() {
             Some(Refusal::NoCommonVersion(self.node.versions.latest))
         } else {
-            (!self.attempt.is_authorized()).then_some(Refusal::InvalidCredential(self.node.incarnation))
+            (!self.attempt.is_authorized())
+                .then_some(Refusal::InvalidCredential { incarnation: self.node.incarnation, clock: self.now })
         }
     }
 }

@@ -80,7 +80,7 @@ fn refuse_a_wrong_credential_with_the_hosts_incarnation() {
     initiator.credential.key = [0; 32];
     for expected_job_count in [0, 3] {
         assert_eq!(run_handshake(&mut initiator, &mut host), expected_job_count);
-        let Some(HandshakeAction::Refused(_, incarnation)) = initiator.other_actions.pop() else {
+        let Some(HandshakeAction::Refused(_, incarnation, Time::ZERO)) = initiator.other_actions.pop() else {
             panic!("no refusal")
         };
         assert_eq!((incarnation, host.sessions.len()), (host.handshakes.incarnation(), 1));
