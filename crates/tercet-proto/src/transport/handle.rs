@@ -1,190 +1,258 @@
-//! The interface that the RPC layer uses: reliable, ordered channels of one session.
-#![allow(dead_code, reason = "the RPC layer is moving to this interface")]
+//! The interface that the RPC layer uses: the reliable, ordered channels of one session.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotmap::{KeyData, new_key_type};
 
-use super::channels::BufferUsage;
-use super::send_channel::Backlog;
-use super::{ChannelId, Credential, Transport, TransportEvent};
-use crate::{Address, Config, Counters, Limit, LimitError, NodeId, PeerStatistics, SessionError, SessionId, Time};
+use super::loopback::Loopback;
+use super::table::{SessionTable, State};
+use super::{ChannelId, SessionKey, TransportEvent};
+use crate::handshake::Handshakes;
+use crate::link::{Backlog, Context, Input, Link, Sender, Status, create_connection_limit_error};
+use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 
-new_key_type! {
-    /// The dense, local index of a session. It stays reserved until `release_session`.
-    pub(crate) struct SessionKey;
+/// The unacknowledged bytes of a session.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BufferUsage {
+    pub message_bytes: usize,
+    pub stream_bytes: usize,
 }
 
-impl SessionKey {
-    /// The first key of a slot map.
-    pub const LOOPBACK: Self = Self(KeyData::from_ffi(1 << 32 | 1));
-}
-
-/// One session's link. Operations on a session that has ended do nothing.
+/// One session's link, in any state. Operations on a session that has ended do nothing.
 pub(crate) struct LinkHandle<'a> {
-    transport: &'a mut Transport,
-    key: SessionKey,
-    id: SessionId,
-}
-
-impl Transport {
-    pub fn link(&mut self, key: SessionKey) -> LinkHandle<'_> {
-        LinkHandle { id: self.ids[key], key, transport: self }
-    }
-
-    pub fn find_session(&self, id: SessionId) -> Option<SessionKey> {
-        self.keys.get(&id).copied()
-    }
-
-    pub fn release_session(&mut self, key: SessionKey) {
-        self.ids.remove(key).map(|id| self.keys.remove(&id));
-    }
-
-    pub fn start_session(&mut self, host: NodeId, addresses: &[Address], credential: Credential) -> SessionKey {
-        let id = self.connect(host, addresses, credential);
-        self.register_session(id)
-    }
-
-    pub fn peer_statistics(&self, key: SessionKey, node_id: NodeId) -> Option<PeerStatistics> {
-        self.get_peer_statistics(self.ids[key], node_id)
-    }
-
-    pub fn prefetch_datagram(&self, datagram: &[u8]) -> Option<SessionKey> {
-        self.find_session(super::peek_session(datagram).inspect(|&id| self.prefetch_session(id))?)
-    }
-
-    pub(super) fn register_session(&mut self, id: SessionId) -> SessionKey {
-        *self.keys.entry(id).or_insert_with(|| self.ids.insert(id))
-    }
-
-    pub fn poll_keyed_event(&mut self) -> Option<TransportEvent<SessionKey>> {
-        loop {
-            let event = self.poll_event()?;
-            if let Some(event) = self.convert_event(event) {
-                return Some(event);
-            }
-        }
-    }
-
-    fn convert_event(&mut self, event: TransportEvent) -> Option<TransportEvent<SessionKey>> {
-        use TransportEvent::*;
-        Some(match event {
-            Initiation(initiation) => Initiation(initiation),
-            Established(id, node_id, info) => Established(self.register_session(id), node_id, info),
-            Refused(id, incarnation) => Refused(self.find_session(id)?, incarnation),
-            Data { session, channel, bytes } => Data { session: self.find_session(session)?, channel, bytes },
-            BacklogReduced(id) => BacklogReduced(self.find_session(id)?),
-            Ended { session, error, last_arrival } => {
-                Ended { session: self.find_session(session)?, error, last_arrival }
-            }
-        })
-    }
+    pub(super) key: SessionKey,
+    pub(super) sessions: &'a mut SessionTable,
+    pub(super) context: &'a mut Context,
+    pub(super) handshakes: &'a mut Handshakes,
+    pub(super) loopback: &'a mut Loopback,
 }
 
 impl LinkHandle<'_> {
     pub fn key(&self) -> SessionKey {
         self.key
     }
+
     pub fn id(&self) -> SessionId {
-        self.id
+        self.sessions.id(self.key)
     }
+
     pub fn now(&self) -> Time {
-        self.transport.context.now
+        self.context.now
     }
+
     pub fn config(&self) -> &Config {
-        &self.transport.context.config
+        &self.context.config
     }
+
     pub fn counters(&mut self) -> &mut Counters {
-        &mut self.transport.context.counters
+        &mut self.context.counters
     }
+
+    /// Whether another handoff may join the handshake.
     pub fn can_join_handshake(&self) -> bool {
-        self.transport.can_join_handshake(self.id)
+        self.handshakes.can_join(self.now(), self.id())
     }
+
+    /// Lets the handshake run for another `handoff_timeout`.
     pub fn extend_handshake(&mut self) {
-        self.transport.extend_handshake(self.id)
+        self.handshakes.extend(self.now(), self.id());
     }
-    pub fn write_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
-        self.transport.write_message(self.id, encode)
-    }
-    pub fn acknowledged_message_offset(&self) -> u64 {
-        self.transport.sessions.get(&self.id).map_or(0, |session| session.sender.messages.acknowledged)
-    }
-    pub fn prioritize(&mut self) {
-        self.transport.prioritize_session(self.id)
-    }
-    pub fn open_send_channel(&mut self, channel: ChannelId) {
-        self.transport.open_send_channel(self.id, channel, Duration::from_secs(3))
-    }
-    pub fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
-        self.transport.write_channel(self.id, channel, bytes)
-    }
-    pub fn close_send_channel(&mut self, channel: ChannelId) {
-        self.transport.close_send_channel(self.id, channel)
-    }
-    pub fn open_receive_channel(&mut self, channel: ChannelId) {
-        self.transport.open_receive_channel(self.id, channel)
-    }
-    pub fn close_receive_channel(&mut self, channel: ChannelId) {
-        self.transport.close_receive_channel(self.id, channel)
-    }
-    pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
-        self.transport.get_channel_backlog(self.id, channel)
-    }
-    pub fn stream_backlog(&self) -> Backlog {
-        self.transport.sessions.get(&self.id).map(|session| session.sender.stream_backlog).unwrap_or_default()
-    }
-    pub fn request_ack(&mut self) {}
-    pub fn finish_send_channel(&mut self, _: ChannelId) {}
-    pub fn buffer_usage(&self) -> BufferUsage {
-        self.transport.get_buffer_usage(self.id)
-    }
-    pub fn set_awaiting(&mut self, is_awaiting: bool) {
-        self.transport.set_awaiting(self.id, is_awaiting)
-    }
-    pub fn set_may_give(&mut self, may_give: bool) {
-        self.transport.set_may_give(self.id, may_give)
-    }
+
+    /// Whether bytes written now may travel in the first handshake message, which can be replayed.
     pub fn is_before_first_message(&self) -> bool {
-        self.transport.is_before_first_message(self.id)
+        matches!(self.sessions.state(self.key), State::Connecting(_))
+            && self.handshakes.is_before_first_message(self.id())
     }
-    pub fn last_arrival(&self) -> Time {
-        self.transport.get_last_arrival(self.id)
+
+    /// Appends to the message channel and returns its new end offset.
+    #[inline]
+    pub fn write_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        if self.key == SessionKey::LOOPBACK {
+            self.loopback.write_message(encode);
+            return 0;
+        }
+        self.update_sender().map_or(0, |sender| sender.write_message(encode))
     }
-    pub fn round_trip(&self) -> Duration {
-        self.transport.get_round_trip(self.id)
+
+    pub fn acknowledged_message_offset(&self) -> u64 {
+        self.sender().map_or(0, |sender| sender.messages().acknowledged())
     }
-    pub fn estimate_peer_time(&self) -> Time {
-        self.transport.estimate_peer_time(self.id)
+
+    /// Sends the session's next datagrams before those of all other sessions.
+    pub fn prioritize(&mut self) {
+        self.sessions.schedule_first(self.key);
     }
-    pub fn seal_wormhole(&mut self, serial: u64, end: u64) -> Option<Vec<u8>> {
-        self.transport.seal_wormhole(self.id, serial, end)
-    }
-    pub fn receive_wormhole(&mut self, serial: u64, sealed: Vec<u8>) {
-        self.transport.receive_wormhole(self.id, serial, sealed)
-    }
-    pub fn close(&mut self, reason: SessionError) {
-        self.transport.close_session(self.id, reason)
-    }
-    pub fn probe(&mut self) {
-        if let Some(session) = self.transport.sessions.get_mut(&self.id) {
-            session.lease.handle_stall(Duration::ZERO);
-            self.transport.schedule(self.id);
+
+    /// Opens a channel whose announcement was just written to the message channel.
+    pub fn open_send_channel(&mut self, channel: ChannelId) {
+        if let Some(sender) = self.update_sender() {
+            sender.open(channel);
         }
     }
-    pub fn is_suspect(&self) -> bool {
-        self.transport.sessions.get(&self.id).is_some_and(|session| {
-            session.lease.unanswered_ping_count > 1 && self.now() - session.lease.renewed_at > Duration::from_secs(2)
+
+    pub fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
+        if self.key == SessionKey::LOOPBACK {
+            self.loopback.write_channel(self.context, channel, bytes);
+        } else if let Some(sender) = self.update_sender() {
+            sender.write(channel, bytes);
+        }
+    }
+
+    /// Records that the last byte was written. A channel that is known to be short needs no connection.
+    pub fn finish_send_channel(&mut self, channel: ChannelId) {
+        if let Some(sender) = self.update_sender() {
+            sender.finish(channel);
+        }
+    }
+
+    /// Discards the channel, including bytes that were not delivered.
+    pub fn close_send_channel(&mut self, channel: ChannelId) {
+        if let Some(sender) = self.update_sender() {
+            sender.close(channel);
+            self.context.emit(TransportEvent::BacklogReduced(self.key));
+        }
+    }
+
+    pub fn open_receive_channel(&mut self, channel: ChannelId) {
+        if let Some(link) = self.sessions.link_mut(self.key) {
+            link.open_receive_channel(channel);
+        }
+    }
+
+    pub fn close_receive_channel(&mut self, channel: ChannelId) {
+        if let Some(link) = self.sessions.schedule(self.key) {
+            link.close_receive_channel(self.context, channel);
+        }
+    }
+
+    /// Asks the peer to acknowledge the stream bytes written so far without delay.
+    pub fn request_ack(&mut self) {
+        if let Some(link) = self.sessions.schedule(self.key) {
+            link.request_ack();
+        }
+    }
+
+    pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
+        self.sender().map(|sender| sender.channel_backlog(channel)).unwrap_or_default()
+    }
+
+    /// Returns the total of all channels other than the message channel.
+    pub fn stream_backlog(&self) -> Backlog {
+        self.sender().map(Sender::stream_backlog).unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn buffer_usage(&self) -> BufferUsage {
+        self.sender().map_or_else(BufferUsage::default, |sender| BufferUsage {
+            message_bytes: sender.messages().backlog().unacknowledged,
+            stream_bytes: sender.stream_backlog().unacknowledged,
         })
     }
-    pub fn slot_wait_start(&self) -> Option<Time> {
-        None
+
+    /// While set, the link pings a silent peer, so that a failure shows quickly.
+    #[inline]
+    pub fn set_awaiting(&mut self, is_awaiting: bool) {
+        if self.sessions.link_mut(self.key).is_some_and(|link| link.set_awaiting(self.context.now, is_awaiting)) {
+            self.sessions.schedule(self.key);
+        }
     }
-    pub fn slot_limit_error(&self) -> LimitError {
-        let maximum = self.config().max_connections;
-        LimitError { limit: Limit::Connections, requested: maximum + 1, maximum }
+
+    /// While set, the peer acknowledges promptly, which keeps wormholes small, and keeps its NAT mapping current.
+    #[inline]
+    pub fn set_may_give(&mut self, may_give: bool) {
+        if let Some(link) = self.sessions.link_mut(self.key) {
+            link.set_may_give(may_give);
+        }
     }
+
+    /// Pings the peer until it answers, or until the session ends.
+    pub fn probe(&mut self) {
+        if let Some(link) = self.sessions.schedule(self.key) {
+            link.start_probe(self.context.now);
+        }
+    }
+
+    /// Whether the peer has stopped answering pings. Any fresh packet clears it.
+    pub fn is_suspect(&self) -> bool {
+        self.status().is_suspect
+    }
+
     pub fn has_connection(&self) -> bool {
-        self.transport.sessions.get(&self.id).is_some_and(|session| session.connection.is_validated())
+        self.status().has_connection
+    }
+
+    /// Returns since when the link has waited for a connection slot of either node.
+    pub fn slot_wait_start(&self) -> Option<Time> {
+        self.status().slot_wait_start
+    }
+
+    /// Names the limit of the node for whose slot the link waits.
+    pub fn slot_limit_error(&self) -> LimitError {
+        create_connection_limit_error(
+            self.link().and_then(Link::peer_connection_limit).unwrap_or(self.context.pool.limit()),
+        )
+    }
+
+    /// Returns when the latest fresh packet arrived.
+    pub fn last_arrival(&self) -> Time {
+        self.link().map_or(self.now(), Link::last_arrival)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.link().map_or(Duration::ZERO, Link::round_trip)
+    }
+
+    pub fn estimate_peer_time(&self) -> Time {
+        self.link().map_or(self.now(), |link| link.estimate_peer_time(self.now()))
+    }
+
+    /// Seals the unacknowledged message bytes before `end` for a third node to deliver, if they are
+    /// within `max_wormhole_bytes`. `serial` is the nonce, so it must be unique in the session.
+    pub fn seal_wormhole(&self, serial: u64, end: u64) -> Option<Vec<u8>> {
+        self.link()?.seal_wormhole(serial, end, self.config().max_wormhole_bytes)
+    }
+
+    /// Treats the output of the peer's `seal_wormhole` as one more copy of its message bytes.
+    pub fn receive_wormhole(&mut self, serial: u64, mut sealed: Vec<u8>) {
+        let link = self.sessions.link_mut(self.key);
+        if link.and_then(|link| link.receive_wormhole(self.context, serial, &mut sealed)) == Some(true) {
+            self.sessions.schedule(self.key);
+        }
+    }
+
+    /// Ends the session once its messages are acknowledged, and tells the peer why.
+    pub fn close(&mut self, reason: SessionError) {
+        if let Some(link) = self.sessions.schedule(self.key) {
+            link.start_closing(self.context.now, reason);
+        } else if self.sessions.state(self.key).is_live() {
+            self.handshakes.remove(self.id(), None);
+            self.context.inputs.push_back(Input::Close(self.key, reason));
+        }
+    }
+
+    fn link(&self) -> Option<&Link> {
+        self.sessions.link(self.key)
+    }
+
+    fn status(&self) -> Status {
+        self.link().map(Link::status).unwrap_or_default()
+    }
+
+    #[inline]
+    fn sender(&self) -> Option<&Sender> {
+        match self.sessions.state(self.key) {
+            State::Established(established) => Some(established.link.sender()),
+            State::Connecting(pending) => Some(&pending.sender),
+            State::Loopback | State::Ended => None,
+        }
+    }
+
+    #[inline]
+    fn update_sender(&mut self) -> Option<&mut Sender> {
+        if self.link().is_some() {
+            self.sessions.schedule(self.key)?.sender_mut()
+        } else {
+            self.sessions.pending_mut(self.key).map(|pending| &mut pending.sender)
+        }
     }
 }

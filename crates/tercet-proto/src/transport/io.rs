@@ -23,6 +23,20 @@ impl Wire<'_> for SessionId {
     }
 }
 
+/// Returns the partition that must handle `packet`, of which the first 11 bytes suffice, or `None` if each one must.
+pub fn select_partition(packet: &[u8], partition_count: usize) -> Option<usize> {
+    let index = match packet.first() {
+        // The initiator's node ID selects the partition of a first message, so that its copies meet.
+        Some(1) => 10,
+        // A reset names no session.
+        Some(5) => return None,
+        // The session ID of a version mismatch follows the version.
+        Some(4) => 2,
+        _ => 1,
+    };
+    Some(packet.get(index).map_or(0, |&byte| usize::from(byte) % partition_count))
+}
+
 /// A TCP connection. IDs increase and are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub(crate) u64);

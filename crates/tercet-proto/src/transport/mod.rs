@@ -1,221 +1,439 @@
 //! Sessions: encrypted, reliable relationships between two incarnations that hold no socket.
 //!
-//! A session's packets travel in datagrams or on a pooled connection. Both carry byte ranges of the
-//! same channels, and the receiver discards bytes that it already has, so a session can move
-//! between paths at any time without affecting order.
+//! [`Transport`] routes packets, connection events and timeouts to the handshakes, the pool and each session's link. A
+//! session's packets travel in datagrams or on a pooled connection. Both carry byte ranges of the same channels, and the
+//! receiver discards bytes that it already has, so a session can move between paths at any time without affecting order.
 
-mod channels;
-mod clock;
-mod context;
-mod datagram_size;
-#[cfg(feature = "fuzzing")]
-mod fuzzing;
 mod handle;
-mod handshake;
-mod input;
 pub(crate) mod io;
-mod keys;
-mod lease;
-mod lifecycle;
-mod packet;
-mod path;
-mod pool;
-mod receiver;
+mod loopback;
+pub(crate) mod packet;
+mod pending;
+pub(crate) mod pool;
 pub(crate) mod record;
-mod recovery;
-mod send_channel;
-mod sender;
-mod session;
-mod statistics;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 
-pub(crate) use self::handshake::admission::Authorization;
-pub use self::handshake::job::{HandshakeJob, HandshakeOutput};
-pub(crate) use self::handshake::{Credential, SessionInfo};
-pub(crate) use self::lease::PROBE_INTERVAL;
-pub(crate) use self::packet::{ChannelId, Source, peek_session};
-pub(crate) use self::session::BULK_BYTES;
-#[allow(unused_imports)]
-pub(crate) use self::{channels::BufferUsage, handle::LinkHandle, handle::SessionKey, send_channel::Backlog};
+pub(crate) use self::handle::LinkHandle;
+pub(crate) use self::packet::{ChannelId, Source};
+pub(crate) use self::table::SessionKey;
+pub(crate) use crate::handshake::{Authorization, Credential, SessionInfo};
+pub(crate) use crate::link::PROBE_INTERVAL;
 
-use self::context::Context;
-use self::handshake::admission::Admission;
-use self::handshake::initiator::Initiator;
-use self::handshake::responder::Initiation;
-use self::packet::Segment;
-use self::pool::Pool;
-use self::session::Session;
-use crate::crypto::{Secret, Tag};
+use self::loopback::Loopback;
+use self::packet::{Header, SealedHeader, peek_session};
+use self::pool::PoolEvent;
+use self::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
+use self::table::{EstablishedLink, SessionTable, State};
+use crate::address::canonicalize;
+use crate::crypto::Secret;
+use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
-use crate::time::TimerSet;
-use crate::{Address, Config, ConnectionId, IoEvent, NodeId, NodeKey, SessionError, SessionId, Time, Transmit};
+use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
+use crate::prefetch::prefetch_value;
+use crate::wire::{Malformed, Wire};
+use crate::{
+    Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
+    NodeKey, Paths, PeerFilter, PeerStatistics, SessionError, SessionId, Statistics, Time, Transmit,
+};
 
-/// A timer that is this late shows that the node itself was stalled.
-const MIN_STALL: Duration = Duration::from_secs(1);
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
 
-/// Temporary: `StatusChanged` exists only in events that carry a `SessionKey`.
-pub(crate) trait EventKey {
-    type Status;
-}
-impl EventKey for SessionId {
-    type Status = std::convert::Infallible;
-}
-impl EventKey for SessionKey {
-    type Status = Self;
-}
-
-pub(crate) enum TransportEvent<S: EventKey = SessionId> {
-    /// A first message whose credential the RPC layer must judge for `admit_initiation`.
+pub(crate) enum TransportEvent {
+    /// A first message whose credential the RPC layer must look up for `admit_initiation`.
     Initiation(Box<Initiation>),
-    Established(S, NodeId, Box<SessionInfo>),
-    /// The host, in this incarnation, did not accept the credential.
-    Refused(S, Incarnation),
+    Established(SessionKey, NodeId, Box<SessionInfo>),
+    /// The host, in this incarnation and at this time, did not accept the credential. The session has ended.
+    Refused(SessionKey, Incarnation, Time),
     /// The next bytes of a channel.
     Data {
-        session: S,
+        session: SessionKey,
         channel: ChannelId,
         bytes: Bytes,
     },
     /// Bytes were sent or acknowledged.
-    BacklogReduced(S),
+    BacklogReduced(SessionKey),
     /// `is_suspect`, `slot_wait_start` or `has_connection` changed.
-    #[allow(dead_code)]
-    StatusChanged(S::Status),
-    /// The session ended for good. Its peer was last heard at `last_arrival`.
+    StatusChanged(SessionKey),
+    /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
     Ended {
-        session: S,
+        session: SessionKey,
         error: SessionError,
         last_arrival: Time,
     },
 }
 
 pub(crate) struct Transport {
-    pub context: Context,
-    ids: slotmap::SlotMap<SessionKey, SessionId>,
-    keys: FxHashMap<SessionId, SessionKey>,
-    sessions: FxHashMap<SessionId, Box<Session>>,
-    initiators: FxHashMap<SessionId, Box<Initiator>>,
-    /// Initiators that wait for a job to seal their first message.
-    due_initiations: VecDeque<SessionId>,
-    /// Initiators that wait for a job to open a response.
-    due_completions: VecDeque<SessionId>,
-    admission: Admission,
-    pool: Pool,
-    timers: TimerSet<TimerKey>,
-    /// Sessions and initiators that have changed since they were last polled.
-    scheduled: VecDeque<SessionId>,
-    /// Polled before `scheduled`.
-    urgent_session: Option<SessionId>,
-    reset_tokens: HashMap<Tag, SessionId>,
-    initiation_fingerprints: HashMap<Tag, SessionId>,
-    /// Hosts whose latest handshake needed a connection.
-    blocked_addresses: BTreeSet<SocketAddr>,
-    has_received_datagram: bool,
-    reassembly_bytes: usize,
-    loopback_messages: Vec<u8>,
-}
-
-/// Work for `poll_event`, in order of arrival.
-enum Input {
-    Event(TransportEvent),
-    Segment(SessionId, Segment),
-    Close(SessionId, SessionError),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum TimerKey {
-    Session(SessionId),
-    Connection(ConnectionId),
-    Pool,
+    node_key: NodeKey,
+    addresses: Vec<Address>,
+    context: Context,
+    sessions: SessionTable,
+    handshakes: Handshakes,
+    loopback: Loopback,
+    /// Datagrams that do not come from a link.
+    datagrams: VecDeque<(Source, Bytes)>,
+    resolutions: VecDeque<IoEvent>,
 }
 
 impl Transport {
-    pub fn new(key: NodeKey, addresses: Vec<Address>, config: Arc<Config>, seed: Secret, now: Time) -> Self {
-        let mut ids = slotmap::SlotMap::default();
-        assert_eq!(SessionKey::LOOPBACK, ids.insert(SessionId::LOOPBACK));
+    pub fn new(key: NodeKey, addresses: Vec<Address>, config: Arc<Config>, entropy: Entropy, now: Time) -> Self {
+        let handshakes = Handshakes::new(key.clone(), addresses.clone(), config.clone(), entropy);
+        Self::from_handshakes(key, addresses, handshakes, config, now)
+    }
+
+    /// Creates another partition of the same incarnation.
+    pub fn create_partition(&mut self, index: u8) -> Self {
+        let handshakes = self.handshakes.create_partition(index);
+        Self::from_handshakes(
+            self.node_key.clone(),
+            self.addresses.clone(),
+            handshakes,
+            self.context.config.clone(),
+            self.now(),
+        )
+    }
+
+    fn from_handshakes(
+        node_key: NodeKey,
+        addresses: Vec<Address>,
+        mut handshakes: Handshakes,
+        config: Arc<Config>,
+        now: Time,
+    ) -> Self {
         Self {
-            ids,
-            keys: [(SessionId::LOOPBACK, SessionKey::LOOPBACK)].into_iter().collect(),
-            context: Context::new(key, addresses, config, seed, now),
-            sessions: FxHashMap::default(),
-            initiators: FxHashMap::default(),
-            due_initiations: VecDeque::new(),
-            due_completions: VecDeque::new(),
-            admission: Admission::default(),
-            pool: Pool::default(),
-            timers: TimerSet::new(),
-            scheduled: VecDeque::new(),
-            urgent_session: None,
-            reset_tokens: HashMap::new(),
-            initiation_fingerprints: HashMap::new(),
-            blocked_addresses: BTreeSet::new(),
-            has_received_datagram: false,
-            reassembly_bytes: 0,
-            loopback_messages: Vec::new(),
+            node_key,
+            addresses,
+            context: Context::new(config, rand::SeedableRng::from_seed(handshakes.generate_secret()), now),
+            sessions: SessionTable::new(),
+            handshakes,
+            loopback: Loopback::default(),
+            datagrams: VecDeque::new(),
+            resolutions: VecDeque::new(),
         }
     }
 
-    pub fn set_time(&mut self, now: Time) {
-        let previous = self.context.now;
-        self.context.now = previous.max(now);
-        let min_stall = MIN_STALL.min(self.context.config.lease_duration / 8);
-        if now - previous > min_stall && self.timers.next_deadline().is_some_and(|deadline| now - deadline > min_stall)
-        {
-            for (&id, session) in &mut self.sessions {
-                session.lease.handle_stall(now - previous);
-                self.timers.arm(&mut session.timer, TimerKey::Session(id), now);
-            }
+    pub fn node_key(&self) -> &NodeKey {
+        &self.node_key
+    }
+
+    pub fn addresses(&self) -> &[Address] {
+        &self.addresses
+    }
+
+    pub fn now(&self) -> Time {
+        self.context.now
+    }
+
+    pub fn counters(&mut self) -> &mut Counters {
+        &mut self.context.counters
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.handshakes.incarnation()
+    }
+
+    pub fn generate_secret(&mut self) -> Secret {
+        self.handshakes.generate_secret()
+    }
+
+    #[inline]
+    pub fn link(&mut self, key: SessionKey) -> LinkHandle<'_> {
+        let Self { context, sessions, handshakes, loopback, .. } = self;
+        LinkHandle { key, sessions, context, handshakes, loopback }
+    }
+
+    pub fn find_session(&self, id: SessionId) -> Option<SessionKey> {
+        self.sessions.find(id)
+    }
+
+    /// Frees the key of a session that has ended or is closing.
+    pub fn release_session(&mut self, key: SessionKey) {
+        self.sessions.release(key);
+    }
+
+    /// Returns the transport's part of the statistics. The RPC layer's fields are zero.
+    pub fn statistics(&self) -> Statistics {
+        let mut counters =
+            Counters { connections_evicted: self.context.pool.eviction_count(), ..self.context.counters.clone() };
+        self.handshakes.add_counters(&mut counters);
+        Statistics {
+            session_count: self.sessions.live_count(),
+            connection_count: self.context.pool.connection_count(),
+            queued_connection_count: self.context.pool.queued_count(),
+            queued_handshake_count: self.handshakes.queued_count(),
+            buffered_bytes: self.context.reassembly_bytes(),
+            counters,
+            ..Statistics::default()
         }
+    }
+
+    pub fn peer_statistics(&self, key: SessionKey) -> Option<PeerStatistics> {
+        self.sessions.link(key).map(Link::statistics)
+    }
+
+    /// Whether no session remains and every last packet was handed to the driver.
+    pub fn is_empty(&self) -> bool {
+        self.sessions.live_count() == 0 && self.datagrams.is_empty() && self.context.pool.is_flushed()
     }
 
     pub fn has_work(&self) -> bool {
-        self.scheduled.len() + self.context.inputs.len() + self.context.datagrams.len() + self.loopback_messages.len()
-            > 0
+        self.has_inputs()
+            || self.sessions.has_scheduled()
+            || !self.datagrams.is_empty()
+            || self.context.pool.has_events()
     }
 
+    #[inline]
     pub fn has_inputs(&self) -> bool {
-        !(self.context.inputs.is_empty() && self.loopback_messages.is_empty())
+        !(self.context.inputs.is_empty() && self.loopback.is_empty())
+    }
+
+    #[inline(never)]
+    pub fn poll_event(&mut self) -> Option<TransportEvent> {
+        while let Some(input) = self.context.inputs.pop_front() {
+            match input {
+                Input::Event(event) => return Some(event),
+                Input::Close(key, reason) => self.end_session(key, reason),
+                Input::Segment(key, segment) => {
+                    if self.sessions.link_mut(key).is_some_and(|link| link.receive_segment(&mut self.context, segment))
+                    {
+                        self.sessions.schedule(key);
+                    }
+                }
+            }
+        }
+        self.loopback.take_messages()
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        let elapsed = now - self.context.now;
+        self.context.now = self.context.now.max(now);
+        // A timer that is this late shows that the node itself was stalled.
+        let min_stall = PROBE_INTERVAL.min(self.context.config.lease_duration / 8);
+        if elapsed > min_stall && self.sessions.next_deadline().is_some_and(|deadline| now - deadline > min_stall) {
+            for key in self.sessions.keys().collect::<Vec<_>>() {
+                self.sessions.schedule(key).into_iter().for_each(|link| link.handle_stall(now, elapsed));
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
+        [self.sessions.next_deadline(), self.handshakes.next_deadline(), self.context.pool.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self) {
-        while let Some(key) = self.timers.pop_expired(self.context.now) {
-            match key {
-                TimerKey::Session(id) => self.handle_session_timeout(id),
-                TimerKey::Connection(id) => self.handle_connection_timeout(id),
-                TimerKey::Pool => self.handle_pool_timeout(),
+        while let Some(key) = self.sessions.pop_expired(self.now()) {
+            if let Some(Err(error)) = self.sessions.schedule(key).map(|link| link.handle_timeout(&mut self.context)) {
+                self.end_session(key, error);
             }
+        }
+        self.update_handshakes(Handshakes::handle_timeout);
+        self.context.pool.handle_timeout(self.context.now);
+        self.handle_pool_events();
+    }
+
+    fn end_session(&mut self, key: SessionKey, error: SessionError) {
+        let last_arrival = self.sessions.link(key).map_or(self.now(), Link::last_arrival);
+        self.remove_session(key, TransportEvent::Ended { session: key, error, last_arrival });
+    }
+
+    /// Emits `event` unless the session had ended or was released.
+    fn remove_session(&mut self, key: SessionKey, event: TransportEvent) {
+        if !self.sessions.state(key).is_live() {
+            return;
+        }
+        let id = self.sessions.id(key);
+        match self.sessions.replace(key, State::Ended) {
+            State::Established(mut established) => {
+                established.link.release(&mut self.context);
+                self.handshakes.remove(id, established.fingerprint);
+            }
+            State::Connecting(mut pending) => pending.cancel_dials(&mut self.context.pool),
+            State::Loopback | State::Ended => {}
+        }
+        if self.sessions.contains(key) {
+            self.context.emit(event);
+        }
+    }
+}
+
+/// Handshakes.
+impl Transport {
+    /// Starts a session with `host`. Message bytes can be written to it at once.
+    pub fn start_session(
+        &mut self,
+        host: NodeId,
+        addresses: &[Address],
+        credential: impl Into<crate::handshake::Credential>,
+    ) -> SessionKey {
+        let (id, timeout) = (self.handshakes.generate_session_id(), self.context.compute_initial_timeout());
+        let key = self.sessions.reserve(id);
+        self.sessions.replace(key, State::Connecting(Box::default()));
+        self.update_handshakes(|handshakes, now| {
+            handshakes.connect(now, id, host, addresses, credential.into(), timeout)
+        });
+        key
+    }
+
+    pub fn create_loopback_info(&mut self) -> SessionInfo {
+        self.handshakes.create_loopback_info()
+    }
+
+    pub fn set_peer_filter(&mut self, filter: PeerFilter) {
+        self.handshakes.set_peer_filter(filter);
+    }
+
+    pub fn needs_spare_keys(&self) -> bool {
+        self.handshakes.needs_spare_keys()
+    }
+
+    pub fn compute_spare_key(&mut self) {
+        self.handshakes.compute_spare_key();
+    }
+
+    pub fn admit_initiation(&mut self, initiation: Initiation, authorization: Option<Authorization>) {
+        self.update_handshakes(|handshakes, now| {
+            handshakes.admit_initiation(now, initiation, authorization.map(Into::into))
+        });
+    }
+
+    pub fn handle_resolved(&mut self, id: SessionId, addresses: Vec<SocketAddr>) {
+        self.update_handshakes(|handshakes, now| handshakes.handle_resolved(now, id, addresses));
+    }
+
+    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+        let job = self.handshakes.poll_job(self.context.now, |id, max_length, output| {
+            let pending = self.sessions.find(id).and_then(|key| self.sessions.pending_mut(key));
+            let bytes = pending.map_or(&[][..], |pending| pending.sender.messages().read(0, max_length));
+            output.extend_from_slice(bytes);
+            bytes.len()
+        });
+        self.update_handshakes(|_, _| job)
+    }
+
+    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
+        self.update_handshakes(|handshakes, now| handshakes.finish_job(now, output));
+    }
+
+    /// Applies `change`, and performs the actions that result.
+    fn update_handshakes<T>(&mut self, change: impl FnOnce(&mut Handshakes, Time) -> T) -> T {
+        let output = change(&mut self.handshakes, self.context.now);
+        while self.handshakes.has_actions()
+            && let Some(action) = self.handshakes.poll_action()
+        {
+            self.perform_action(action);
+        }
+        output
+    }
+
+    fn perform_action(&mut self, action: HandshakeAction) -> Option<()> {
+        match action {
+            HandshakeAction::Authorize(initiation) => self.context.emit(TransportEvent::Initiation(initiation)),
+            HandshakeAction::Established(agreement) => self.add_link(agreement),
+            HandshakeAction::Refused(id, incarnation, host_time) => {
+                let key = self.sessions.find(id)?;
+                self.remove_session(key, TransportEvent::Refused(key, incarnation, host_time));
+            }
+            HandshakeAction::Failed(id, error) => {
+                let key = self.sessions.find(id)?;
+                let lacks_slot =
+                    self.context.config.paths == Paths::TcpOnly && self.sessions.pending_mut(key)?.is_queued();
+                self.end_session(
+                    key,
+                    if lacks_slot { create_connection_limit_error(self.context.pool.limit()).into() } else { error },
+                );
+            }
+            HandshakeAction::Resolve { session, host, port } => {
+                self.resolutions.push_back(IoEvent::Resolve { session, host, port })
+            }
+            HandshakeAction::Datagram { destination, packet } => {
+                self.datagrams.push_back((Source::datagram(destination), packet))
+            }
+            HandshakeAction::Dial { session, address } => {
+                let key = self.sessions.find(session)?;
+                self.sessions.pending_mut(key)?.add_dial(&mut self.context, key, address);
+            }
+            HandshakeAction::Send { destination, packet } => self.send_final_packet(destination, packet),
+            HandshakeAction::Duplicate { session, source, length } => {
+                self.sessions.schedule(self.sessions.find(session)?)?.repeat_response(
+                    &mut self.context,
+                    source,
+                    length,
+                );
+            }
+            HandshakeAction::Authorized(id) => self.context.pool.mark_authorized(self.context.now, id),
+            HandshakeAction::Abort(id) => self.context.pool.reject(id),
+            HandshakeAction::Replay(source, mut datagram) => {
+                self.context.counters.packets_dropped += u64::from(self.handle_packet(source, &mut datagram).is_err());
+            }
+        }
+        Some(())
+    }
+
+    fn add_link(&mut self, agreement: Agreement) {
+        let Agreement { id, source, remote_reset_token: reset_token, fingerprint, .. } = agreement;
+        let key = self.sessions.reserve(id);
+        let sender = self.sessions.pending_mut(key).map_or_else(Sender::default, |pending| {
+            source.connection.and_then(|connection| pending.remove_dial(connection));
+            pending.cancel_dials(&mut self.context.pool);
+            std::mem::take(&mut pending.sender)
+        });
+        let link = Link::new(&mut self.context, key, agreement, sender);
+        self.sessions.replace(key, State::Established(Box::new(EstablishedLink { link, reset_token, fingerprint })));
+        self.sessions.schedule(key);
+    }
+}
+
+/// Datagrams, and the packets of both paths.
+impl Transport {
+    /// Starts to load the link that `datagram` names into the CPU's cache.
+    pub fn prefetch_datagram(&self, datagram: &[u8]) -> Option<SessionKey> {
+        let key = self.sessions.find(peek_session(datagram)?)?;
+        self.sessions.link(key).map(prefetch_value).and(Some(key))
+    }
+
+    /// Follows the pointers that `prefetch_datagram` has loaded.
+    pub fn prefetch_link_buffers(&self, key: SessionKey) {
+        self.sessions.link(key).map(Link::prefetch_buffers);
+    }
+
+    pub fn handle_datagram(&mut self, address: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
+        self.context.counters.bytes_received += datagram.len() as u64;
+        let source = Source { local_ip, ..Source::datagram(canonicalize(address)) };
+        if self.context.config.paths == Paths::Auto && self.handle_packet(source, datagram).is_ok() {
+            self.handshakes.record_datagram();
+        } else {
+            self.context.counters.packets_dropped += 1;
+        }
+    }
+
+    pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: DatagramError) {
+        let destination = canonicalize(destination);
+        self.context.record_datagram_error(destination, error);
+        if error == DatagramError::PortClosed {
+            self.update_handshakes(|handshakes, now| handshakes.handle_closed_port(now, destination));
         }
     }
 
     pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
         let transmit = loop {
-            if let Some((destination, packet)) = self.context.datagrams.pop_front() {
+            if let Some((destination, packet)) = self.datagrams.pop_front() {
                 buffer.extend_from_slice(&packet);
-                break Transmit { destination, source_ip: None, length: packet.len(), segment_size: packet.len() };
+                break Transmit { source_ip: destination.local_ip, ..Transmit::new(destination.address, packet.len()) };
             }
-            if let Some(id) = self.urgent_session.take()
-                && let Some(transmit) = self.poll_session(id, buffer, max_segments.max(1))
-            {
-                break transmit;
-            }
-            let id = self.scheduled.pop_front()?;
-            if let Some(transmit) = self.poll_session(id, buffer, max_segments.max(1)) {
-                self.scheduled.push_back(id);
+            let key = self.sessions.pop_scheduled()?;
+            if let Some(transmit) = self.poll_link(key, buffer, max_segments.max(1)) {
                 break transmit;
             }
         };
@@ -223,26 +441,214 @@ impl Transport {
         Some(transmit)
     }
 
+    /// Queues an authentic datagram of session `id` with any packet `number` and `plaintext`, as no correct node does.
+    #[cfg(feature = "fuzzing")]
+    pub fn inject_packet(&mut self, id: SessionId, remote_id: SessionId, number: u64, plaintext: &[u8]) {
+        let header = SealedHeader { session: remote_id, path: packet::PathKind::Datagram, number };
+        if let Some(link) = self.sessions.find(id).and_then(|key| self.sessions.link_mut(key))
+            && let Address::Ip(address) = link.statistics().address
+        {
+            self.datagrams.push_back((Source::datagram(address), link.forge_packet(header, plaintext).into()));
+        }
+    }
+
+    /// Returns the link's next datagrams. Once there are none, sets its timer or completes its close.
+    fn poll_link(&mut self, key: SessionKey, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        let link = self.sessions.link_mut(key)?;
+        let transmit = link.poll_datagrams(&mut self.context, buffer, max_segments);
+        if transmit.is_some() {
+            self.sessions.schedule(key);
+        } else if let Some(reason) = link.poll_closed(self.context.now) {
+            if let Some((destination, packet)) = link.create_close_packet(self.context.now, reason.clone()) {
+                self.send_final_packet(destination, packet);
+            }
+            self.end_session(key, reason);
+        } else {
+            let deadline = link.finish_poll(&mut self.context);
+            self.sessions.set_deadline(key, deadline);
+        }
+        transmit
+    }
+
+    /// Sends a packet that expects no answer. On a connection, it is the last one.
+    fn send_final_packet(&mut self, destination: Source, packet: Bytes) {
+        if let Some(id) = destination.connection {
+            self.context.pool.push_packet(id, packet);
+            self.context.pool.reclaim(self.context.now, id);
+        } else if self.datagrams.len() < MAX_QUEUED_DATAGRAMS {
+            self.datagrams.push_back((destination, packet));
+        }
+    }
+
+    fn handle_packet(&mut self, source: Source, mut packet: &mut [u8]) -> Result<(), Malformed> {
+        if Header::is_handshake(packet) {
+            let length = self.update_handshakes(|handshakes, now| handshakes.handle_packet(now, source, packet))?;
+            packet = &mut packet[length..];
+            if packet.is_empty() {
+                return Ok(());
+            }
+        }
+        let mut body = &*packet;
+        match Header::decode(&mut body)? {
+            Header::Sealed(header) => self.handle_sealed(source, header, packet.len() - body.len(), packet),
+            Header::Reset { token } => self
+                .sessions
+                .find_by_reset_token(&token)
+                .map(|key| self.end_session(key, SessionError::Reset))
+                .ok_or(Malformed),
+        }
+    }
+
+    fn handle_sealed(
+        &mut self,
+        source: Source,
+        header: SealedHeader,
+        header_length: usize,
+        packet: &mut [u8],
+    ) -> Result<(), Malformed> {
+        // The reset token of a session in its handshake must stay secret too.
+        if let Some(key) = self.sessions.find(header.session).filter(|&key| self.sessions.state(key).is_live()) {
+            let plaintext =
+                self.sessions.link_mut(key).and_then(|link| link.open_packet(header.number, packet, header_length));
+            return self.handle_plaintext(source, key, header, plaintext.ok_or(Malformed)?, None);
+        }
+        // A reset must not amplify.
+        if packet.len() < SealedHeader::MIN_OVERHEAD_BYTES {
+            return Err(Malformed);
+        }
+        self.context.counters.packets_dropped += 1;
+        let token = self.handshakes.compute_reset_token(header.session);
+        self.send_final_packet(source, Header::Reset { token }.encode_to_vec().into());
+        Ok(())
+    }
+
+    fn handle_plaintext(
+        &mut self,
+        source: Source,
+        key: SessionKey,
+        header: SealedHeader,
+        plaintext: &[u8],
+        buffer: Option<&Bytes>,
+    ) -> Result<(), Malformed> {
+        // A reader opens packets with the key of its connection's session, so no other session may use it.
+        let owner = source.connection.and_then(|id| self.context.pool.find_session(id));
+        if header.path != source.path() || owner.is_some_and(|owner| owner != key) {
+            return Err(Malformed);
+        }
+        let link = self.sessions.schedule(key).ok_or(Malformed)?;
+        if link.handle_packet(&mut self.context, source, header, plaintext, buffer).is_err() {
+            self.end_session(key, SessionError::ProtocolViolation("malformed packet".into()));
+        }
+        Ok(())
+    }
+}
+
+/// Connections.
+impl Transport {
     pub fn poll_io_event(&mut self) -> Option<IoEvent> {
-        self.serve_waiters();
-        self.context.io_events.pop_front()
+        self.handle_pool_events();
+        self.context.pool.poll_io_event().or_else(|| self.resolutions.pop_front())
     }
 
-    /// Whether no session remains and every last packet was handed to the driver.
-    pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty()
-            && self.initiators.is_empty()
-            && self.context.datagrams.is_empty()
-            && self.pool.is_flushed()
+    pub fn accept_connection(&mut self, address: SocketAddr) -> Option<ConnectionId> {
+        self.context.pool.accept(self.context.now, canonicalize(address))
     }
 
-    /// Sends a packet that belongs to no session. On a connection, it is the last one.
-    fn send_final_packet(&mut self, destination: Source, packet: Vec<u8>) {
-        if let Some(connection) = destination.connection {
-            self.pool.push_packet(&mut self.context, connection, packet.into());
-            self.drain_connection(connection);
-        } else if self.context.datagrams.len() < MAX_QUEUED_DATAGRAMS {
-            self.context.datagrams.push_back((destination.address, packet.into()));
+    pub fn handle_descriptor_shortage(&mut self) {
+        self.context.pool.handle_descriptor_shortage(self.context.now);
+    }
+
+    pub fn handle_connected(&mut self, id: ConnectionId) {
+        let Some(key) = self.context.pool.find_session(id) else { return };
+        self.context.pool.mark_connected(self.context.now, id);
+        if let Some(link) = self.sessions.schedule(key).filter(|link| link.connection_id() == Some(id)) {
+            link.handle_connected();
+            self.context.pool.signal_writable(id);
+        } else if self.sessions.pending_mut(key).is_some()
+            && let Some(packet) = self.handshakes.first_message(self.sessions.id(key))
+        {
+            self.context.pool.push_packet(id, packet);
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, id: ConnectionId) {
+        if let Some(key) = self.context.pool.remove(id) {
+            self.detach_connection(key, id, false);
+        }
+    }
+
+    pub fn handle_dial_refused(&mut self, id: ConnectionId) {
+        if let Some(key) = self.context.pool.remove(id) {
+            self.detach_connection(key, id, true);
+        }
+    }
+
+    /// Handles the next packet in `reader`, and returns whether there may be another.
+    pub fn handle_record(&mut self, id: ConnectionId, reader: &mut RecordReader) -> bool {
+        if let Some(key) = self.context.pool.find_session(id).and_then(|key| self.sessions.link(key)?.receive_key()) {
+            reader.set_key(key);
+        }
+        let Some(packet) = reader.pop_packet().transpose() else { return false };
+        let length = packet.as_ref().map_or(0, ReceivedPacket::len);
+        let Some(address) = self.context.pool.record_traffic(self.context.now, id, length) else { return false };
+        let source = Source::connection(address, id);
+        self.context.counters.bytes_received += length as u64;
+        let result = packet.and_then(|packet| match packet {
+            ReceivedPacket::Encoded(mut packet) => self.handle_packet(source, &mut packet),
+            ReceivedPacket::Plaintext(header, plaintext) => {
+                let key = self.sessions.find(header.session).ok_or(Malformed)?;
+                self.handle_plaintext(source, key, header, &plaintext, Some(&plaintext))
+            }
+        });
+        if result.is_err() {
+            self.context.counters.packets_dropped += 1;
+            self.context.pool.reject(id);
+        }
+        result.is_ok()
+    }
+
+    pub fn poll_record(&mut self, id: ConnectionId) -> Option<Record> {
+        let record =
+            self.context.pool.pop_packet(id).map(|packet| RecordPacket::Encoded(packet).into()).or_else(|| {
+                let key = self.context.pool.find_session(id)?;
+                let link = self.sessions.link_mut(key).filter(|link| link.connection_id() == Some(id))?;
+                link.poll_record(&mut self.context).inspect(|_| _ = self.sessions.schedule(key))
+            });
+        match &record {
+            Some(record) => {
+                self.context.counters.bytes_sent += record.len() as u64;
+                self.context.pool.record_traffic(self.context.now, id, record.len());
+            }
+            None => self.context.pool.clear_writable(id),
+        }
+        record
+    }
+
+    fn handle_pool_events(&mut self) {
+        while let Some(event) = self.context.pool.poll_event(self.context.now) {
+            match event {
+                PoolEvent::Closed(key, id) => self.detach_connection(key, id, false),
+                PoolEvent::Granted(key, ticket, slot) => match self.sessions.pending_mut(key) {
+                    Some(pending) => pending.handle_slot(&mut self.context, key, ticket, slot),
+                    None => self
+                        .sessions
+                        .schedule(key)
+                        .expect("a session cancels its requests when it ends")
+                        .handle_slot(&mut self.context, slot),
+                },
+            }
+        }
+    }
+
+    fn detach_connection(&mut self, key: SessionKey, id: ConnectionId, is_refused: bool) {
+        if let Some(link) = self.sessions.schedule(key).filter(|link| link.connection_id() == Some(id)) {
+            link.detach_connection(&mut self.context);
+            if is_refused && let Err(error) = link.check_refused_dial(&self.context) {
+                self.end_session(key, error);
+            }
+        } else if let Some(address) = self.sessions.pending_mut(key).and_then(|pending| pending.remove_dial(id)) {
+            let id = self.sessions.id(key);
+            self.update_handshakes(|handshakes, now| handshakes.handle_dial_failure(now, id, address, is_refused));
         }
     }
 }

@@ -1,37 +1,23 @@
 //! Packet headers and the frames inside a sealed packet. `docs/protocol.md` describes the layout.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::crypto::Tag;
-use crate::wire::{Wire, wire_enum, wire_struct};
+use crate::crypto::{TAG_BYTES, Tag};
+use crate::wire::{Malformed, Wire, wire_enum, wire_struct};
 use crate::{ConnectionId, SessionError, SessionId, Time};
 
-pub(crate) const PROTOCOL_VERSION: u8 = 3;
+/// The UDP payload that fits IPv6's minimum MTU. Larger datagrams need a probe.
+pub(crate) const BASE_DATAGRAM_BYTES: usize = 1232;
+/// An upper bound of a sealed packet without `Data`, `Ack` and `Close` frames.
+pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 98;
+/// Frames from this tag on have a length prefix, so a node can skip those that it does not know.
+const FIRST_EXTENSION_TAG: u8 = 16;
 
-/// The cleartext start of a packet. `Initiation` and `VersionMismatch` keep their layout in every version.
-pub(super) enum Header<'a> {
-    /// Followed by an `InitiationBody` and a tag.
-    Initiation {
-        version: u8,
-        session: SessionId,
-    },
-    /// May be followed by a sealed packet.
-    Response {
-        session: SessionId,
-        noise_message: &'a [u8],
-    },
-    Retry {
-        session: SessionId,
-        delay: Duration,
-        tag: Tag,
-    },
-    VersionMismatch {
-        version: u8,
-        session: SessionId,
-    },
+/// The cleartext start of a session's packet. The other tags belong to the handshake.
+pub(crate) enum Header {
     Reset {
         token: Tag,
     },
@@ -39,17 +25,16 @@ pub(super) enum Header<'a> {
     Sealed(SealedHeader),
 }
 
-wire_enum!(Header<'a> {
-    1 => Initiation { version, session },
-    2 => Response { session, noise_message },
-    3 => Retry { session, delay, tag },
-    4 => VersionMismatch { version, session },
-    5 => Reset { token },
-    6 => Sealed(header),
-});
+wire_enum!(Header { 5 => Reset { token }, 6 => Sealed(header) });
+
+impl Header {
+    pub fn is_handshake(packet: &[u8]) -> bool {
+        !matches!(packet.first(), Some(5 | 6))
+    }
+}
 
 #[derive(Clone, Copy)]
-pub(super) struct SealedHeader {
+pub(crate) struct SealedHeader {
     pub session: SessionId,
     /// Authenticated, so that a datagram cannot be replayed to claim a connection.
     pub path: PathKind,
@@ -57,6 +42,11 @@ pub(super) struct SealedHeader {
 }
 
 wire_struct!(SealedHeader { session, path, number });
+
+impl SealedHeader {
+    /// The least size of a sealed packet beyond its plaintext.
+    pub const MIN_OVERHEAD_BYTES: usize = 11 + TAG_BYTES;
+}
 
 /// Returns the session that a sealed packet names, without authenticating it.
 pub(crate) fn peek_session(mut packet: &[u8]) -> Option<SessionId> {
@@ -75,17 +65,18 @@ wire_enum!(PathKind { 0 => Datagram, 1 => Connection });
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Source {
     pub address: SocketAddr,
+    /// The address at which a datagram arrived, if the socket has several.
+    pub local_ip: Option<IpAddr>,
     pub connection: Option<ConnectionId>,
 }
 
-#[allow(dead_code)]
 impl Source {
     pub fn datagram(address: SocketAddr) -> Self {
-        Self { address, connection: None }
+        Self { address, local_ip: None, connection: None }
     }
 
     pub fn connection(address: SocketAddr, id: ConnectionId) -> Self {
-        Self { address, connection: Some(id) }
+        Self { address, local_ip: None, connection: Some(id) }
     }
 
     pub fn path(self) -> PathKind {
@@ -93,7 +84,7 @@ impl Source {
     }
 }
 
-pub(super) struct Timestamp {
+pub(crate) struct Timestamp {
     /// The sender's clock.
     pub sent_at: Time,
     /// The receiver's latest `sent_at`, advanced by the time for which the sender held it.
@@ -102,7 +93,7 @@ pub(super) struct Timestamp {
 
 wire_struct!(Timestamp { sent_at, echo });
 
-pub(super) enum Frame {
+pub(crate) enum Frame {
     /// The rest of the packet is ignored.
     Padding,
     /// Followed by `length` bytes.
@@ -110,17 +101,19 @@ pub(super) enum Frame {
     Ack(Ack),
     Ping(u64),
     Pong(u64),
-    /// The responder needs a connection and cannot dial.
-    DialRequest,
-    /// The initiator cannot dial either.
-    DialFailed,
+    /// Applies until a fresh datagram without it arrives.
+    Connection(ConnectionSignal),
+    /// Asks for a ping after this much silence. It also applies until a fresh datagram without it arrives.
+    KeepAlive(Duration),
     Close(SessionError),
     /// The pending acknowledgements may wait for the deferral period.
     DeferAck,
+    /// The sender waits for the pending acknowledgements.
+    ImmediateAck,
 }
 
 /// An upper bound of an encoded `Data` or `Ack` frame, without the data.
-pub(super) const MAX_FRAME_BYTES: usize = 31;
+pub(crate) const MAX_FRAME_HEADER_BYTES: usize = 31;
 
 wire_enum!(Frame {
     0 => Padding,
@@ -128,13 +121,49 @@ wire_enum!(Frame {
     2 => Ack(ack),
     3 => Ping(token),
     4 => Pong(token),
-    5 => DialRequest,
-    6 => DialFailed,
+    5 => Connection(signal),
+    6 => KeepAlive(interval),
     7 => Close(error),
     8 => DeferAck,
+    9 => ImmediateAck,
 });
 
-pub(super) struct Ack {
+impl Frame {
+    /// Returns `None` for an extension frame.
+    #[inline]
+    pub fn decode_or_skip(input: &mut &[u8]) -> Result<Option<Self>, Malformed> {
+        if let [FIRST_EXTENSION_TAG..=u8::MAX, rest @ ..] = *input {
+            *input = rest;
+            return <&[u8]>::decode(input).map(|_| None);
+        }
+        Self::decode(input).map(Some)
+    }
+}
+
+/// The sender's state in the negotiation of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ConnectionSignal {
+    /// The initiator has bulk data.
+    SlotRequest,
+    /// The session waits for a slot of the sender, whose `max_connections` is `limit`.
+    SlotQueued { limit: u32 },
+    /// The responder has reserved a slot.
+    SlotGrant,
+    /// The responder's datagrams get no answer, and it cannot dial.
+    DialRequest,
+    /// The initiator's latest dial failed.
+    DialFailed,
+}
+
+wire_enum!(ConnectionSignal {
+    0 => SlotRequest,
+    1 => SlotQueued { limit },
+    2 => SlotGrant,
+    3 => DialRequest,
+    4 => DialFailed,
+});
+
+pub(crate) struct Ack {
     pub channel: ChannelId,
     /// Every byte before this offset has arrived.
     pub offset: u64,
@@ -157,7 +186,7 @@ wire_struct!(ChannelId { 0 });
 
 /// A byte range of a channel.
 #[derive(Clone, Copy)]
-pub(super) struct SegmentHeader {
+pub(crate) struct SegmentHeader {
     pub channel: ChannelId,
     pub offset: u64,
     pub length: usize,
@@ -166,7 +195,7 @@ pub(super) struct SegmentHeader {
 wire_struct!(SegmentHeader { channel, offset, length });
 
 /// Received bytes of a channel.
-pub(super) struct Segment {
+pub(crate) struct Segment {
     pub channel: ChannelId,
     pub offset: u64,
     pub bytes: Bytes,

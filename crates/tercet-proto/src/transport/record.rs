@@ -8,26 +8,27 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::keys::PacketKey;
 use super::packet::{Header, SealedHeader};
 use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
+use crate::crypto::keys::PacketKey;
 use crate::wire::{Malformed, Wire};
 
 /// The most channel bytes in one [`Record`].
-pub(super) const MAX_RECORD_DATA_BYTES: usize = 256 * KIB;
+pub(crate) const MAX_RECORD_DATA_BYTES: usize = 256 * KIB;
 /// The most other bytes in a packet, and the largest packet on an unauthenticated connection.
-pub(super) const MAX_CONTROL_BYTES: usize = 16 * KIB;
+pub(crate) const MAX_CONTROL_BYTES: usize = 16 * KIB;
 const PREFIX_BYTES: usize = 4;
 const READ_AHEAD_BYTES: usize = 2 * KIB;
 
 /// Packets to write to a connection.
 #[derive(Default)]
 pub struct Record {
-    pub(super) packets: Vec<RecordPacket>,
+    packets: Vec<RecordPacket>,
+    length: usize,
 }
 
-pub(super) enum RecordPacket {
+pub(crate) enum RecordPacket {
     Encoded(Bytes),
     /// `head` holds the header and frames; `body` holds the bytes of the last frame.
     Plaintext {
@@ -48,9 +49,20 @@ impl RecordPacket {
     }
 }
 
+impl From<RecordPacket> for Record {
+    fn from(packet: RecordPacket) -> Self {
+        Self { length: PREFIX_BYTES + packet.len(), packets: vec![packet] }
+    }
+}
+
 impl Record {
-    pub(super) fn len(&self) -> usize {
-        self.packets.iter().map(|packet| PREFIX_BYTES + packet.len()).sum()
+    pub(crate) fn len(&self) -> usize {
+        self.length
+    }
+
+    pub(crate) fn push(&mut self, packet: RecordPacket) {
+        self.length += PREFIX_BYTES + packet.len();
+        self.packets.push(packet);
     }
 
     /// Encrypts into `scratch`, which grows as needed, and returns the bytes to write.
@@ -80,13 +92,22 @@ impl Record {
 pub struct RecordReader {
     buffer: BytesMut,
     /// Present once the connection belongs to a session.
-    pub(super) key: Option<Arc<PacketKey>>,
+    key: Option<Arc<PacketKey>>,
     packets: VecDeque<Result<ReceivedPacket, Malformed>>,
 }
 
 pub(super) enum ReceivedPacket {
     Encoded(BytesMut),
     Plaintext(SealedHeader, Bytes),
+}
+
+impl ReceivedPacket {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Encoded(packet) => packet.len(),
+            Self::Plaintext(_, plaintext) => plaintext.len() + SealedHeader::MIN_OVERHEAD_BYTES,
+        }
+    }
 }
 
 impl RecordReader {
@@ -122,6 +143,10 @@ impl RecordReader {
         }
     }
 
+    pub(super) fn set_key(&mut self, key: &Arc<PacketKey>) {
+        self.key = Some(key.clone());
+    }
+
     pub(super) fn pop_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {
         self.packets.pop_front().map_or_else(|| self.split_packet(), |packet| packet.map(Some))
     }
@@ -139,8 +164,8 @@ impl RecordReader {
         self.buffer.advance(PREFIX_BYTES);
         let mut packet = self.buffer.split_to(length);
         let mut ciphertext = &packet[..];
-        match (Header::decode(&mut ciphertext)?, &self.key) {
-            (Header::Sealed(header), Some(key)) if key.covers(header.number) => {
+        match (Header::decode(&mut ciphertext), &self.key) {
+            (Ok(Header::Sealed(header)), Some(key)) if key.covers(header.number) => {
                 let header_length = length - ciphertext.len();
                 key.open(header.number, &mut packet, header_length).ok_or(Malformed)?;
                 Ok(Some(ReceivedPacket::Plaintext(header, packet.freeze().slice(header_length..length - TAG_BYTES))))

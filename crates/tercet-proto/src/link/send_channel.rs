@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::packet::PathKind;
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
 use crate::prefetch::prefetch_bytes;
+use crate::transport::packet::PathKind;
 
-/// Smaller writes are copied together; larger ones are kept by reference.
-const MIN_SHARED_BYTES: usize = 16 * KIB;
+/// Fewer bytes are copied; more are kept by reference.
+pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;
 const MIN_TAIL_CAPACITY: usize = 256;
 /// A busy channel keeps this much capacity for its next writes.
 const MAX_SPARE_BYTES: usize = 16 * KIB;
@@ -40,22 +40,35 @@ impl Backlog {
 
 /// The offsets satisfy `acknowledged <= reliable <= sent <= end`.
 #[derive(Default)]
-pub(super) struct SendChannel {
+pub(crate) struct SendChannel {
     /// Buffers with their start offsets, followed by `tail`.
     chunks: LazyBox<VecDeque<(u64, Bytes)>>,
     /// Small writes stay here until they are acknowledged, so that a call allocates nothing.
     tail: Vec<u8>,
-    pub acknowledged: u64,
+    acknowledged: u64,
     /// Earlier bytes are acknowledged or on the current connection, so no timer resends them.
-    pub reliable: u64,
+    reliable: u64,
     sent: u64,
-    pub end: u64,
-    /// Bytes that the receiver reported missing. Its end stays, so that each gap is resent once.
+    end: u64,
+    /// Bytes to send again before any new ones.
     repair: Range<u64>,
-    pub is_scheduled: bool,
+    /// The end of the last gap that the receiver reported. Each gap is repaired once between two timeouts.
+    gap_end: u64,
 }
 
 impl SendChannel {
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    pub(super) fn reliable(&self) -> u64 {
+        self.reliable
+    }
+
+    pub(super) fn end(&self) -> u64 {
+        self.end
+    }
+
     pub fn backlog(&self) -> Backlog {
         Backlog {
             unacknowledged: (self.end - self.acknowledged) as usize,
@@ -64,18 +77,18 @@ impl SendChannel {
         }
     }
 
-    pub fn has_data(&self) -> bool {
+    pub(super) fn has_data(&self) -> bool {
         self.sent < self.end || !self.repair.is_empty()
     }
 
-    pub fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+    pub(super) fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         let length = self.tail.len();
         self.tail.reserve(MIN_TAIL_CAPACITY);
         encode(&mut self.tail);
         self.end += (self.tail.len() - length) as u64;
     }
 
-    pub fn write(&mut self, bytes: Bytes) {
+    pub(super) fn write(&mut self, bytes: Bytes) {
         if bytes.len() < MIN_SHARED_BYTES {
             return self.write_with(|tail| tail.extend_from_slice(&bytes));
         }
@@ -98,7 +111,7 @@ impl SendChannel {
     }
 
     /// Like [`Self::read`], for bytes that are used without the channel.
-    pub fn read_shared(&mut self, offset: u64, max_length: usize) -> Bytes {
+    pub(super) fn read_shared(&mut self, offset: u64, max_length: usize) -> Bytes {
         if offset >= self.get_tail_offset() {
             self.freeze_tail();
         }
@@ -107,7 +120,7 @@ impl SendChannel {
 
     /// Marks the next bytes as sent on `path`, and returns their offset and length. A connection repeats bytes that
     /// are only in datagrams, so that what it carries never has a gap.
-    pub fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, usize)> {
+    pub(super) fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, usize)> {
         let range = match path {
             PathKind::Connection => self.reliable..self.end,
             PathKind::Datagram if self.repair.is_empty() => self.sent..self.end,
@@ -127,7 +140,7 @@ impl SendChannel {
     }
 
     /// Frees the bytes before `offset`. Returns whether `gap` reports a new loss.
-    pub fn acknowledge(&mut self, offset: u64, gap: u64) -> bool {
+    pub(super) fn acknowledge(&mut self, offset: u64, gap: u64) -> bool {
         if !(self.acknowledged..=self.end).contains(&offset) {
             return false;
         }
@@ -140,15 +153,16 @@ impl SendChannel {
         }
         self.trim_tail();
 
-        let is_loss = gap > 0 && self.reliable == offset && offset < self.sent && offset >= self.repair.end;
+        let is_loss = gap > 0 && self.reliable == offset && offset < self.sent && offset >= self.gap_end;
         if is_loss {
             self.repair = offset..offset.saturating_add(gap).min(self.sent);
+            self.gap_end = self.repair.end;
         }
         is_loss
     }
 
     /// Marks the bytes that are in flight on `path` as unsent.
-    pub fn rewind(&mut self, path: PathKind) {
+    pub(super) fn rewind(&mut self, path: PathKind) {
         if path == PathKind::Connection {
             if self.reliable == self.acknowledged {
                 return;
@@ -156,18 +170,26 @@ impl SendChannel {
             self.reliable = self.acknowledged;
         }
         self.sent = self.reliable;
-        self.repair = 0..0;
+        (self.repair, self.gap_end) = (0..0, 0);
     }
 
-    pub fn prefetch_tail(&self) {
+    /// Repeats the last bytes in datagrams. If earlier ones are missing too, the receiver then reports the gap.
+    pub(super) fn repeat_tail(&mut self, length: usize) {
+        (self.repair, self.gap_end) = (self.reliable.max(self.sent.saturating_sub(length as u64))..self.sent, 0);
+    }
+
+    pub(super) fn prefetch_tail(&self) {
         prefetch_bytes(self.tail.as_ptr(), self.tail.capacity().min(MIN_TAIL_CAPACITY));
     }
 
-    pub fn shrink_to_fit(&mut self) {
+    pub(super) fn shrink(&mut self, keeps_small_tail: bool) {
         self.chunks.free_if_empty();
+        if !keeps_small_tail || self.tail.capacity() > 4 * MIN_TAIL_CAPACITY {
+            self.free_empty_tail();
+        }
     }
 
-    pub fn free_empty_tail(&mut self) {
+    pub(super) fn free_empty_tail(&mut self) {
         if self.tail.is_empty() {
             self.tail = Vec::new();
         }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 
-use super::packet::{Ack, ChannelId, Segment};
 use super::recovery::MAX_WINDOW_BYTES;
 use crate::lazy_box::LazyBox;
+use crate::transport::packet::{Ack, ChannelId, Segment};
 
 /// Only datagrams arrive out of order, so a small multiple of their window suffices.
 const MAX_REASSEMBLY_BYTES: usize = 2 * MAX_WINDOW_BYTES;
@@ -19,7 +19,7 @@ pub(super) struct Receiver {
     /// The streams with `is_ack_pending`.
     pending_acks: LazyBox<Vec<ChannelId>>,
     /// The size of all out-of-order segments.
-    pub reassembly_bytes: usize,
+    reassembly_bytes: usize,
 }
 
 #[derive(Default)]
@@ -34,10 +34,16 @@ impl Receiver {
         self.streams.entry(channel).or_default();
     }
 
-    pub fn close(&mut self, channel: ChannelId) {
-        if let Some(stream) = self.streams.remove(&channel) {
-            self.reassembly_bytes -= stream.out_of_order.values().map(compute_charge).sum::<usize>();
-        }
+    /// Returns the size of the out-of-order segments that were freed.
+    pub fn close(&mut self, channel: ChannelId) -> usize {
+        let freed_bytes =
+            self.streams.remove(&channel).map_or(0, |stream| stream.out_of_order.values().map(compute_charge).sum());
+        self.reassembly_bytes -= freed_bytes;
+        freed_bytes
+    }
+
+    pub fn reassembly_bytes(&self) -> usize {
+        self.reassembly_bytes
     }
 
     pub fn shrink_to_fit(&mut self) {
@@ -135,8 +141,8 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::link::Sender;
     use crate::transport::packet::PathKind;
-    use crate::transport::sender::Sender;
 
     #[test]
     fn deliver_each_byte_once_under_loss_duplication_and_reordering() {
@@ -144,10 +150,10 @@ mod tests {
             let mut rng = StdRng::seed_from_u64(seed);
             let expected: Vec<u8> = (0..60_000).map(|_| rng.random()).collect();
             let (mut sender, mut receiver, channel) = (Sender::default(), Receiver::default(), ChannelId(1));
-            sender.open(channel, std::time::Duration::MAX);
+            sender.open(channel);
             receiver.open(channel);
             for chunk in expected.chunks(rng.random_range(1..30_000)) {
-                sender.update(channel, |stream| stream.write(Bytes::copy_from_slice(chunk)));
+                sender.write(channel, Bytes::copy_from_slice(chunk));
             }
             let (mut network, mut actual) = (Vec::new(), Vec::new());
             while sender.backlog().unacknowledged > 0 {
@@ -160,6 +166,7 @@ mod tests {
                         };
                         network.extend(vec![(segment.offset, bytes); rng.random_range(0..3)]);
                     }
+                    None if rng.random() => sender.repeat_tails(1000),
                     None => sender.rewind(PathKind::Datagram),
                 }
                 while network.len() > 4 {
@@ -167,7 +174,7 @@ mod tests {
                     receiver.receive(Segment { channel, offset, bytes }, true, |bytes| actual.extend(bytes));
                 }
                 if let Some(ack) = receiver.pop_ack() {
-                    sender.update(channel, |stream| stream.acknowledge(ack.offset, ack.gap));
+                    sender.acknowledge(&ack);
                 }
             }
             assert!(actual == expected, "delivered bytes differ (seed={seed})");

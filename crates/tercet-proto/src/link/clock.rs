@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::packet::Timestamp;
 use crate::Time;
+use crate::transport::packet::Timestamp;
 
 /// An echo that was held longer would measure the difference of the clock rates.
 const MAX_ECHO_AGE: Duration = Duration::from_millis(50);

@@ -1,0 +1,117 @@
+//! When acknowledgements and pongs need a packet of their own, and on which path.
+//!
+//! A caller can acknowledge a reply with its next call (`journal/deferred-acks.md`). The last datagram of a reply carries
+//! the acknowledgement of the call and a `DeferAck` frame. If that datagram is lost, the caller retransmits, and the
+//! duplicate makes the host retransmit. If an earlier one is lost, the caller reports a gap. The host therefore needs no
+//! short timer, and no prompt acknowledgement.
+
+use std::time::Duration;
+
+use super::receiver::Receiver;
+use crate::Time;
+use crate::transport::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
+use crate::wire::Wire;
+
+/// The longest that a receiver waits for data to carry an acknowledgement.
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
+/// The same, after `DeferAck`.
+pub(super) const MAX_ACK_DEFERRAL: Duration = Duration::from_millis(750);
+/// Unacknowledged bytes that end the delay.
+const DATAGRAM_ACK_BYTES: u32 = 2 << 10;
+/// Twice the usual interval of stream credits, so that those carry the acknowledgements.
+const CONNECTION_ACK_BYTES: u32 = 2 << 20;
+const MAX_GAP_REPEATS: u8 = 8;
+
+pub(super) struct AckScheduler {
+    deadline: Option<Time>,
+    /// A ping, a gap or a duplicate needs an answer at once.
+    is_urgent: bool,
+    /// The path of the latest data, which is known to work.
+    path: PathKind,
+    /// The peer will soon retransmit message bytes unless the pending acknowledgement arrives.
+    is_peer_timer_running: bool,
+    /// How often to repeat the report of a gap, to a peer that may have no short timer.
+    gap_repeat_count: u8,
+    unacknowledged_bytes: u32,
+    pong: Option<u64>,
+}
+
+impl AckScheduler {
+    pub fn new(is_peer_timer_running: bool) -> Self {
+        Self {
+            deadline: None,
+            is_urgent: false,
+            path: PathKind::Datagram,
+            is_peer_timer_running,
+            gap_repeat_count: 0,
+            unacknowledged_bytes: 0,
+            pong: None,
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    pub fn path(&self) -> PathKind {
+        self.path
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    pub fn is_peer_timer_running(&self) -> bool {
+        self.is_peer_timer_running
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.is_urgent || self.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    pub fn mark_urgent(&mut self) {
+        self.is_urgent = true;
+    }
+
+    pub fn record_ping(&mut self, token: u64) {
+        (self.pong, self.is_urgent, self.path) = (Some(token), true, PathKind::Datagram);
+    }
+
+    pub fn record_data(&mut self, now: Time, path: PathKind, length: usize, is_peer_timer_running: bool) {
+        (self.path, self.is_peer_timer_running) = (path, is_peer_timer_running);
+        self.unacknowledged_bytes = self.unacknowledged_bytes.saturating_add(length as u32);
+        let threshold = if path == PathKind::Connection { CONNECTION_ACK_BYTES } else { DATAGRAM_ACK_BYTES };
+        let deadline = if self.unacknowledged_bytes >= threshold { now } else { now + MAX_ACK_DELAY };
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    pub fn defer_until(&mut self, deadline: Time) {
+        self.deadline = self.deadline.and(Some(deadline));
+        (self.is_peer_timer_running, self.gap_repeat_count) = (false, MAX_GAP_REPEATS);
+    }
+
+    pub fn end_deferral(&mut self, now: Time) {
+        self.deadline = self.deadline.map(|deadline| deadline.min(now + MAX_ACK_DELAY));
+    }
+
+    /// Writes the pong and as many acknowledgements as fit before `end`. A gap is reported again at `repeat_at`.
+    pub fn write_frames(&mut self, receiver: &mut Receiver, buffer: &mut Vec<u8>, end: usize, repeat_at: Time) {
+        if let Some(token) = self.pong.take() {
+            Frame::Pong(token).encode(buffer);
+        }
+        while buffer.len() + MAX_FRAME_HEADER_BYTES <= end
+            && let Some(ack) = receiver.pop_ack()
+        {
+            Frame::Ack(ack).encode(buffer);
+        }
+        self.is_peer_timer_running = false;
+        if receiver.has_pending_acks() {
+            return;
+        }
+        (self.deadline, self.is_urgent, self.unacknowledged_bytes) = (None, false, 0);
+        if self.gap_repeat_count > 0 && receiver.has_message_gap() {
+            (self.gap_repeat_count, self.deadline) = (self.gap_repeat_count - 1, Some(repeat_at));
+            receiver.repeat_acks();
+        }
+    }
+}

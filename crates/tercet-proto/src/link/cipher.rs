@@ -1,0 +1,112 @@
+//! Numbers, seals and opens the packets of one session.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::crypto::TAG_BYTES;
+use crate::crypto::keys::{KeySchedule, PacketKey};
+use crate::transport::packet::{Header, PathKind, SealedHeader};
+use crate::transport::record::RecordPacket;
+use crate::wire::Wire;
+use crate::{SessionId, Time};
+
+/// A packet under construction at the end of a buffer.
+#[derive(Clone, Copy)]
+pub(super) struct UnsealedPacket {
+    number: u64,
+    start: usize,
+    header_length: usize,
+}
+
+/// How a packet's number relates to those before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Freshness {
+    /// A later packet has arrived on the same kind of path.
+    Stale,
+    Fresh,
+    /// It is fresh, and the datagram just before it is missing.
+    FreshAfterLoss,
+}
+
+pub(super) struct PacketCipher {
+    remote_id: SessionId,
+    send_keys: KeySchedule,
+    receive_keys: KeySchedule,
+    next_number: u64,
+    /// For each `PathKind`, the lowest packet number that is fresh.
+    fresh_numbers: [u64; 2],
+}
+
+impl PacketCipher {
+    pub fn new(remote_id: SessionId, send_keys: KeySchedule, receive_keys: KeySchedule) -> Self {
+        Self { remote_id, send_keys, receive_keys, next_number: 0, fresh_numbers: [0; 2] }
+    }
+
+    pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
+        self.receive_keys.cached_key()
+    }
+
+    pub fn cached_keys(&self) -> impl Iterator<Item = &PacketKey> {
+        self.receive_key().into_iter().chain(self.send_keys.cached_key()).map(Arc::as_ref)
+    }
+
+    pub fn drop_cached_keys(&mut self) {
+        self.send_keys.drop_cached_key();
+        self.receive_keys.drop_cached_key();
+    }
+
+    /// Appends the header of the next packet.
+    pub fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
+        let (number, start) = (self.send_keys.ratchet(self.next_number, now), buffer.len());
+        self.next_number = number + 1;
+        Header::Sealed(SealedHeader { session: self.remote_id, path, number }).encode(buffer);
+        UnsealedPacket { number, start, header_length: buffer.len() - start }
+    }
+
+    pub fn seal_packet(&mut self, packet: UnsealedPacket, buffer: &mut Vec<u8>) {
+        let (UnsealedPacket { number, start, header_length }, mut tag) = (packet, [0; TAG_BYTES]);
+        self.send_keys.rotate_to(number).seal(number, &mut buffer[start..], header_length, &[], &mut tag);
+        buffer.extend(tag);
+    }
+
+    /// Returns a packet that the driver seals without the endpoint.
+    pub fn attach_key(&mut self, packet: UnsealedPacket, head: Vec<u8>, body: Bytes) -> RecordPacket {
+        let UnsealedPacket { number, header_length, .. } = packet;
+        RecordPacket::Plaintext { key: self.send_keys.rotate_to(number).clone(), number, head, header_length, body }
+    }
+
+    pub fn open_packet<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
+        self.receive_keys.open(number, packet, header_length)
+    }
+
+    /// Records the number of an authentic packet.
+    pub fn record_number(&mut self, SealedHeader { path, number, .. }: SealedHeader) -> Freshness {
+        let expected = self.fresh_numbers[path as usize];
+        if number < expected || number == u64::MAX {
+            return Freshness::Stale;
+        }
+        self.fresh_numbers[path as usize] = number + 1;
+        // Both paths draw from one sequence, so a gap shows a loss only if the peer has used no connection.
+        let is_after_loss = number - expected == 1 && self.fresh_numbers[PathKind::Connection as usize] == 0;
+        if is_after_loss { Freshness::FreshAfterLoss } else { Freshness::Fresh }
+    }
+
+    pub fn seal_wormhole(&self, serial: u64, plaintext: &[u8]) -> Vec<u8> {
+        self.send_keys.seal_wormhole(serial, plaintext)
+    }
+
+    pub fn open_wormhole<'a>(&self, serial: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.receive_keys.open_wormhole(serial, sealed)
+    }
+
+    /// Seals a packet with any `header` and `plaintext`, as no correct node does.
+    #[cfg(any(test, feature = "fuzzing"))]
+    pub fn forge_packet(&mut self, header: SealedHeader, plaintext: &[u8]) -> Vec<u8> {
+        let mut buffer = Header::Sealed(header).encode_to_vec();
+        let packet = UnsealedPacket { number: header.number, start: 0, header_length: buffer.len() };
+        buffer.extend(plaintext);
+        self.seal_packet(packet, &mut buffer);
+        buffer
+    }
+}

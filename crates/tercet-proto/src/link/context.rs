@@ -1,0 +1,129 @@
+//! The state that the links of one partition share.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::acks::MAX_ACK_DELAY;
+use super::round_trip::RoundTripEstimator;
+use crate::transport::packet::Segment;
+use crate::transport::pool::Pool;
+use crate::transport::{SessionKey, TransportEvent};
+use crate::{Config, Counters, DatagramError, SessionError, Time};
+
+/// The probe timeout of a node that has measured no round trip.
+const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// The lateness of one node's timer.
+const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
+/// The network counts as lossy for this long after a datagram to this node was lost.
+const LOSSY_PERIOD: Duration = Duration::from_secs(30);
+const MAX_DATAGRAM_ERRORS: usize = 16_384;
+
+/// Work for `Transport::poll_event`, in order of arrival.
+pub(crate) enum Input {
+    Event(TransportEvent),
+    /// Bytes of a stream, whose channel an earlier event may still have to open.
+    Segment(SessionKey, Segment),
+    Close(SessionKey, SessionError),
+}
+
+pub(crate) struct Context {
+    pub now: Time,
+    pub config: Arc<Config>,
+    pub counters: Counters,
+    pub pool: Pool,
+    pub inputs: VecDeque<Input>,
+    pub(super) link_count: u32,
+    /// The size of all out-of-order segments.
+    pub(super) reassembly_bytes: usize,
+    /// For jitter and ping tokens, never for keys.
+    rng: StdRng,
+    /// Combines the samples of all links.
+    round_trip: RoundTripEstimator,
+    lossy_until: Time,
+    /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
+    datagram_errors: HashMap<SocketAddr, (Time, DatagramError)>,
+}
+
+impl Context {
+    pub fn new(config: Arc<Config>, rng: StdRng, now: Time) -> Self {
+        Self {
+            now,
+            pool: Pool::new(config.clone()),
+            config,
+            counters: Counters::default(),
+            inputs: VecDeque::new(),
+            link_count: 0,
+            reassembly_bytes: 0,
+            rng,
+            round_trip: RoundTripEstimator::default(),
+            lossy_until: Time::ZERO,
+            datagram_errors: HashMap::new(),
+        }
+    }
+
+    pub fn reassembly_bytes(&self) -> usize {
+        self.reassembly_bytes
+    }
+
+    pub fn emit(&mut self, event: TransportEvent) {
+        self.inputs.push_back(Input::Event(event));
+    }
+
+    pub fn record_datagram_error(&mut self, destination: SocketAddr, error: DatagramError) {
+        if self.datagram_errors.len() == MAX_DATAGRAM_ERRORS {
+            self.datagram_errors.clear();
+        }
+        self.datagram_errors.insert(destination, (self.now, error));
+    }
+
+    /// Returns the probe timeout for a peer without a sample, which is assumed to be as close as the others.
+    pub fn compute_initial_timeout(&self) -> Duration {
+        self.round_trip.upper_bound().map_or(INITIAL_TIMEOUT, |bound| self.add_ack_delay(bound).min(INITIAL_TIMEOUT))
+    }
+
+    pub(super) fn compute_probe_timeout(&self, round_trip: &RoundTripEstimator) -> Duration {
+        round_trip.upper_bound().map_or_else(|| self.compute_initial_timeout(), |bound| self.add_ack_delay(bound))
+    }
+
+    /// Doubles `base` for each earlier attempt, up to `limit`.
+    pub(super) fn compute_backoff(&mut self, base: Duration, attempt_count: u8, limit: Duration) -> Duration {
+        if attempt_count == 0 {
+            base
+        } else {
+            self.add_jitter((base * (1 << attempt_count.min(16))).min(limit).max(base))
+        }
+    }
+
+    /// Adds up to 25%.
+    pub(super) fn add_jitter(&mut self, duration: Duration) -> Duration {
+        duration + duration / 1024 * u32::from(self.rng.random::<u8>())
+    }
+
+    pub(super) fn generate_token(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    pub(super) fn add_round_trip(&mut self, sample: Duration) {
+        self.round_trip.add_sample(sample);
+    }
+
+    pub(super) fn record_loss(&mut self) {
+        self.lossy_until = self.now + LOSSY_PERIOD;
+    }
+
+    pub(super) fn find_datagram_error(&self, destination: SocketAddr, since: Time) -> Option<DatagramError> {
+        self.datagram_errors.get(&destination).filter(|(time, _)| *time >= since).map(|&(_, error)| error)
+    }
+
+    /// On a lossy network a probe does not wait for a delayed acknowledgement. That repairs a loss about five times sooner,
+    /// and costs two datagrams for each call that is not answered at once.
+    fn add_ack_delay(&self, round_trip: Duration) -> Duration {
+        let ack_delay = if self.now < self.lossy_until { Duration::ZERO } else { MAX_ACK_DELAY + TIMER_GRANULARITY };
+        round_trip + TIMER_GRANULARITY + ack_delay
+    }
+}

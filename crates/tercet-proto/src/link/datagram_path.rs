@@ -1,0 +1,147 @@
+//! A link's datagram path: the peer's address, its validation, and the size of datagrams.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::Context;
+use super::liveness::CONTROL_RETRY_INTERVAL;
+use super::mtu::MtuDiscovery;
+use crate::Time;
+use crate::transport::packet::Source;
+
+/// An unvalidated address receives at most this multiple of the bytes that came from it.
+const AMPLIFICATION_FACTOR: u32 = 3;
+
+pub(super) struct DatagramPath {
+    address: Option<SocketAddr>,
+    /// The address to which the peer sends, if this node listens on several.
+    local_ip: Option<IpAddr>,
+    /// The bytes that may still be sent, or `None` once the address is validated.
+    allowance: Option<u32>,
+    /// Datagrams to the peer appear to be lost, so a connection carries everything.
+    is_blocked: bool,
+    /// The token of each ping in a datagram. Its echo proves that datagrams reach `address`.
+    challenge: u64,
+    next_challenge_at: Time,
+    challenge_count: u8,
+    is_ping_due: bool,
+    mtu: MtuDiscovery,
+}
+
+impl DatagramPath {
+    pub fn new(context: &mut Context, address: Option<SocketAddr>, is_blocked: bool) -> Self {
+        Self {
+            address,
+            local_ip: None,
+            allowance: None,
+            is_blocked,
+            challenge: context.generate_token(),
+            next_challenge_at: context.now,
+            challenge_count: 0,
+            is_ping_due: false,
+            mtu: MtuDiscovery::new(),
+        }
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
+    pub fn local_ip(&self) -> Option<IpAddr> {
+        self.local_ip
+    }
+
+    pub fn allowance(&self) -> Option<usize> {
+        self.allowance.map(|allowance| allowance as usize)
+    }
+
+    pub fn datagram_bytes(&self) -> usize {
+        self.mtu.datagram_bytes()
+    }
+
+    pub fn challenge(&self) -> u64 {
+        self.challenge
+    }
+
+    pub fn next_challenge_at(&self) -> Time {
+        self.next_challenge_at
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.address.is_some() && !self.is_blocked
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.is_working() && self.allowance.is_none()
+    }
+
+    pub fn is_ping_due(&self) -> bool {
+        self.is_ping_due
+    }
+
+    pub fn request_ping(&mut self) {
+        self.is_ping_due = true;
+    }
+
+    pub fn poll_ping(&mut self) -> bool {
+        std::mem::take(&mut self.is_ping_due)
+    }
+
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        self.is_blocked = is_blocked;
+        if is_blocked {
+            self.reduce_datagram_size();
+        }
+    }
+
+    pub fn forget_address(&mut self) {
+        self.address = None;
+    }
+
+    pub fn reduce_datagram_size(&mut self) {
+        self.mtu.restart();
+    }
+
+    /// Records a fresh datagram at a responder. A new address is unvalidated.
+    pub fn record_arrival(&mut self, context: &mut Context, source: Source, length: usize) {
+        if self.address != Some(source.address) {
+            *self = Self { allowance: Some(0), ..Self::new(context, Some(source.address), self.is_blocked) };
+        }
+        self.local_ip = source.local_ip;
+        self.allowance = self.allowance.map(|allowance| allowance.saturating_add(AMPLIFICATION_FACTOR * length as u32));
+    }
+
+    pub fn validate_address(&mut self) {
+        self.allowance = None;
+    }
+
+    pub fn record_departure(&mut self, length: usize) {
+        self.allowance = self.allowance.map(|allowance| allowance - length as u32);
+        if length == self.datagram_bytes() {
+            self.mtu.record_full_datagram();
+        }
+    }
+
+    pub fn record_challenge(&mut self, context: &mut Context) {
+        let limit = context.config.lease_duration / 2;
+        self.next_challenge_at =
+            context.now + context.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
+        self.challenge_count = self.challenge_count.saturating_add(1);
+    }
+
+    /// Returns the size and the ping token of a probe to send now.
+    pub fn poll_size_probe(&mut self, max_bytes: usize) -> Option<(usize, u64)> {
+        let size = self.is_proven().then(|| self.mtu.poll_probe(max_bytes))??;
+        Some((size, self.challenge ^ size as u64))
+    }
+
+    /// Returns whether the pong has proven the path.
+    pub fn handle_pong(&mut self, token: u64, max_bytes: usize) -> bool {
+        let was_proven = self.is_proven();
+        if token == self.challenge {
+            (self.allowance, self.is_blocked, self.challenge_count) = (None, false, 0);
+        } else if token ^ self.challenge == self.mtu.probe_bytes(max_bytes) as u64 {
+            self.mtu.confirm_probe(max_bytes);
+        }
+        self.is_proven() && !was_proven
+    }
+}

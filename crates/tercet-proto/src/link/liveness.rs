@@ -1,0 +1,180 @@
+//! When a link pings its peer, when it suspects that the peer has failed, and when its lease expires.
+
+use std::time::Duration;
+
+use super::Context;
+use crate::Time;
+
+/// Renewals in one lease. A session lasts one more interval, since a pause can begin just before a renewal.
+const RENEWAL_COUNT: u32 = 6;
+/// The silence after which a node that awaits an answer pings its peer.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time before a control frame is first repeated, beyond two round trips.
+pub(super) const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The time after which unanswered pings make the peer suspect, beyond two round trips.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) struct Liveness {
+    lease_duration: Duration,
+    /// The silence after which an idle link pings.
+    renewal_interval: Duration,
+    /// The same, if the peer has asked for a shorter one.
+    keep_alive_interval: Option<Duration>,
+    /// The silence after which a link that awaits an answer pings.
+    probe_interval: Duration,
+    last_arrival: Time,
+    /// Since when the message channel has waited for an acknowledgement.
+    unacknowledged_since: Option<Time>,
+    /// Since when the RPC layer has waited for the peer.
+    awaiting_since: Option<Time>,
+    probe: Option<Probe>,
+    is_suspect: bool,
+}
+
+/// A series of pings, which any fresh packet ends.
+struct Probe {
+    started_at: Time,
+    next_ping_at: Time,
+    ping_count: u8,
+}
+
+impl Liveness {
+    /// The initiator renews. The responder pings only after several renewals failed to arrive.
+    pub fn new(context: &mut Context, lease_duration: Duration, is_initiator: bool) -> Self {
+        let interval = if is_initiator { lease_duration / RENEWAL_COUNT } else { lease_duration / 2 };
+        Self {
+            lease_duration,
+            renewal_interval: context.add_jitter(interval * 3 / 4),
+            keep_alive_interval: None,
+            probe_interval: PROBE_INTERVAL,
+            last_arrival: context.now,
+            unacknowledged_since: None,
+            awaiting_since: None,
+            probe: None,
+            is_suspect: false,
+        }
+    }
+
+    pub fn lease_duration(&self) -> Duration {
+        self.lease_duration
+    }
+
+    pub fn last_arrival(&self) -> Time {
+        self.last_arrival
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect
+    }
+
+    /// Whether the peer has been silent for so long that only renewals are likely to follow.
+    pub fn is_idle(&self, now: Time) -> bool {
+        now > self.last_arrival + self.keep_alive_interval.unwrap_or(self.lease_duration / RENEWAL_COUNT) / 2
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.probe.is_some()
+    }
+
+    /// Returns since when several pings in a row have had no answer.
+    pub fn failing_since(&self) -> Option<Time> {
+        self.probe.as_ref().filter(|probe| probe.ping_count > 2).map(|probe| probe.started_at)
+    }
+
+    pub fn lease_expiry(&self) -> Time {
+        let since = self.unacknowledged_since.map_or(self.last_arrival, |since| since.min(self.last_arrival));
+        since + (self.lease_duration + self.lease_duration / RENEWAL_COUNT)
+    }
+
+    pub fn deadline(&self, round_trip: Duration) -> Time {
+        self.lease_expiry().min(self.next_ping_at()).min(self.suspect_at(round_trip))
+    }
+
+    pub fn set_probe_interval(&mut self, interval: Duration) {
+        self.probe_interval = interval;
+    }
+
+    pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {
+        self.keep_alive_interval = interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval));
+    }
+
+    /// Returns whether the value has changed.
+    pub fn set_awaiting(&mut self, now: Time, is_awaiting: bool) -> bool {
+        let is_changed = self.awaiting_since.is_some() != is_awaiting;
+        if is_changed {
+            self.awaiting_since = is_awaiting.then_some(now);
+        }
+        is_changed
+    }
+
+    pub fn record_arrival(&mut self, now: Time) {
+        (self.last_arrival, self.probe, self.is_suspect) = (now, None, false);
+    }
+
+    pub fn record_unacknowledged_message(&mut self, now: Time) {
+        self.unacknowledged_since.get_or_insert(now);
+    }
+
+    pub fn record_message_ack(&mut self) {
+        self.unacknowledged_since = None;
+    }
+
+    pub fn start_probe(&mut self, now: Time) {
+        self.probe.get_or_insert(Probe::new(now));
+    }
+
+    /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
+    pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+        self.last_arrival = self.last_arrival + stall;
+        self.unacknowledged_since = self.unacknowledged_since.map(|since| since + stall);
+        self.probe = Some(Probe::new(now));
+    }
+
+    /// Returns whether to send a ping now.
+    pub fn poll_ping(&mut self, context: &mut Context, round_trip: Duration) -> bool {
+        let now = context.now;
+        if now < self.next_ping_at() {
+            return false;
+        }
+        let probe = self.probe.get_or_insert(Probe::new(now));
+        // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
+        let (elapsed, min_interval) = (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval));
+        let interval = elapsed.min(PROBE_INTERVAL).max(elapsed / 16).max(min_interval + 2 * round_trip);
+        probe.next_ping_at = now + context.add_jitter(interval.min(self.lease_duration / 32));
+        probe.ping_count = probe.ping_count.saturating_add(1);
+        true
+    }
+
+    /// Returns whether the peer has just become suspect.
+    pub fn poll_suspicion(&mut self, now: Time, round_trip: Duration) -> bool {
+        let is_due = self.suspect_at(round_trip) <= now;
+        self.is_suspect |= is_due;
+        is_due
+    }
+
+    fn suspect_at(&self, round_trip: Duration) -> Time {
+        match &self.probe {
+            Some(probe) if !self.is_suspect => probe.started_at + (SUSPICION_TIMEOUT + 2 * round_trip),
+            _ => Time::MAX,
+        }
+    }
+
+    fn next_ping_at(&self) -> Time {
+        if let Some(probe) = &self.probe {
+            return probe.next_ping_at;
+        }
+        // Renewals are rounded down by up to a 32nd of their interval, so that one wake-up serves many idle links.
+        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval);
+        let granularity_bits = (interval.as_nanos() as u64 / 32).max(1).ilog2();
+        let nanos = (self.last_arrival + interval - Time::ZERO).as_nanos() as u64;
+        let renewal = Time::ZERO + Duration::from_nanos(nanos >> granularity_bits << granularity_bits);
+        let waiting_since = self.awaiting_since.into_iter().chain(self.unacknowledged_since).min();
+        waiting_since.map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval))
+    }
+}
+
+impl Probe {
+    fn new(now: Time) -> Self {
+        Self { started_at: now, next_ping_at: now, ping_count: 0 }
+    }
+}

@@ -1,0 +1,1038 @@
+//! The transport state of one established session.
+//!
+//! A [`Link`] chooses a path for each byte, and converts between packets and its components. Small messages use datagrams
+//! even beside a connection, so that they pass bulk transfers. Neither path holds data, so losing one loses nothing.
+
+mod acks;
+mod cipher;
+mod clock;
+mod connection_path;
+mod context;
+mod datagram_path;
+mod liveness;
+mod mtu;
+mod receiver;
+mod recovery;
+mod round_trip;
+mod send_channel;
+mod sender;
+mod token_bucket;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+pub(crate) use self::context::{Context, Input};
+pub(crate) use self::liveness::PROBE_INTERVAL;
+pub(crate) use self::send_channel::Backlog;
+pub(crate) use self::sender::Sender;
+
+use self::acks::{AckScheduler, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
+use self::cipher::{Freshness, PacketCipher, UnsealedPacket};
+use self::clock::PeerClock;
+use self::connection_path::{ConnectionPath, Demand};
+use self::datagram_path::DatagramPath;
+use self::liveness::Liveness;
+use self::receiver::Receiver;
+use self::recovery::{INITIAL_WINDOW_BYTES, Recovery, Retransmission};
+use self::round_trip::RoundTripEstimator;
+use self::send_channel::MIN_SHARED_BYTES;
+use self::sender::BULK_BYTES;
+use self::token_bucket::TokenBucket;
+use crate::config::KIB;
+use crate::crypto::TAG_BYTES;
+use crate::crypto::keys::PacketKey;
+use crate::handshake::{Agreement, Role};
+use crate::prefetch::prefetch_value;
+use crate::transport::packet::{
+    Ack, ChannelId, Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind, SealedHeader, Segment,
+    SegmentHeader, Source, Timestamp,
+};
+use crate::transport::pool::Slot;
+use crate::transport::record::{MAX_CONTROL_BYTES, MAX_RECORD_DATA_BYTES, Record, RecordPacket};
+use crate::transport::{SessionKey, TransportEvent};
+use crate::wire::{Malformed, Wire};
+use crate::{
+    Address, ConnectionId, DatagramError, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics,
+    SessionError, Time, Transmit, log_limited,
+};
+
+/// Room for the control frames, an `Ack` and the header of a `Data` frame.
+const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES;
+/// The kernel's limit for one batch of datagrams.
+const MAX_BATCH_BYTES: usize = 65_000;
+/// A smaller segment is copied into its record packet; a larger one is encrypted from its buffer.
+const MIN_BODY_BYTES: usize = 4 * KIB;
+/// The time without an answer after which datagrams count as blocked; half of it if a connection is open.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The keep-alive interval grows by this for each link, which limits the pings of all peers together.
+const KEEP_ALIVE_INTERVAL_PER_LINK: Duration = Duration::from_millis(5);
+
+pub(crate) struct Link {
+    key: SessionKey,
+    node_id: NodeId,
+    is_initiator: bool,
+    /// The source of the latest fresh packet.
+    remote_address: SocketAddr,
+    /// The peer listens at its datagram address, so no NAT mapping can expire on the way.
+    is_directly_reachable: bool,
+    /// A responder's handshake message, which precedes its packets until one is answered. Then it is empty.
+    response: Bytes,
+    cipher: PacketCipher,
+    clock: PeerClock,
+    sender: Sender,
+    receiver: Receiver,
+    acks: AckScheduler,
+    recovery: Recovery,
+    liveness: Liveness,
+    datagram: DatagramPath,
+    connection: ConnectionPath,
+    stream_tokens: TokenBucket,
+    /// This node holds references to the peer's objects.
+    may_give: bool,
+    /// The messages received since the link was last silent for a renewal interval.
+    recent_message_count: u8,
+    /// Why the session is closing, and when it stops waiting for acknowledgements.
+    closing: Option<Box<(SessionError, Time)>>,
+    reported_status: Status,
+    bytes_sent: u64,
+    bytes_received: u64,
+}
+
+/// The properties whose changes the RPC layer is told of.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Status {
+    pub is_suspect: bool,
+    pub has_connection: bool,
+    pub slot_wait_start: Option<Time>,
+}
+
+impl Link {
+    /// Also emits `Established`. `sender` holds what was written during the handshake.
+    pub fn new(context: &mut Context, key: SessionKey, agreement: Agreement, sender: Sender) -> Self {
+        let Agreement { node_id, source, dial_address, role, info, .. } = agreement;
+        let (is_initiator, has_connection) = (matches!(role, Role::Initiator { .. }), source.connection.is_some());
+        let is_source_advertised = info.addresses.first().is_some_and(|address| match *address {
+            Address::Ip(address) => address == source.address,
+            Address::Name { port, .. } => port == source.address.port(),
+        });
+        let datagram_address = dial_address.filter(|_| is_initiator && context.config.paths == Paths::Auto);
+        let mut link = Self {
+            key,
+            node_id,
+            is_initiator,
+            remote_address: source.address,
+            is_directly_reachable: is_initiator || is_source_advertised,
+            response: Bytes::new(),
+            cipher: PacketCipher::new(agreement.remote_id, agreement.send_keys, agreement.receive_keys),
+            clock: PeerClock::new(context.now, agreement.remote_clock),
+            sender,
+            receiver: Receiver::default(),
+            // An initiator retransmits its first message until the response arrives.
+            acks: AckScheduler::new(!is_initiator),
+            recovery: Recovery::new(),
+            liveness: Liveness::new(context, info.lease_duration, is_initiator),
+            datagram: DatagramPath::new(context, datagram_address, has_connection),
+            connection: ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
+            stream_tokens: TokenBucket::new(),
+            may_give: false,
+            recent_message_count: 0,
+            closing: None,
+            reported_status: Status::default(),
+            bytes_sent: 0,
+            bytes_received: 0,
+        };
+        context.link_count += 1;
+        context.emit(TransportEvent::Established(key, node_id, info));
+        link.apply_role(context, source, role);
+        source.connection.inspect(|&id| link.attach_connection(context, id, source.address));
+        link
+    }
+
+    fn apply_role(&mut self, context: &mut Context, source: Source, role: Role) {
+        match role {
+            Role::Initiator { early_byte_count } => {
+                self.sender.acknowledge(&Ack { channel: ChannelId::MESSAGES, offset: early_byte_count as u64, gap: 0 });
+                // A responder at its amplification limit cannot retransmit, so only a ping recovers from a loss.
+                if self.datagram.is_working() {
+                    self.liveness.set_probe_interval(context.compute_initial_timeout());
+                }
+            }
+            Role::Responder { response, early_bytes, packet_length } => {
+                self.response = response;
+                if source.connection.is_none() {
+                    self.datagram.record_arrival(context, source, packet_length);
+                    self.acks.mark_urgent();
+                }
+                self.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset: 0, bytes: early_bytes });
+            }
+        }
+    }
+
+    /// Returns what the link holds of its partition's resources.
+    pub fn release(&mut self, context: &mut Context) {
+        self.connection.release_slot(&mut context.pool);
+        self.connection.id().inspect(|&id| context.pool.close(context.now, id));
+        context.reassembly_bytes -= self.receiver.reassembly_bytes();
+        context.link_count -= 1;
+    }
+
+    pub fn status(&self) -> Status {
+        Status {
+            is_suspect: self.liveness.is_suspect(),
+            has_connection: self.connection.carries_bulk(),
+            slot_wait_start: self.connection.wait_start(),
+        }
+    }
+
+    pub fn statistics(&self) -> PeerStatistics {
+        PeerStatistics {
+            node_id: self.node_id,
+            address: self.remote_address.into(),
+            is_suspect: self.liveness.is_suspect(),
+            uses_datagrams: self.uses_datagrams(),
+            datagram_bytes: self.datagram.datagram_bytes(),
+            has_connection: self.connection.is_connected(),
+            round_trip_us: self.round_trip().as_micros() as u64,
+            held_reference_count: 0,
+            hosted_reference_count: 0,
+            incoming_call_count: 0,
+            stream_count: 0,
+            buffered_bytes: 0,
+            bytes_sent: self.bytes_sent,
+            bytes_received: self.bytes_received,
+        }
+    }
+
+    pub fn last_arrival(&self) -> Time {
+        self.liveness.last_arrival()
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.recovery.round_trip().smoothed()
+    }
+
+    pub fn estimate_peer_time(&self, now: Time) -> Time {
+        self.clock.estimate_time(now)
+    }
+
+    pub fn connection_id(&self) -> Option<ConnectionId> {
+        self.connection.id()
+    }
+
+    /// Returns the peer's `max_connections` if the link waits for one of its slots.
+    pub fn peer_connection_limit(&self) -> Option<usize> {
+        self.connection.peer_limit()
+    }
+
+    pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
+        self.cipher.receive_key()
+    }
+
+    pub fn sender(&self) -> &Sender {
+        &self.sender
+    }
+
+    /// Returns `None` once the session is closing.
+    pub fn sender_mut(&mut self) -> Option<&mut Sender> {
+        self.closing.is_none().then_some(&mut self.sender)
+    }
+
+    pub fn open_receive_channel(&mut self, channel: ChannelId) {
+        self.receiver.open(channel);
+    }
+
+    pub fn close_receive_channel(&mut self, context: &mut Context, channel: ChannelId) {
+        context.reassembly_bytes -= self.receiver.close(channel);
+    }
+
+    /// Returns whether the value has changed.
+    pub fn set_awaiting(&mut self, now: Time, is_awaiting: bool) -> bool {
+        self.liveness.set_awaiting(now, is_awaiting)
+    }
+
+    pub fn set_may_give(&mut self, may_give: bool) {
+        self.may_give = may_give;
+    }
+
+    pub fn start_probe(&mut self, now: Time) {
+        self.liveness.start_probe(now);
+    }
+
+    pub fn request_ack(&mut self) {
+        self.connection.request_ack(self.sender.has_stream_data());
+    }
+
+    /// Starts to wait for the last acknowledgement.
+    pub fn start_closing(&mut self, now: Time, reason: SessionError) {
+        self.closing.get_or_insert(Box::new((reason, now + PROBE_INTERVAL)));
+        if self.recovery.is_ack_deferred() && self.sender.messages().backlog().in_datagrams > 0 {
+            self.datagram.request_ping();
+        }
+    }
+
+    pub fn prefetch_buffers(&self) {
+        self.cipher.cached_keys().for_each(prefetch_value);
+        self.sender.messages().prefetch_tail();
+    }
+
+    /// Seals the unacknowledged message bytes before `end`, if there are between 1 and `max_length`.
+    pub fn seal_wormhole(&self, serial: u64, end: u64, max_length: usize) -> Option<Vec<u8>> {
+        let mut offset = self.sender.messages().acknowledged();
+        if end <= offset || end - offset > max_length as u64 {
+            return None;
+        }
+        let mut plaintext = offset.encode_to_vec();
+        while offset < end {
+            let bytes = self.sender.messages().read(offset, (end - offset) as usize);
+            plaintext.extend_from_slice(bytes);
+            offset += bytes.len() as u64;
+        }
+        Some(self.cipher.seal_wormhole(serial, &plaintext))
+    }
+
+    /// Receives only bytes that have not arrived yet, since a duplicate would cost an acknowledgement packet. Returns
+    /// whether a packet is due.
+    pub fn receive_wormhole(&mut self, context: &mut Context, serial: u64, sealed: &mut [u8]) -> Option<bool> {
+        let mut plaintext = self.cipher.open_wormhole(serial, sealed)?;
+        let offset = u64::decode(&mut plaintext).ok()?;
+        let duplicate_count = self.receiver.count_message_bytes().saturating_sub(offset);
+        let new_bytes = plaintext.get(usize::try_from(duplicate_count).ok()?..).filter(|bytes| !bytes.is_empty())?;
+        let (offset, bytes) = (offset + duplicate_count, Bytes::copy_from_slice(new_bytes));
+        Some(self.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset, bytes }))
+    }
+
+    #[cfg(any(test, feature = "fuzzing"))]
+    pub fn forge_packet(&mut self, header: SealedHeader, plaintext: &[u8]) -> Vec<u8> {
+        self.cipher.forge_packet(header, plaintext)
+    }
+}
+
+/// Incoming packets.
+impl Link {
+    pub fn open_packet<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
+        self.cipher.open_packet(number, packet, header_length)
+    }
+
+    /// Handles an authentic packet. Data and acknowledgements are idempotent, but only a
+    /// fresh packet renews the lease or changes a path. `buffer`, if present, holds `plaintext`.
+    pub fn handle_packet(
+        &mut self,
+        context: &mut Context,
+        source: Source,
+        header: SealedHeader,
+        mut plaintext: &[u8],
+        buffer: Option<&Bytes>,
+    ) -> Result<(), Malformed> {
+        let length = plaintext.len() + SealedHeader::MIN_OVERHEAD_BYTES;
+        let (timestamp, freshness) = (Timestamp::decode(&mut plaintext)?, self.cipher.record_number(header));
+        let is_fresh = freshness != Freshness::Stale;
+        self.bytes_received += length as u64;
+        if freshness == Freshness::FreshAfterLoss {
+            context.record_loss();
+        }
+        if is_fresh {
+            self.record_source(context, source, length);
+            self.record_timestamp(context, &timestamp);
+        }
+        while !plaintext.is_empty() {
+            match Frame::decode_or_skip(&mut plaintext)? {
+                Some(Frame::Padding) => break,
+                Some(Frame::Data(SegmentHeader { channel, offset, length })) => {
+                    let data = plaintext.split_off(..length).ok_or(Malformed)?;
+                    // A small segment is copied, so that it does not keep a whole read buffer alive.
+                    let shared = buffer.filter(|_| length >= MIN_SHARED_BYTES).map(|buffer| buffer.slice_ref(data));
+                    let bytes = shared.unwrap_or_else(|| Bytes::copy_from_slice(data));
+                    self.handle_data(context, header.path, is_fresh, Segment { channel, offset, bytes });
+                }
+                Some(Frame::Ack(ack)) => self.handle_ack(context, header.path, &ack),
+                Some(Frame::Close(reason)) => context.inputs.push_back(Input::Close(self.key, reason)),
+                Some(frame) if is_fresh => self.handle_control_frame(context, header.path, &frame),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Delivers the bytes that `segment` completes. Returns whether a packet is due.
+    pub fn receive_segment(&mut self, context: &mut Context, segment: Segment) -> bool {
+        let (session, channel) = (self.key, segment.channel);
+        let may_buffer = context.reassembly_bytes < context.config.max_buffered_bytes / 16;
+        // A stream's segment has already waited at the front of the queue.
+        let mut index = if channel == ChannelId::MESSAGES { context.inputs.len() } else { 0 };
+        context.reassembly_bytes -= self.receiver.reassembly_bytes();
+        let is_urgent = self.receiver.receive(segment, may_buffer, |bytes| {
+            context.inputs.insert(index, Input::Event(TransportEvent::Data { session, channel, bytes }));
+            index += 1;
+        });
+        context.reassembly_bytes += self.receiver.reassembly_bytes();
+        if is_urgent {
+            self.request_packet(context.now);
+        }
+        is_urgent
+    }
+
+    /// Answers a copy of the first handshake message. A copy may be a replay, so it never gains a path.
+    pub fn repeat_response(&mut self, context: &mut Context, source: Source, length: usize) {
+        match source.connection {
+            Some(id) if self.response.is_empty() => context.pool.reject(id),
+            Some(id) => {
+                // Having the response no longer proves that the initiator receives at the datagram address.
+                self.datagram.forget_address();
+                context.pool.mark_authorized(context.now, id);
+                context.pool.push_packet(id, self.response.clone());
+            }
+            None if !self.response.is_empty() && self.datagram.address() == Some(source.address) => {
+                self.datagram.record_arrival(context, source, length);
+                self.request_packet(context.now);
+            }
+            None => {}
+        }
+    }
+
+    fn request_packet(&mut self, now: Time) {
+        self.acks.mark_urgent();
+        self.recovery.expire_deferral(now);
+    }
+
+    fn record_source(&mut self, context: &mut Context, source: Source, length: usize) {
+        let is_first = !self.response.is_empty();
+        if is_first {
+            self.response = Bytes::new();
+        }
+        if self.liveness.is_probing() {
+            self.recovery.expire_backoff(context.now);
+        }
+        self.remote_address = source.address;
+        if source.connection.is_none() {
+            self.connection.set_peer_signal(None);
+            self.liveness.set_keep_alive_interval(None);
+        }
+        match (source.connection, self.datagram.address()) {
+            (Some(id), _) => self.attach_connection(context, id, source.address),
+            _ if self.is_initiator => {}
+            // The initiator can seal a packet only if the response reached this address.
+            (_, Some(address)) if address == source.address && is_first => self.datagram.validate_address(),
+            (_, previous) => {
+                self.is_directly_reachable &= previous.is_none_or(|previous| previous == source.address);
+                // A new port alone is a NAT rebinding on the same path (RFC 9000, section 9.4).
+                if previous.is_some_and(|previous| previous.ip() != source.address.ip()) {
+                    self.recovery = Recovery::new();
+                }
+                self.datagram.record_arrival(context, source, length);
+            }
+        }
+    }
+
+    fn record_timestamp(&mut self, context: &mut Context, timestamp: &Timestamp) {
+        let now = context.now;
+        if self.liveness.is_idle(now) {
+            self.recent_message_count = 0;
+        }
+        self.liveness.record_arrival(now);
+        self.clock.add_sample(now, timestamp.sent_at);
+        if let Some(echo) = timestamp.echo {
+            self.recovery.add_round_trip(now - echo);
+            context.add_round_trip(now - echo);
+        }
+        // Only the latest packet can defer acknowledgements.
+        self.acks.end_deferral(now);
+    }
+
+    fn handle_data(&mut self, context: &mut Context, path: PathKind, is_fresh: bool, segment: Segment) {
+        let is_message = segment.channel == ChannelId::MESSAGES;
+        self.acks.record_data(
+            context.now,
+            path,
+            segment.bytes.len(),
+            is_fresh && is_message && path == PathKind::Datagram,
+        );
+        if is_message {
+            self.recent_message_count = self.recent_message_count.saturating_add(1);
+            self.receive_segment(context, segment);
+        } else {
+            context.inputs.push_back(Input::Segment(self.key, segment));
+        }
+    }
+
+    fn handle_ack(&mut self, context: &mut Context, path: PathKind, ack: &Ack) {
+        let before = self.sender.backlog();
+        let is_loss = self.sender.acknowledge(ack);
+        let after = self.sender.backlog();
+        if after.in_datagrams < before.in_datagrams {
+            self.recovery.handle_ack(context.now, before.in_datagrams - after.in_datagrams);
+            // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
+            if path == PathKind::Datagram {
+                self.datagram.set_blocked(false);
+            }
+        }
+        if is_loss {
+            self.recovery.handle_loss(context.now);
+        }
+        if after.on_connection() < before.on_connection() {
+            self.connection.record_progress(after.unacknowledged == 0);
+        }
+        if after.unacknowledged < before.unacknowledged {
+            self.recovery.reset_backoff();
+            self.liveness.set_probe_interval(PROBE_INTERVAL);
+            if ack.channel == ChannelId::MESSAGES {
+                self.liveness.record_message_ack();
+            }
+            context.emit(TransportEvent::BacklogReduced(self.key));
+        }
+    }
+
+    fn handle_control_frame(&mut self, context: &mut Context, path: PathKind, frame: &Frame) {
+        match *frame {
+            Frame::Ping(_) if path == PathKind::Connection => self.connection.request_packet(),
+            Frame::Ping(token) => self.acks.record_ping(token),
+            Frame::Pong(token) => {
+                if self.datagram.handle_pong(token, context.config.max_datagram_bytes) {
+                    self.recovery.expire_backoff(context.now);
+                }
+                self.liveness.set_probe_interval(PROBE_INTERVAL);
+            }
+            Frame::DeferAck => {
+                // The jitter spreads the acknowledgements of a job's many hosts.
+                let deferral = context.add_jitter(self.compute_ack_deferral() * 3 / 4);
+                self.acks.defer_until(context.now + deferral);
+            }
+            Frame::ImmediateAck => self.acks.mark_urgent(),
+            Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),
+            Frame::KeepAlive(interval) => self.liveness.set_keep_alive_interval(Some(interval)),
+            Frame::Padding | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
+        }
+    }
+}
+
+/// The connection.
+impl Link {
+    pub fn handle_slot(&mut self, context: &mut Context, slot: Slot) {
+        self.connection.use_slot(context, self.key, slot, self.min_round_trip());
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.connection.handle_connected();
+    }
+
+    /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
+    pub fn detach_connection(&mut self, context: &mut Context) {
+        self.connection.detach(context, self.min_round_trip());
+        self.sender.rewind(PathKind::Connection);
+    }
+
+    /// Returns an error if a refused dial shows that the peer's process has ended. A firewall may reject either protocol,
+    /// so the port must be closed on each path that has worked.
+    pub fn check_refused_dial(&self, context: &Context) -> Result<(), SessionError> {
+        let was_only_path = self.connection.is_address_proven() && !self.datagram.is_working();
+        let is_udp_closed =
+            self.is_directly_reachable && self.find_datagram_error(context) == Some(DatagramError::PortClosed);
+        if !(was_only_path || is_udp_closed) {
+            return Ok(());
+        }
+        log_limited!(INFO, peer = %self.node_id, address = %self.remote_address, "the peer's port is closed");
+        Err(SessionError::PortClosed(Box::new(PeerDescription::new(self.node_id, self.connection.address()))))
+    }
+
+    /// Makes a connection that has carried a fresh packet the link's connection.
+    fn attach_connection(&mut self, context: &mut Context, id: ConnectionId, source: SocketAddr) {
+        let current = self.connection.id();
+        if current != Some(id) || !self.connection.is_validated() {
+            if !context.pool.validate(context.now, id, self.key) {
+                return;
+            }
+            if let Some(replaced) = current.filter(|&current| current != id) {
+                context.pool.close(context.now, replaced);
+                self.detach_connection(context);
+            }
+            // The source of the first message, which a responder dials, may have been false.
+            if let Some(address) =
+                self.connection.address().filter(|_| !self.is_initiator && context.config.allows_dialing(source))
+            {
+                self.connection.set_address(SocketAddr::new(source.ip(), address.port()));
+            }
+            if self.datagram.address().is_none() {
+                self.datagram.set_blocked(true);
+            }
+        }
+        self.connection.validate(&mut context.pool, id);
+    }
+
+    fn compute_demand(&self) -> Demand {
+        let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
+        // An initiator whose dial failed keeps trying, because the responder then stops granting.
+        let repeats_dial = self.is_initiator && self.connection.has_dial_failed() && self.receiver.has_streams();
+        if !self.response.is_empty() {
+            // A replayed first message must not obtain a slot.
+            Demand::None
+        } else if !self.datagram.is_working() && awaits_answer() {
+            Demand::Fallback
+        } else if self.has_bulk_streams() || self.sender.messages().backlog().unsent >= BULK_BYTES || repeats_dial {
+            Demand::Bulk
+        } else if self.is_idle() {
+            Demand::None
+        } else {
+            Demand::Streams
+        }
+    }
+
+    fn has_bulk_streams(&self) -> bool {
+        self.sender.has_bulk_streams() || !self.stream_tokens.covers(self.sender.stream_backlog().unsent)
+    }
+
+    /// Whether evicting the connection would interrupt nothing.
+    fn is_idle(&self) -> bool {
+        !(self.sender.has_streams() || self.receiver.has_streams() || self.sender.messages().has_data())
+    }
+
+    fn min_round_trip(&self) -> Duration {
+        self.recovery.round_trip().minimum()
+    }
+}
+
+/// Timers.
+impl Link {
+    /// Returns an error if the lease has expired.
+    pub fn handle_timeout(&mut self, context: &mut Context) -> Result<(), SessionError> {
+        let (now, round_trip, peer, address) = (context.now, self.min_round_trip(), self.node_id, self.remote_address);
+        if self.liveness.lease_expiry() <= now {
+            let error = self.create_expiry_error(context);
+            context.counters.leases_expired += 1;
+            log_limited!(WARN, %peer, %address, %error, "lease expired");
+            return Err(error);
+        }
+        if self.liveness.poll_suspicion(now, round_trip) {
+            context.counters.peers_suspected += 1;
+            log_limited!(INFO, %peer, %address, "the peer is suspect: it does not answer pings");
+        }
+        if let Some(retransmission) = self.recovery.poll_timeout(now) {
+            self.retransmit(context, &retransmission);
+        }
+        let is_port_closed = || self.find_datagram_error(context) == Some(DatagramError::PortClosed);
+        if self.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed()) {
+            context.counters.path_fallbacks += 1;
+            log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
+            self.datagram.set_blocked(true);
+        }
+        if self.liveness.poll_ping(context, round_trip) {
+            if self.uses_datagrams() { self.datagram.request_ping() } else { self.connection.request_ping() }
+        }
+        if let Some(id) = self.connection.poll_stall(now) {
+            context.pool.abort(id);
+            self.detach_connection(context);
+        }
+        Ok(())
+    }
+
+    /// Returns the reason once a closing session has nothing left to wait for.
+    pub fn poll_closed(&mut self, now: Time) -> Option<SessionError> {
+        let is_flushed = self.sender.messages().backlog().unacknowledged == 0;
+        self.closing.take_if(|closing| is_flushed || closing.1 <= now).map(|closing| closing.0)
+    }
+
+    /// Reports changes and starts timers after the last datagram of a poll. Returns the earliest deadline.
+    pub fn finish_poll(&mut self, context: &mut Context) -> Time {
+        let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
+        if let Some(id) = self.connection.id() {
+            context.pool.record_session_state(id, self.is_idle() && self.response.is_empty(), round_trip);
+            self.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
+            if self.has_record(now) {
+                context.pool.signal_writable(id);
+            }
+        }
+        if self.status() != self.reported_status {
+            self.reported_status = self.status();
+            context.emit(TransportEvent::StatusChanged(self.key));
+        }
+        self.recovery.update_timer(context, backlog.in_datagrams, self.compute_ack_deferral());
+        if self.sender.messages().backlog().unacknowledged > 0 {
+            self.liveness.record_unacknowledged_message(now);
+        }
+        self.compact();
+
+        // These take effect in a poll. One that is already due waits for a path, not for a timer.
+        let poll_deadlines =
+            [self.acks.deadline(), self.needs_challenge().then_some(self.datagram.next_challenge_at())];
+        let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
+        let deadlines = self.recovery.deadline().into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
+        let path_deadline = self.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
+        deadlines.chain(poll_deadlines).fold(self.liveness.deadline(round_trip).min(path_deadline), Time::min)
+    }
+
+    pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+        self.liveness.handle_stall(now, stall);
+        self.recovery.reset_backoff();
+    }
+
+    fn retransmit(&mut self, context: &mut Context, retransmission: &Retransmission) {
+        context.counters.retransmissions += 1;
+        let datagram_bytes = self.datagram.datagram_bytes();
+        let error = self.find_datagram_error(context);
+        let is_too_big = matches!(error, Some(DatagramError::TooBig { max_bytes }) if max_bytes < datagram_bytes);
+        if *retransmission == Retransmission::Tail && !is_too_big {
+            return self.sender.repeat_tails(datagram_bytes - DATA_OVERHEAD_BYTES);
+        }
+        self.datagram.reduce_datagram_size();
+        self.sender.rewind(PathKind::Datagram);
+    }
+
+    fn compute_fallback_time(&self) -> Time {
+        let failing_since = self.recovery.failing_since().into_iter().chain(self.liveness.failing_since()).min();
+        failing_since.filter(|_| self.datagram.is_working()).map_or(Time::MAX, |since| {
+            let timeout = if self.connection.is_validated() { FALLBACK_TIMEOUT / 2 } else { FALLBACK_TIMEOUT };
+            since + timeout.min(self.liveness.lease_duration() / 8)
+        })
+    }
+
+    /// Returns the longest time for which either side defers an acknowledgement.
+    fn compute_ack_deferral(&self) -> Duration {
+        MAX_ACK_DEFERRAL.min(self.liveness.lease_duration() / 16)
+    }
+
+    fn find_datagram_error(&self, context: &Context) -> Option<DatagramError> {
+        context.find_datagram_error(self.datagram.address()?, self.last_arrival())
+    }
+
+    /// A link without datagrams that still waits for a slot has expired because of the limit.
+    fn create_expiry_error(&self, context: &Context) -> SessionError {
+        if self.datagram.address().is_none()
+            && (self.connection.wait_start().is_some() || context.pool.is_accept_waiting())
+        {
+            return create_connection_limit_error(context.pool.limit()).into();
+        }
+        SessionError::lease_expired(
+            self.liveness.lease_duration(),
+            PeerDescription::new(self.node_id, [self.remote_address]),
+        )
+    }
+
+    /// Frees what a link can recreate, unless it is in regular use. In a stampede, thousands of links make one exchange each.
+    fn compact(&mut self) {
+        let is_in_use = self.recent_message_count > 2 || self.connection.id().is_some() || !self.is_idle();
+        self.sender.shrink(is_in_use);
+        let awaits_packet = self.sender.backlog().unacknowledged > 0 && self.response.is_empty();
+        if !is_in_use && !awaits_packet && self.acks.deadline().is_none() {
+            self.cipher.drop_cached_keys();
+            self.receiver.shrink_to_fit();
+        }
+    }
+}
+
+/// Outgoing datagrams.
+impl Link {
+    /// Appends up to `max_segments` datagrams to `buffer`.
+    pub fn poll_datagrams(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        max_segments: usize,
+    ) -> Option<Transmit> {
+        self.update_connection(context);
+        let (destination, mut segment_size) = (self.datagram.address()?, self.datagram.datagram_bytes());
+        let (batch_start, unsent_stream_bytes) = (buffer.len(), self.sender.stream_backlog().unsent);
+        for _ in 0..max_segments {
+            let (start, capacity) = (buffer.len(), self.datagram.allowance().unwrap_or(usize::MAX).min(segment_size));
+            if start - batch_start + segment_size > MAX_BATCH_BYTES || !self.has_datagram(context.now, capacity) {
+                break;
+            }
+            self.write_datagram(context, buffer, start + capacity);
+            self.datagram.record_departure(buffer.len() - start);
+            if buffer.len() - start < segment_size {
+                break;
+            }
+        }
+        if buffer.len() == batch_start {
+            segment_size = self.write_size_probe(context, buffer)?;
+        }
+        if self.sender.stream_backlog().unsent < unsent_stream_bytes {
+            context.emit(TransportEvent::BacklogReduced(self.key));
+        }
+        let length = buffer.len() - batch_start;
+        self.bytes_sent += length as u64;
+        Some(Transmit {
+            destination,
+            source_ip: self.datagram.local_ip(),
+            length,
+            segment_size: segment_size.min(length),
+        })
+    }
+
+    /// Returns the last packet and its destination, unless the link has no path.
+    pub fn create_close_packet(&mut self, now: Time, reason: SessionError) -> Option<(Source, Bytes)> {
+        let destination = match self.datagram.address().filter(|_| self.uses_datagrams()) {
+            Some(address) => Source { local_ip: self.datagram.local_ip(), ..Source::datagram(address) },
+            None => Source::connection(self.remote_address, self.connection.id()?),
+        };
+        let mut buffer = self.response.to_vec();
+        let packet = self.begin_packet(now, destination.path(), &mut buffer);
+        Frame::Close(reason).encode(&mut buffer);
+        self.cipher.seal_packet(packet, &mut buffer);
+        Some((destination, buffer.into()))
+    }
+
+    fn update_connection(&mut self, context: &mut Context) {
+        if self.sender.has_streams() {
+            self.stream_tokens.refill(context.now);
+            // Otherwise a link would leave the queue whenever its tokens covered its backlog, and never reach the front.
+            if self.has_bulk_streams() && !self.connection.carries_bulk() {
+                self.stream_tokens.pause();
+            }
+        }
+        self.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
+    }
+
+    /// A blocked or unvalidated path is still tried until a connection replaces it.
+    fn uses_datagrams(&self) -> bool {
+        self.datagram.is_proven() || (self.datagram.address().is_some() && !self.connection.is_validated())
+    }
+
+    /// Whether the datagram path must prove itself with a ping.
+    fn needs_challenge(&self) -> bool {
+        let is_unproven = self.datagram.allowance().is_some() || !self.uses_datagrams();
+        is_unproven && self.datagram.address().is_some() && self.response.is_empty()
+    }
+
+    fn is_challenge_due(&self, now: Time) -> bool {
+        self.needs_challenge() && self.datagram.next_challenge_at() <= now
+    }
+
+    fn is_ack_due(&self, now: Time, path: PathKind) -> bool {
+        let uses_connection =
+            || !self.uses_datagrams() || (self.acks.path() == PathKind::Connection && self.connection.is_validated());
+        self.acks.is_due(now) && uses_connection() == (path == PathKind::Connection)
+    }
+
+    fn has_datagram(&self, now: Time, capacity: usize) -> bool {
+        let capacity = capacity.saturating_sub(self.response.len());
+        let has_control_frame = || {
+            self.datagram.is_ping_due()
+                || self.connection.is_signal_due(now)
+                || self.is_ack_due(now, PathKind::Datagram)
+                || self.is_challenge_due(now)
+        };
+        (capacity > DATA_OVERHEAD_BYTES && self.has_datagram_data())
+            || (capacity >= MAX_CONTROL_PACKET_BYTES && has_control_frame())
+    }
+
+    fn has_datagram_data(&self) -> bool {
+        let has_data = if self.sender.messages().has_data() {
+            !self.sends_messages_on_connection()
+        } else {
+            self.sender.has_stream_data()
+                && !self.connection.carries_bulk()
+                && (!self.has_bulk_streams() || self.connection.is_unavailable() || self.recovery.is_repair_due())
+        };
+        has_data
+            && self.uses_datagrams()
+            && (self.sender.backlog().in_datagrams < self.recovery.window() || self.recovery.is_repair_due())
+    }
+
+    /// Whether the unsent bytes are a small reply whose loss the peer would notice.
+    fn can_defer_ack(&self, datagram_bytes: usize) -> bool {
+        let backlog = self.sender.messages().backlog();
+        let fits_path = match self.datagram.allowance() {
+            None => !self.acks.is_urgent(),
+            // Any copy of the response stops the initiator's timer, so the reply must be in the only datagram.
+            Some(allowance) => {
+                let overhead = DATA_OVERHEAD_BYTES + self.response.len();
+                self.bytes_sent == 0
+                    && backlog.unsent + overhead <= datagram_bytes
+                    && allowance >= backlog.unsent + 2 * overhead
+            }
+        };
+        self.acks.is_peer_timer_running()
+            && fits_path
+            && backlog.unsent > 0
+            && backlog.on_connection() == 0
+            && backlog.unacknowledged < self.recovery.window().min(INITIAL_WINDOW_BYTES)
+            && self.recovery.allows_deferral()
+            && self.datagram.is_working()
+            // A giver's unacknowledged bytes count against the limit of a wormhole.
+            && !(self.may_give || self.sender.has_streams() || self.closing.is_some())
+    }
+
+    fn write_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>, end: usize) {
+        let (now, frames_end) = (context.now, end - TAG_BYTES);
+        let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
+        let packet = self.begin_datagram(context, buffer);
+        let is_challenge = self.is_challenge_due(now);
+        if is_challenge {
+            self.datagram.record_challenge(context);
+        }
+        // The answer to a ping lifts the amplification limit without the acknowledgement delay.
+        let is_limited = self.datagram.allowance().is_some()
+            && buffer.len() + self.sender.backlog().unsent + DATA_OVERHEAD_BYTES > end;
+        if self.datagram.poll_ping() || is_challenge || is_limited {
+            Frame::Ping(self.datagram.challenge()).encode(buffer);
+        }
+        if self.uses_datagrams() && !defers_ack {
+            self.write_acks(now, buffer, frames_end);
+        }
+        // A deferral needs room for an `Ack` and a `DeferAck` frame.
+        let data_end = frames_end - if defers_ack { MAX_FRAME_HEADER_BYTES + 1 } else { 0 };
+        while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
+            && let Some(segment) = self.take_datagram_segment(data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
+        {
+            Frame::Data(segment).encode(buffer);
+            buffer.extend_from_slice(self.sender.read(segment));
+        }
+        if defers_ack && !self.sender.messages().has_data() {
+            self.write_acks(now, buffer, frames_end - 1);
+            if self.acks.deadline().is_none() {
+                Frame::DeferAck.encode(buffer);
+                self.recovery.set_ack_deferred(true);
+            }
+        }
+        self.recovery.record_datagram(self.sender.backlog().in_datagrams);
+        // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
+        if self.has_datagram_data() || (is_challenge && !self.datagram.is_working()) {
+            buffer.resize(frames_end, 0);
+        }
+        self.cipher.seal_packet(packet, buffer);
+    }
+
+    /// Returns the size of the probe, if one is due.
+    fn write_size_probe(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> Option<usize> {
+        let (size, token) = self.datagram.poll_size_probe(context.config.max_datagram_bytes)?;
+        let frames_end = buffer.len() + size - TAG_BYTES;
+        let packet = self.begin_datagram(context, buffer);
+        Frame::Ping(token).encode(buffer);
+        buffer.resize(frames_end, 0);
+        self.cipher.seal_packet(packet, buffer);
+        Some(size)
+    }
+
+    /// Writes the frames that every datagram repeats while they apply.
+    fn begin_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> UnsealedPacket {
+        buffer.extend_from_slice(&self.response);
+        let packet = self.begin_packet(context.now, PathKind::Datagram, buffer);
+        let (signal, needs_answer) = self.connection.poll_signal(context, self.min_round_trip());
+        if let Some(signal) = signal {
+            Frame::Connection(signal).encode(buffer);
+        }
+        if needs_answer {
+            self.datagram.request_ping();
+        }
+        // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
+        if self.may_give && !self.is_directly_reachable {
+            Frame::KeepAlive(KEEP_ALIVE_INTERVAL_PER_LINK * context.link_count).encode(buffer);
+        }
+        packet
+    }
+
+    fn take_datagram_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
+        if !self.has_datagram_data() {
+            return None;
+        }
+        self.sender.take_message_segment(PathKind::Datagram, max_length).or_else(|| {
+            let segment = self.sender.take_stream_segment(PathKind::Datagram, max_length)?;
+            self.stream_tokens.consume(segment.length);
+            Some(segment)
+        })
+    }
+
+    fn write_acks(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
+        let repeat_at = now + (self.round_trip() + MAX_ACK_DELAY);
+        self.acks.write_frames(&mut self.receiver, buffer, end, repeat_at);
+    }
+
+    fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
+        self.recovery.set_ack_deferred(false);
+        let packet = self.cipher.begin_packet(now, path, buffer);
+        self.clock.create_timestamp(now).encode(buffer);
+        packet
+    }
+}
+
+/// Outgoing records.
+impl Link {
+    pub fn poll_record(&mut self, context: &mut Context) -> Option<Record> {
+        let mut record = Record::default();
+        while self.has_record(context.now) && record.len() + MIN_BODY_BYTES < MAX_RECORD_DATA_BYTES {
+            // The first packet of a connection must be small enough to pass unauthenticated.
+            let is_control_packet = self.connection.poll_packet();
+            if is_control_packet {
+                // The previous path may have lost acknowledgements.
+                self.receiver.repeat_acks();
+                self.acks.mark_urgent();
+                if !self.response.is_empty() {
+                    record.push(RecordPacket::Encoded(self.response.clone()));
+                }
+            }
+            record.push(
+                self.create_record_packet(context.now, if is_control_packet { 0 } else { MAX_RECORD_DATA_BYTES }),
+            );
+        }
+        if record.len() == 0 {
+            return None;
+        }
+        if self.sender.has_streams() {
+            context.emit(TransportEvent::BacklogReduced(self.key));
+        }
+        self.bytes_sent += record.len() as u64;
+        Some(record)
+    }
+
+    fn has_record(&self, now: Time) -> bool {
+        self.connection.is_connected()
+            && (self.connection.has_control_frame()
+                || self.has_connection_messages()
+                || (self.connection.carries_bulk() && self.sender.has_stream_data())
+                || self.is_ack_due(now, PathKind::Connection))
+    }
+
+    fn sends_messages_on_connection(&self) -> bool {
+        !self.uses_datagrams() || (self.connection.is_validated() && self.sender.has_message_backlog())
+    }
+
+    /// A stream's announcement is repeated on the connection, so that its bytes cannot overtake it.
+    fn has_connection_messages(&self) -> bool {
+        let messages = self.sender.messages();
+        (self.connection.carries_bulk() && self.sender.has_unreliable_announcement())
+            || (messages.reliable() < messages.end() && self.sends_messages_on_connection())
+    }
+
+    fn create_record_packet(&mut self, now: Time, mut capacity: usize) -> RecordPacket {
+        let (mut head, mut body) = (Vec::with_capacity(256), Bytes::new());
+        let packet = self.begin_packet(now, PathKind::Connection, &mut head);
+        if self.connection.poll_ping() {
+            Frame::Ping(0).encode(&mut head);
+        }
+        if !self.sender.has_stream_data() && self.connection.poll_ack_request() {
+            Frame::ImmediateAck.encode(&mut head);
+        }
+        self.write_acks(now, &mut head, MAX_CONTROL_BYTES / 2);
+        while capacity > 0
+            && let Some(segment) = self.take_connection_segment(capacity)
+        {
+            if !self.sender.has_stream_data() && self.connection.poll_ack_request() {
+                Frame::ImmediateAck.encode(&mut head);
+            }
+            Frame::Data(segment).encode(&mut head);
+            if segment.length >= MIN_BODY_BYTES {
+                body = self.sender.read_shared(segment);
+                break;
+            }
+            head.extend_from_slice(self.sender.read(segment));
+            capacity = capacity.saturating_sub(segment.length + MAX_FRAME_HEADER_BYTES);
+        }
+        self.cipher.attach_key(packet, head, body)
+    }
+
+    fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
+        if self.has_connection_messages() {
+            return self.sender.take_message_segment(PathKind::Connection, max_length);
+        }
+        let segment = self
+            .connection
+            .carries_bulk()
+            .then(|| self.sender.take_stream_segment(PathKind::Connection, max_length))?;
+        segment.inspect(|_| self.connection.record_stream_data())
+    }
+}
+
+pub(crate) fn create_connection_limit_error(maximum: usize) -> LimitError {
+    LimitError { limit: Limit::Connections, requested: maximum + 1, maximum }
+}

@@ -1,0 +1,194 @@
+//! Loss recovery and congestion control of the datagram path (RFC 9002 and RFC 8085).
+//!
+//! As in RFC 8985, the first timeout sends a tail-loss probe and keeps the window. Later ones retransmit from the first
+//! unacknowledged byte with the minimum window.
+
+use std::time::Duration;
+
+use super::Context;
+use super::RoundTripEstimator;
+use crate::Time;
+use crate::config::KIB;
+use crate::transport::packet::BASE_DATAGRAM_BYTES;
+
+/// Bulk data belongs on a connection, so the window stays small.
+pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
+pub(super) const INITIAL_WINDOW_BYTES: usize = 10 * BASE_DATAGRAM_BYTES;
+const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
+
+/// What a timeout retransmits.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Retransmission {
+    Tail,
+    All,
+}
+
+pub(super) struct Recovery {
+    round_trip: RoundTripEstimator,
+    window: usize,
+    slow_start_threshold: u32,
+    /// The window has delayed data since the path was last idle.
+    is_window_limited: bool,
+    /// Losses until this time belong to the congestion event that was already handled.
+    recovery_end: Time,
+    timeout_at: Option<Time>,
+    /// The latest packet allowed the peer to defer its acknowledgement.
+    is_ack_deferred: bool,
+    /// The next datagram repairs a loss, so it may exceed the window.
+    is_repair_due: bool,
+    /// Consecutive timeouts.
+    timeout_count: u8,
+    unacknowledged_since: Time,
+}
+
+impl Recovery {
+    pub fn new() -> Self {
+        Self {
+            round_trip: RoundTripEstimator::default(),
+            window: INITIAL_WINDOW_BYTES,
+            slow_start_threshold: MAX_WINDOW_BYTES as u32,
+            is_window_limited: false,
+            recovery_end: Time::ZERO,
+            timeout_at: None,
+            is_ack_deferred: false,
+            is_repair_due: false,
+            timeout_count: 0,
+            unacknowledged_since: Time::ZERO,
+        }
+    }
+
+    pub fn round_trip(&self) -> &RoundTripEstimator {
+        &self.round_trip
+    }
+
+    pub fn window(&self) -> usize {
+        self.window
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.timeout_at
+    }
+
+    pub fn is_repair_due(&self) -> bool {
+        self.is_repair_due
+    }
+
+    pub fn is_ack_deferred(&self) -> bool {
+        self.is_ack_deferred
+    }
+
+    /// Whether no data in flight depends on a short timer.
+    pub fn allows_deferral(&self) -> bool {
+        self.timeout_count == 0 && !self.is_repair_due && (self.is_ack_deferred || self.timeout_at.is_none())
+    }
+
+    /// Returns since when several transmissions in a row have had no acknowledgement.
+    pub fn failing_since(&self) -> Option<Time> {
+        (self.timeout_count > 1).then_some(self.unacknowledged_since)
+    }
+
+    pub fn add_round_trip(&mut self, sample: Duration) {
+        self.round_trip.add_sample(sample);
+    }
+
+    /// Records a datagram, after which `bytes_in_flight` are unacknowledged.
+    pub fn record_datagram(&mut self, bytes_in_flight: usize) {
+        self.is_repair_due = false;
+        self.is_window_limited |= bytes_in_flight >= self.window;
+    }
+
+    /// Records whether a new packet defers its acknowledgement. The timer restarts unless it stays short.
+    pub fn set_ack_deferred(&mut self, is_deferred: bool) {
+        if std::mem::replace(&mut self.is_ack_deferred, is_deferred) || is_deferred {
+            self.timeout_at = None;
+        }
+    }
+
+    pub fn update_timer(&mut self, context: &mut Context, bytes_in_flight: usize, deferral: Duration) {
+        if bytes_in_flight == 0 {
+            (self.timeout_at, self.is_window_limited) = (None, false);
+        } else if self.timeout_at.is_none() {
+            let start = if self.is_ack_deferred { context.now + deferral } else { context.now };
+            if self.timeout_count == 0 {
+                self.unacknowledged_since = start;
+            }
+            let (timeout, limit) = (context.compute_probe_timeout(&self.round_trip), context.config.lease_duration / 8);
+            self.timeout_at = Some(start + context.compute_backoff(timeout, self.timeout_count, limit));
+        }
+    }
+
+    /// Treats the data whose acknowledgement is deferred as lost.
+    pub fn expire_deferral(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_ack_deferred) && self.timeout_at.is_some() {
+            (self.timeout_at, self.unacknowledged_since) = (Some(now), now);
+        }
+    }
+
+    /// Skips the rest of a backoff, because the path has started to work again.
+    pub fn expire_backoff(&mut self, now: Time) {
+        if self.timeout_count > 1 {
+            self.timeout_at = self.timeout_at.and(Some(now));
+        }
+    }
+
+    /// Forgets earlier timeouts, whose data has arrived on either path.
+    pub fn reset_backoff(&mut self) {
+        self.timeout_count = 0;
+    }
+
+    pub fn handle_ack(&mut self, now: Time, byte_count: usize) {
+        if self.is_window_limited && now >= self.recovery_end {
+            let is_slow_start = self.window < self.slow_start_threshold as usize;
+            let increase =
+                if is_slow_start { byte_count } else { (byte_count * BASE_DATAGRAM_BYTES).div_ceil(self.window) };
+            self.window = (self.window + increase).min(MAX_WINDOW_BYTES);
+        }
+        (self.timeout_count, self.timeout_at) = (0, None);
+    }
+
+    pub fn handle_loss(&mut self, now: Time) {
+        self.is_repair_due = true;
+        if now >= self.recovery_end {
+            self.recovery_end = now + self.round_trip.smoothed();
+            self.window = (self.window / 2).max(MIN_WINDOW_BYTES);
+            self.slow_start_threshold = self.window.max(INITIAL_WINDOW_BYTES) as u32;
+        }
+    }
+
+    /// Returns what to retransmit if the timer has expired.
+    pub fn poll_timeout(&mut self, now: Time) -> Option<Retransmission> {
+        self.timeout_at.take_if(|deadline| *deadline <= now)?;
+        (self.timeout_count, self.is_repair_due) = (self.timeout_count.saturating_add(1), true);
+        match self.timeout_count {
+            1 => return Some(Retransmission::Tail),
+            2 => self.handle_loss(now),
+            _ => {}
+        }
+        self.window = MIN_WINDOW_BYTES;
+        Some(Retransmission::All)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grow_the_window_only_while_it_limits_the_sender() {
+        for (bytes_in_flight, expected) in [(1000, INITIAL_WINDOW_BYTES), (20_000, INITIAL_WINDOW_BYTES + 1000)] {
+            let mut recovery = Recovery::new();
+            recovery.record_datagram(bytes_in_flight);
+            recovery.handle_ack(Time::ZERO, 1000);
+            assert_eq!(recovery.window(), expected);
+        }
+    }
+
+    #[test]
+    fn keep_the_window_until_the_second_timeout() {
+        let mut recovery = Recovery::new();
+        for expected in [(Retransmission::Tail, INITIAL_WINDOW_BYTES), (Retransmission::All, MIN_WINDOW_BYTES)] {
+            recovery.timeout_at = Some(Time::ZERO);
+            assert_eq!((recovery.poll_timeout(Time::ZERO).unwrap(), recovery.window()), expected);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The outgoing channels of a session: messages first, then streams in round-robin order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use super::send_channel::{Backlog, SendChannel};
+use crate::config::KIB;
+use crate::lazy_box::LazyBox;
+use crate::transport::packet::{Ack, ChannelId, PathKind, SegmentHeader};
+
+/// A backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
+pub(super) const BULK_BYTES: usize = 64 * KIB;
+
+#[derive(Default)]
+pub(crate) struct Sender {
+    messages: SendChannel,
+    /// A message backlog that moved to the connection stays there up to this offset.
+    message_backlog_end: u64,
+    /// The message offset by which every open stream was announced.
+    announcement_end: u64,
+    streams: LazyBox<BTreeMap<ChannelId, Box<Stream>>>,
+    /// Streams with data to send.
+    schedule: LazyBox<VecDeque<ChannelId>>,
+    stream_backlog: Backlog,
+    /// The unacknowledged bytes of streams that are not finished.
+    unfinished_bytes: usize,
+}
+
+#[derive(Default)]
+struct Stream {
+    channel: SendChannel,
+    is_scheduled: bool,
+    is_finished: bool,
+}
+
+impl Sender {
+    pub fn messages(&self) -> &SendChannel {
+        &self.messages
+    }
+
+    /// Returns the new end offset of the message channel.
+    #[inline]
+    pub fn write_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        self.messages.write_with(encode);
+        self.messages.end()
+    }
+
+    /// Opens a channel whose announcement was just written.
+    pub fn open(&mut self, channel: ChannelId) {
+        self.streams.insert(channel, Box::default());
+        self.announcement_end = self.messages.end();
+    }
+
+    pub fn write(&mut self, channel: ChannelId, bytes: Bytes) {
+        self.update_stream(channel, |stream| stream.channel.write(bytes));
+    }
+
+    pub fn finish(&mut self, channel: ChannelId) {
+        self.update_stream(channel, |stream| stream.is_finished = true);
+    }
+
+    pub fn close(&mut self, channel: ChannelId) {
+        self.finish(channel);
+        if let Some(stream) = self.streams.remove(&channel) {
+            self.stream_backlog.replace(stream.channel.backlog(), Backlog::default());
+            self.trim_schedule();
+        }
+    }
+
+    pub fn stream_backlog(&self) -> Backlog {
+        self.stream_backlog
+    }
+
+    pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
+        self.streams.get(&channel).map(|stream| stream.channel.backlog()).unwrap_or_default()
+    }
+
+    pub(super) fn backlog(&self) -> Backlog {
+        let mut total = self.stream_backlog;
+        total.replace(Backlog::default(), self.messages.backlog());
+        total
+    }
+
+    pub(super) fn has_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    pub(super) fn has_stream_data(&self) -> bool {
+        !self.schedule.is_empty()
+    }
+
+    /// Whether streams of unknown length have a large backlog.
+    pub(super) fn has_bulk_streams(&self) -> bool {
+        self.unfinished_bytes >= BULK_BYTES
+    }
+
+    /// Whether messages should use a connection that is open.
+    pub(super) fn has_message_backlog(&self) -> bool {
+        self.messages.backlog().unsent >= BULK_BYTES / 2 || self.messages.reliable() < self.message_backlog_end
+    }
+
+    /// Whether a stream's bytes on the connection could overtake its announcement.
+    pub(super) fn has_unreliable_announcement(&self) -> bool {
+        self.has_stream_data() && self.messages.reliable() < self.announcement_end
+    }
+
+    /// Returns whether `ack` reports a new loss.
+    pub(super) fn acknowledge(&mut self, &Ack { channel, offset, gap }: &Ack) -> bool {
+        if channel == ChannelId::MESSAGES {
+            return self.messages.acknowledge(offset, gap);
+        }
+        self.update_stream(channel, |stream| stream.channel.acknowledge(offset, gap)) == Some(true)
+    }
+
+    pub(super) fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
+        if path == PathKind::Connection && self.messages.backlog().unsent >= BULK_BYTES / 2 {
+            self.message_backlog_end = self.messages.end();
+        }
+        let (offset, length) = self.messages.take(path, max_length)?;
+        Some(SegmentHeader { channel: ChannelId::MESSAGES, offset, length })
+    }
+
+    pub(super) fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
+        let channel = self.has_stream_data().then(|| self.schedule.pop_front())??;
+        let (offset, length) = self.update_stream(channel, |stream| {
+            stream.is_scheduled = false;
+            stream.channel.take(path, max_length)
+        })??;
+        Some(SegmentHeader { channel, offset, length })
+    }
+
+    /// Returns the bytes of a segment that was just taken.
+    pub(super) fn read(&self, segment: SegmentHeader) -> &[u8] {
+        let channel = self.streams.get(&segment.channel).map_or(&self.messages, |stream| &stream.channel);
+        channel.read(segment.offset, segment.length)
+    }
+
+    pub(super) fn read_shared(&mut self, SegmentHeader { channel, offset, length }: SegmentHeader) -> Bytes {
+        self.update_stream(channel, |stream| stream.channel.read_shared(offset, length))
+            .unwrap_or_else(|| self.messages.read_shared(offset, length))
+    }
+
+    /// Marks the bytes in flight on `path` as unsent.
+    pub(super) fn rewind(&mut self, path: PathKind) {
+        self.update_all(|channel| channel.rewind(path));
+    }
+
+    /// Repeats up to `length` bytes from the end of each channel's datagrams, before any stream's new bytes.
+    pub(super) fn repeat_tails(&mut self, length: usize) {
+        self.update_all(|channel| channel.repeat_tail(length));
+        if self.has_stream_data() {
+            let has_no_tail =
+                |id: &_| self.streams.get(id).is_none_or(|stream| stream.channel.backlog().in_datagrams == 0);
+            self.schedule.make_contiguous().sort_by_cached_key(has_no_tail);
+        }
+    }
+
+    /// Frees empty buffers, except a small one for the next message if `keeps_buffer`.
+    pub(super) fn shrink(&mut self, keeps_buffer: bool) {
+        self.messages.shrink(keeps_buffer);
+        if !self.has_streams() {
+            (self.streams, self.schedule) = Default::default();
+        }
+    }
+
+    fn update_all(&mut self, change: impl Fn(&mut SendChannel)) {
+        change(&mut self.messages);
+        for channel in self.streams.keys().copied().collect::<Vec<_>>() {
+            self.update_stream(channel, |stream| change(&mut stream.channel));
+        }
+    }
+
+    /// Applies `change` to an open stream, and keeps the totals and the schedule consistent.
+    fn update_stream<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut Stream) -> T) -> Option<T> {
+        let stream = self.has_streams().then(|| self.streams.get_mut(&channel))??;
+        let before = stream.channel.backlog();
+        self.unfinished_bytes -= stream.count_unfinished_bytes();
+        let output = change(stream);
+        // Spare capacity is not charged, and a session can have thousands of streams.
+        stream.channel.free_empty_tail();
+        self.unfinished_bytes += stream.count_unfinished_bytes();
+        self.stream_backlog.replace(before, stream.channel.backlog());
+        if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
+            self.schedule.push_back(channel);
+        }
+        self.trim_schedule();
+        Some(output)
+    }
+
+    /// Restores the invariant that the first scheduled stream has data.
+    fn trim_schedule(&mut self) {
+        while let Some(channel) = self.schedule.front() {
+            match self.streams.get_mut(channel) {
+                Some(stream) if stream.channel.has_data() => return,
+                Some(stream) => stream.is_scheduled = false,
+                None => {}
+            }
+            self.schedule.pop_front();
+        }
+    }
+}
+
+impl Stream {
+    fn count_unfinished_bytes(&self) -> usize {
+        if self.is_finished { 0 } else { self.channel.backlog().unacknowledged }
+    }
+}

@@ -1,0 +1,38 @@
+//! The stream bytes that a link may send in datagrams. Short and slow streams fit, so they need no connection.
+
+use crate::Time;
+
+const BURST_BYTES: u32 = 256 << 10;
+const BYTES_PER_MICROSECOND: u128 = 1;
+
+pub(super) struct TokenBucket {
+    byte_count: u32,
+    /// `None` while refilling is paused.
+    refilled_at: Option<Time>,
+}
+
+impl TokenBucket {
+    pub fn new() -> Self {
+        Self { byte_count: BURST_BYTES, refilled_at: None }
+    }
+
+    pub fn covers(&self, byte_count: usize) -> bool {
+        byte_count <= self.byte_count as usize
+    }
+
+    pub fn consume(&mut self, byte_count: usize) {
+        self.byte_count = self.byte_count.saturating_sub(byte_count as u32);
+    }
+
+    pub fn refill(&mut self, now: Time) {
+        if let Some(previous) = self.refilled_at.replace(now) {
+            let total = u128::from(self.byte_count) + (now - previous).as_micros() * BYTES_PER_MICROSECOND;
+            self.byte_count = total.min(BURST_BYTES.into()) as u32;
+        }
+    }
+
+    /// The time until the next `refill` adds no tokens.
+    pub fn pause(&mut self) {
+        self.refilled_at = None;
+    }
+}

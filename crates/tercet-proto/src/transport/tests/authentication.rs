@@ -1,0 +1,113 @@
+//! Tests that need a session's keys or its exact packets.
+
+use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::transport::ChannelId;
+use crate::transport::packet::{Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
+use crate::transport::record::RecordPacket;
+use crate::wire::Wire;
+use crate::{Config, ConnectionId, IoEvent, Record, RecordReader, SessionError, SessionId, Time};
+
+/// Seals `frames` and four bytes of the message channel with the client's key.
+fn forge_packet(network: &mut Network, header: SealedHeader, frames: &[u8]) -> Vec<u8> {
+    let mut plaintext = Timestamp { sent_at: Time::ZERO, echo: None }.encode_to_vec();
+    plaintext.extend(frames);
+    Frame::Data(SegmentHeader { channel: ChannelId::MESSAGES, offset: 0, length: 4 }).encode(&mut plaintext);
+    plaintext.extend(b"call");
+    let client = &mut network.nodes[CLIENT];
+    client.transport.sessions.link_mut(client.keys[&HOST]).unwrap().forge_packet(header, &plaintext)
+}
+
+fn forge_record(network: &mut Network, session: SessionId, number: u64) -> Vec<u8> {
+    forge_packet(network, SealedHeader { session, path: PathKind::Connection, number }, &[])
+}
+
+fn deliver_record(network: &mut Network, connection: ConnectionId, reader: &mut RecordReader, packet: Vec<u8>) {
+    reader.prepare_buffer().extend_from_slice(Record::from(RecordPacket::Encoded(packet.into())).seal(&mut Vec::new()));
+    while network.nodes[HOST].transport.handle_record(connection, reader) {}
+    network.run_node(HOST);
+}
+
+#[test]
+fn skip_an_unknown_extension_frame_but_no_other_unknown_frame() {
+    for (frames, expected_bytes) in [(&[200, 3, 1, 2, 3][..], 4), (&[16, 0], 4), (&[15, 0], 0), (&[200, 100], 0)] {
+        let mut network = Network::create_pair(0);
+        let header = SealedHeader { session: network.link(HOST, CLIENT).id(), path: PathKind::Datagram, number: 9 };
+        let datagram = (network.nodes[CLIENT].address, forge_packet(&mut network, header, frames));
+        network.nodes[HOST].inbox.push(datagram);
+        network.run_for(1);
+        let host = &network.nodes[HOST];
+        assert_eq!(host.message_bytes, expected_bytes);
+        assert_eq!(matches!(host.errors[..], [SessionError::ProtocolViolation(_)]), expected_bytes == 0);
+    }
+}
+
+#[test]
+fn reject_packets_forged_after_relaying_another_nodes_first_message() {
+    let mut network = Network::create_pair(0);
+    let (address, own_session) = (network.nodes[CLIENT].address, network.link(HOST, CLIENT).id());
+    let (connection, mut reader) =
+        (network.nodes[HOST].transport.accept_connection(address).unwrap(), RecordReader::default());
+    let own_packet = forge_record(&mut network, own_session, 10);
+    deliver_record(&mut network, connection, &mut reader, own_packet);
+    assert_eq!(network.nodes[HOST].message_bytes, 4);
+
+    let other = network.add_node(&Config::default(), false);
+    network.connect(other, HOST);
+    network.run_node(other);
+    let (_, first_message) = network.nodes[HOST].inbox.pop().unwrap();
+    deliver_record(&mut network, connection, &mut reader, first_message);
+    let other_session = network.link(HOST, other).id();
+    let forged_packet = forge_record(&mut network, other_session, 11);
+    deliver_record(&mut network, connection, &mut reader, forged_packet);
+    assert_eq!(network.nodes[HOST].message_bytes, 4);
+}
+
+#[test]
+fn deliver_a_wormhole_only_with_its_serial_and_without_renewing_the_lease() {
+    let mut network = Network::create_pair(0);
+    let (end, last_arrival) = (network.send_message(CLIENT, HOST, 4), network.link(HOST, CLIENT).last_arrival());
+    let wormhole = network.link(CLIENT, HOST).seal_wormhole(5, end).unwrap();
+    network.nodes[CLIENT].is_paused = true;
+    for (serial, expected_bytes) in [(6, 0), (5, 4)] {
+        network.link(HOST, CLIENT).receive_wormhole(serial, wormhole.clone());
+        network.run_for(100);
+        assert_eq!(network.nodes[HOST].message_bytes, expected_bytes);
+    }
+    assert_eq!(network.link(HOST, CLIENT).last_arrival(), last_arrival);
+}
+
+#[test]
+fn send_an_unvalidated_address_at_most_three_times_its_bytes() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config::default(), true);
+    network.connect(CLIENT, HOST);
+    network.run_for(1);
+    network.nodes[CLIENT].is_paused = true;
+    network.send_message(HOST, CLIENT, 100_000);
+    network.run_for(60_000);
+    let counters = network.statistics(HOST).counters;
+    assert!((counters.bytes_received..=3 * counters.bytes_received).contains(&counters.bytes_sent), "{counters:?}");
+    assert_eq!(network.dial_count, 0);
+}
+
+#[test]
+fn dial_the_source_of_a_connection_only_within_allowed_networks() {
+    for (source, expected) in [("127.1.0.9:9", "127.1.0.9:7400"), ("192.0.2.1:9", "127.1.0.1:7400")] {
+        let mut network = Network::create_star(&Config::from_toml("allowed_networks = ['127.0.0.0/8']").unwrap(), 1);
+        let session = network.link(HOST, CLIENT).id();
+        let packet = forge_record(&mut network, session, 10);
+        let connection = network.nodes[HOST].transport.accept_connection(source.parse().unwrap()).unwrap();
+        deliver_record(&mut network, connection, &mut RecordReader::default(), packet);
+        network.nodes[CLIENT].udp = Firewall::Drop;
+        network.send_message(HOST, CLIENT, 4);
+        network.run_for(1000);
+
+        let host = &mut network.nodes[HOST].transport;
+        host.handle_disconnected(connection);
+        host.set_time(host.now() + std::time::Duration::from_millis(100));
+        while host.poll_datagram(&mut Vec::new(), 1).is_some() {}
+        assert!(
+            matches!(host.poll_io_event(), Some(IoEvent::Connect { address, .. }) if address.to_string() == expected)
+        );
+    }
+}

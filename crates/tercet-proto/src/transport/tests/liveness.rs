@@ -1,0 +1,111 @@
+//! Suspicion, closed ports and idle sessions.
+
+use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::{Config, Paths, SessionError};
+
+#[test]
+fn suspect_a_paused_peer_within_three_seconds_and_recover() {
+    for (waiter, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.link(waiter, peer).set_awaiting(true);
+        network.run_for(5000);
+        assert_eq!(network.nodes[waiter].status_change_count, 0);
+
+        network.nodes[peer].is_paused = true;
+        assert!(network.run_until(|network| network.link(waiter, peer).is_suspect()) < 2600);
+        assert_eq!(network.nodes[waiter].status_change_count, 1);
+        network.run_for(55_000);
+        network.nodes[peer].is_paused = false;
+        assert!(network.run_until(|network| !network.link(waiter, peer).is_suspect()) < 5);
+        assert!(network.nodes.iter().all(|node| node.errors.is_empty()));
+    }
+}
+
+#[test]
+fn end_a_session_within_two_seconds_if_both_ports_are_closed() {
+    for (waiter, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.link(waiter, peer).set_awaiting(true);
+        network.nodes[peer].is_paused = true;
+        network.set_firewall(peer, Firewall::Reject, Firewall::Reject);
+        assert!(network.run_until(|network| !network.nodes[waiter].errors.is_empty()) < 1300);
+        assert!(matches!(network.nodes[waiter].errors[..], [SessionError::PortClosed(_)]));
+    }
+}
+
+#[test]
+fn keep_a_session_if_only_one_protocol_is_rejected() {
+    for (udp, tcp) in [(Firewall::Reject, Firewall::Drop), (Firewall::Drop, Firewall::Reject)] {
+        let mut network = Network::create_pair(100);
+        network.set_firewall(HOST, udp, tcp);
+        network.call_and_run(10_000);
+        network.set_firewall(HOST, Firewall::Accept, Firewall::Accept);
+        network.run_until(|network| network.nodes[CLIENT].message_bytes == 100);
+    }
+}
+
+#[test]
+fn fall_back_to_a_connection_without_suspicion() {
+    for (udp, max_elapsed_ms) in [(Firewall::Reject, 50), (Firewall::Drop, 1050)] {
+        let mut network = Network::create_pair(100);
+        network.nodes[HOST].udp = udp;
+        network.call_and_run(max_elapsed_ms);
+        assert_eq!(network.nodes[CLIENT].message_bytes, 100);
+        network.run_for(100_000);
+        let counters = network.statistics(CLIENT).counters;
+        assert_eq!((counters.path_fallbacks, counters.peers_suspected, network.nodes[CLIENT].errors.len()), (1, 0, 0));
+    }
+}
+
+#[test]
+fn end_a_session_without_datagrams_if_its_dial_is_refused() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config { paths: Paths::TcpOnly, ..Config::default() }, false);
+    network.connect(CLIENT, HOST);
+    network.call_and_run(100);
+    assert_eq!(network.nodes[HOST].message_bytes, 4);
+    network.nodes[HOST].is_paused = true;
+    network.nodes[HOST].tcp = Firewall::Reject;
+    network.call_and_run(2100);
+    assert!(matches!(network.nodes[CLIENT].errors[..], [SessionError::PortClosed(_)]));
+}
+
+#[test]
+fn expire_the_lease_of_a_silent_peer() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].is_paused = true;
+    assert!((69_900..=70_000).contains(&network.run_until(|network| !network.nodes[CLIENT].errors.is_empty())));
+    assert!(matches!(network.nodes[CLIENT].errors[..], [SessionError::LeaseExpired { .. }]));
+}
+
+#[test]
+fn renew_many_idle_sessions_in_few_wake_ups() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    for _ in 0..100 {
+        let peer = network.add_node(&Config::default(), true);
+        network.connect(HOST, peer);
+    }
+    network.run_for(5000);
+    network.datagram_count = 0;
+    let mut counts = std::collections::BTreeSet::new();
+    network.run_until(|network| {
+        counts.insert(network.statistics(HOST).counters.bytes_sent);
+        network.datagram_count == 200
+    });
+    assert!(counts.len() <= 20, "wake_up_count={}", counts.len());
+}
+
+#[test]
+fn cache_packet_keys_only_while_a_session_is_in_regular_use() {
+    let has_key = |network: &Network| {
+        let node = &network.nodes[HOST];
+        node.transport.sessions.link(node.keys[&CLIENT]).unwrap().receive_key().is_some()
+    };
+    let mut network = Network::create_pair(100);
+    network.call_and_run(2000);
+    assert!(!has_key(&network));
+    (0..3).for_each(|_| network.call_and_run(2000));
+    assert!(has_key(&network));
+    network.run_for(10_000);
+    assert!(!has_key(&network));
+}

@@ -1,0 +1,62 @@
+//! Discovery of the datagram size.
+
+use super::network::{CLIENT, HOST, Network};
+use crate::DatagramError;
+
+const REPLY_BYTES: usize = 8000;
+
+/// Makes enough calls for one search.
+fn create_probed_network(max_datagram_bytes: usize) -> Network {
+    let mut network = Network::create_pair(REPLY_BYTES);
+    network.max_datagram_bytes = Some(max_datagram_bytes);
+    (0..20).for_each(|_| network.call_and_run(3));
+    network
+}
+
+#[test]
+fn find_the_largest_size_without_losing_data() {
+    for (max_datagram_bytes, expected) in [(1232, 1232), (1352, 1232), (1392, 1372), (1472, 1452), (9000, 8952)] {
+        let network = create_probed_network(max_datagram_bytes);
+        assert_eq!(network.peer_statistics(HOST, CLIENT).datagram_bytes, expected);
+        assert_eq!(network.nodes[CLIENT].message_bytes, 20 * REPLY_BYTES);
+        assert_eq!(network.statistics(HOST).counters.retransmissions, 0);
+    }
+}
+
+#[test]
+fn lose_only_a_few_probes_on_an_ordinary_path() {
+    let mut network = create_probed_network(1472);
+    (20..1000).for_each(|_| network.call_and_run(3));
+    assert_eq!((network.oversized_count, network.nodes[CLIENT].message_bytes), (3, 1000 * REPLY_BYTES));
+}
+
+#[test]
+fn reduce_the_size_when_the_path_shrinks() {
+    for (is_reported, max_elapsed_ms) in [(false, 70), (true, 30)] {
+        let mut network = create_probed_network(9000);
+        network.max_datagram_bytes = Some(1392);
+        network.send_message(HOST, CLIENT, REPLY_BYTES);
+        network.run_for(1);
+        if is_reported {
+            let destination = network.nodes[CLIENT].address;
+            network.nodes[HOST].transport.handle_datagram_error(destination, DatagramError::TooBig { max_bytes: 1392 });
+        }
+        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == 21 * REPLY_BYTES);
+        assert!(elapsed_ms <= max_elapsed_ms, "elapsed_ms={elapsed_ms}");
+        (0..20).for_each(|_| network.call_and_run(5));
+        assert_eq!(network.peer_statistics(HOST, CLIENT).datagram_bytes, 1372);
+    }
+}
+
+#[test]
+fn unblock_an_idle_path_that_returns_with_a_smaller_mtu() {
+    let mut network = create_probed_network(9000);
+    network.link(HOST, CLIENT).set_awaiting(true);
+    network.run_for(2000);
+    for (max_datagram_bytes, expected) in [(0, false), (1300, true)] {
+        network.max_datagram_bytes = Some(max_datagram_bytes);
+        network.run_for(20_000);
+        let statistics = network.peer_statistics(HOST, CLIENT);
+        assert_eq!((statistics.uses_datagrams, statistics.datagram_bytes), (expected, 1232));
+    }
+}

@@ -1,0 +1,326 @@
+//! A host and its clients, on a network that delivers each datagram and record in the next step of a millisecond.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::crypto::Secret;
+use crate::transport::{Authorization, ChannelId, Credential, LinkHandle, SessionKey, Transport, TransportEvent};
+use crate::{
+    Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,
+    Statistics, Time,
+};
+
+pub const HOST: usize = 0;
+pub const CLIENT: usize = 1;
+const CREDENTIAL_KEY: Secret = [7; 32];
+
+/// What a node's machine does with the incoming packets of one protocol.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Firewall {
+    Accept,
+    Drop,
+    Reject,
+}
+
+pub struct TestNode {
+    pub transport: Transport,
+    pub address: SocketAddr,
+    pub udp: Firewall,
+    pub tcp: Firewall,
+    pub is_paused: bool,
+    pub message_bytes: usize,
+    pub stream_bytes: usize,
+    pub errors: Vec<SessionError>,
+    pub status_change_count: usize,
+    pub last_source_ip: Option<IpAddr>,
+    /// The key of the session with each other node.
+    pub keys: BTreeMap<usize, SessionKey>,
+    pub inbox: Vec<(SocketAddr, Vec<u8>)>,
+    /// Indexes into `Network::sockets`.
+    connections: BTreeMap<ConnectionId, usize>,
+    accept_queue: VecDeque<(SocketAddr, usize)>,
+    is_accept_blocked: bool,
+}
+
+/// One end of a connection. The index of the other end differs in the lowest bit.
+#[derive(Default)]
+struct Socket {
+    received: Vec<u8>,
+    reader: RecordReader,
+    is_writable: bool,
+    is_shutdown_requested: bool,
+    is_write_closed: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub nodes: Vec<TestNode>,
+    /// The host answers each call with this many bytes.
+    pub reply_bytes: usize,
+    pub datagram_count: usize,
+    pub datagram_bytes: usize,
+    /// The indexes of the datagrams to drop, counting all directions.
+    pub lost_indexes: Vec<usize>,
+    /// Larger datagrams are dropped and counted.
+    pub max_datagram_bytes: Option<usize>,
+    pub oversized_count: usize,
+    pub dial_count: usize,
+    now: Time,
+    ids: Vec<crate::NodeId>,
+    sockets: Vec<Socket>,
+    channel_count: u64,
+}
+
+fn create_key(index: usize) -> NodeKey {
+    NodeKey::from_bytes(crate::crypto::derive_secret(&[0; 32], "test", &index.to_be_bytes()))
+}
+
+impl Network {
+    /// Creates a host and one client with an established, quiet session.
+    pub fn create_pair(reply_bytes: usize) -> Self {
+        Self { reply_bytes, ..Self::create_star(&Config::default(), 1) }
+    }
+
+    pub fn create_star(host_config: &Config, client_count: usize) -> Self {
+        let mut network = Self::default();
+        network.add_node(host_config, true);
+        for _ in 0..client_count {
+            let client = network.add_node(&Config::default(), true);
+            network.connect(client, HOST);
+        }
+        network.run_for(3);
+        (1..=client_count).for_each(|client| network.link(client, HOST).probe());
+        network.run_for(3);
+        (network.datagram_count, network.datagram_bytes) = (0, 0);
+        network
+    }
+
+    pub fn add_node(&mut self, config: &Config, is_listening: bool) -> usize {
+        let index = self.nodes.len();
+        let (key, address) = (create_key(index), SocketAddr::from(([127, 1, (index >> 8) as u8, index as u8], 7400)));
+        let (addresses, entropy) =
+            (Vec::from_iter(is_listening.then_some(address.into())), Entropy::from_seed(*key.id().as_bytes()));
+        self.nodes.push(TestNode {
+            transport: Transport::new(key, addresses, Arc::new(config.clone()), entropy, self.now),
+            address,
+            udp: Firewall::Accept,
+            tcp: Firewall::Accept,
+            is_paused: false,
+            message_bytes: 0,
+            stream_bytes: 0,
+            errors: Vec::new(),
+            status_change_count: 0,
+            last_source_ip: None,
+            keys: BTreeMap::new(),
+            inbox: Vec::new(),
+            connections: BTreeMap::new(),
+            accept_queue: VecDeque::new(),
+            is_accept_blocked: false,
+        });
+        self.ids.push(create_key(index).id());
+        index
+    }
+
+    pub fn connect(&mut self, client: usize, host: usize) {
+        let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
+        let (addresses, node) = ([self.nodes[host].address.into()], &mut self.nodes[client]);
+        node.keys.insert(host, node.transport.start_session(self.ids[host], &addresses, credential));
+    }
+
+    pub fn link(&mut self, index: usize, peer: usize) -> LinkHandle<'_> {
+        let node = &mut self.nodes[index];
+        node.transport.link(node.keys[&peer])
+    }
+
+    pub fn statistics(&self, index: usize) -> Statistics {
+        self.nodes[index].transport.statistics()
+    }
+
+    pub fn peer_statistics(&self, index: usize, peer: usize) -> PeerStatistics {
+        let node = &self.nodes[index];
+        node.transport.sessions.link(node.keys[&peer]).unwrap().statistics()
+    }
+
+    pub fn set_firewall(&mut self, index: usize, udp: Firewall, tcp: Firewall) {
+        (self.nodes[index].udp, self.nodes[index].tcp) = (udp, tcp);
+    }
+
+    pub fn send_message(&mut self, sender: usize, receiver: usize, length: usize) -> u64 {
+        self.link(sender, receiver).write_message(|output| output.extend(vec![0; length]))
+    }
+
+    pub fn call_and_run(&mut self, duration_ms: u64) {
+        self.send_message(CLIENT, HOST, 4);
+        self.run_for(duration_ms);
+    }
+
+    /// Opens a stream and writes its first `length` bytes.
+    pub fn start_stream(&mut self, sender: usize, receiver: usize, length: usize) -> ChannelId {
+        self.channel_count += 1;
+        let channel = ChannelId(self.channel_count);
+        self.link(receiver, sender).open_receive_channel(channel);
+        self.link(sender, receiver).open_send_channel(channel);
+        self.link(sender, receiver).write_channel(channel, vec![0; length].into());
+        channel
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now = self.now + Duration::from_millis(1);
+            for index in (0..self.nodes.len()).rev() {
+                if !self.nodes[index].is_paused {
+                    self.run_node(index);
+                }
+            }
+        }
+    }
+
+    /// Returns the elapsed milliseconds.
+    #[track_caller]
+    pub fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) -> u64 {
+        for elapsed_ms in 0..100_000 {
+            if condition(self) {
+                return elapsed_ms;
+            }
+            self.run_for(1);
+        }
+        panic!("the condition is still false after 100 s");
+    }
+
+    pub fn run_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.transport.set_time(self.now);
+        for (source, mut datagram) in std::mem::take(&mut node.inbox) {
+            node.transport.handle_datagram(source, Some(node.address.ip()), &mut datagram);
+        }
+        self.read_connections(index);
+        if self.nodes[index].transport.next_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.nodes[index].transport.handle_timeout();
+        }
+        loop {
+            self.handle_events(index);
+            while let Some(job) = self.nodes[index].transport.poll_handshake() {
+                self.nodes[index].transport.finish_handshake(job.run());
+            }
+            self.handle_events(index);
+            self.send_datagrams(index);
+            while let Some(event) = self.nodes[index].transport.poll_io_event() {
+                self.handle_io_event(index, &event);
+            }
+            self.write_connections(index);
+            if !self.nodes[index].transport.has_work() {
+                return;
+            }
+        }
+    }
+
+    fn handle_events(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        while let Some(event) = node.transport.poll_event() {
+            match event {
+                TransportEvent::Initiation(initiation) => {
+                    let authorization =
+                        Authorization { key: CREDENTIAL_KEY, class: 0, expected_delay: Duration::from_secs(3) };
+                    node.transport.admit_initiation(*initiation, Some(authorization));
+                }
+                TransportEvent::Established(key, node_id, _) => {
+                    node.keys.insert(self.ids.iter().position(|&id| id == node_id).unwrap(), key);
+                }
+                TransportEvent::Data { session, channel: ChannelId::MESSAGES, bytes } => {
+                    node.message_bytes += bytes.len();
+                    if index == HOST {
+                        node.transport.link(session).write_message(|output| output.extend(vec![0; self.reply_bytes]));
+                    }
+                }
+                TransportEvent::Data { bytes, .. } => node.stream_bytes += bytes.len(),
+                TransportEvent::StatusChanged(_) => node.status_change_count += 1,
+                TransportEvent::Ended { error, .. } => node.errors.push(error),
+                TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
+            }
+        }
+    }
+
+    fn send_datagrams(&mut self, index: usize) {
+        let (source, mut buffer) = (self.nodes[index].address, Vec::new());
+        while let Some(transmit) = self.nodes[index].transport.poll_datagram(&mut buffer, 1) {
+            let (datagram, is_lost) = (std::mem::take(&mut buffer), self.lost_indexes.contains(&self.datagram_count));
+            self.datagram_count += 1;
+            self.datagram_bytes += datagram.len();
+            self.nodes[index].last_source_ip = transmit.source_ip;
+            match self.nodes.iter_mut().find(|node| node.address == transmit.destination && !is_lost) {
+                _ if self.max_datagram_bytes.is_some_and(|max_bytes| datagram.len() > max_bytes) => {
+                    self.oversized_count += 1
+                }
+                Some(TestNode { udp: Firewall::Accept, inbox, .. }) => inbox.push((source, datagram)),
+                Some(TestNode { udp: Firewall::Reject, .. }) => {
+                    self.nodes[index].transport.handle_datagram_error(transmit.destination, DatagramError::PortClosed);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_io_event(&mut self, index: usize, event: &IoEvent) -> Option<()> {
+        let node = &mut self.nodes[index];
+        match *event {
+            IoEvent::Connect { connection, address } => self.dial(index, connection, address),
+            IoEvent::Writable(id) => self.sockets[*node.connections.get(&id)?].is_writable = true,
+            IoEvent::Shutdown(id) => self.sockets[*node.connections.get(&id)?].is_shutdown_requested = true,
+            IoEvent::Abort(id) => self.sockets[node.connections.remove(&id)?].is_write_closed = true,
+            IoEvent::AcceptReady => node.is_accept_blocked = false,
+            IoEvent::Resolve { .. } => unreachable!("test nodes have IP addresses"),
+        }
+        Some(())
+    }
+
+    fn dial(&mut self, index: usize, id: ConnectionId, address: SocketAddr) {
+        let (source, socket) = (self.nodes[index].address, self.sockets.len());
+        self.dial_count += 1;
+        match self.nodes.iter_mut().find(|node| node.address == address) {
+            Some(TestNode { tcp: Firewall::Accept, accept_queue, .. }) => {
+                accept_queue.push_back((source, socket ^ 1));
+                self.sockets.resize_with(socket + 2, Socket::default);
+                self.nodes[index].connections.insert(id, socket);
+                self.nodes[index].transport.handle_connected(id);
+            }
+            Some(TestNode { tcp: Firewall::Reject, .. }) => self.nodes[index].transport.handle_dial_refused(id),
+            _ => {}
+        }
+    }
+
+    fn read_connections(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        while let Some(&(source, socket)) = node.accept_queue.front().filter(|_| !node.is_accept_blocked) {
+            match node.transport.accept_connection(source) {
+                Some(id) => _ = (node.connections.insert(id, socket), node.accept_queue.pop_front()),
+                None => node.is_accept_blocked = true,
+            }
+        }
+        node.connections.retain(|&id, &mut socket| {
+            let (is_ended, socket) = (self.sockets[socket ^ 1].is_write_closed, &mut self.sockets[socket]);
+            if !socket.received.is_empty() {
+                socket.reader.prepare_buffer().extend_from_slice(&std::mem::take(&mut socket.received));
+                while node.transport.handle_record(id, &mut socket.reader) {}
+            }
+            if is_ended {
+                socket.is_write_closed = true;
+                node.transport.handle_disconnected(id);
+            }
+            !is_ended
+        });
+    }
+
+    fn write_connections(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        for (&id, &socket) in &node.connections {
+            if std::mem::take(&mut self.sockets[socket].is_writable) {
+                while let Some(record) = node.transport.poll_record(id) {
+                    self.sockets[socket ^ 1].received.extend_from_slice(record.seal(&mut Vec::new()));
+                }
+            }
+            self.sockets[socket].is_write_closed |= self.sockets[socket].is_shutdown_requested;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The choice of a path, and changes of addresses.
+
+use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::Config;
+use crate::config::{KIB, MIB};
+
+#[test]
+fn send_slow_and_short_streams_without_a_connection() {
+    let mut network = Network::create_pair(0);
+    let log = network.start_stream(CLIENT, HOST, 0);
+    for _ in 0..50 {
+        network.link(CLIENT, HOST).write_channel(log, vec![0; 20 * KIB].into());
+        let payload = network.start_stream(CLIENT, HOST, 100 * KIB);
+        network.link(CLIENT, HOST).finish_send_channel(payload);
+        network.run_for(200);
+    }
+    assert_eq!((network.nodes[HOST].stream_bytes, network.dial_count), (50 * 120 * KIB, 0));
+}
+
+#[test]
+fn move_a_fast_stream_of_small_writes_to_a_connection() {
+    let mut network = Network::create_pair(0);
+    let channel = network.start_stream(CLIENT, HOST, 0);
+    for _ in 0..200 {
+        network.link(CLIENT, HOST).write_channel(channel, vec![0; 16 * KIB].into());
+        network.run_for(2);
+    }
+    assert_eq!((network.nodes[HOST].stream_bytes, network.dial_count), (3200 * KIB, 1));
+    assert!(network.datagram_bytes < 400 * KIB, "datagram_bytes={}", network.datagram_bytes);
+}
+
+#[test]
+fn send_bulk_data_only_on_a_connection() {
+    for (sender, receiver) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.start_stream(sender, receiver, MIB);
+        assert!(network.run_until(|network| network.nodes[receiver].stream_bytes == MIB) < 5);
+        assert!(network.datagram_bytes < 200, "datagram_bytes={}", network.datagram_bytes);
+    }
+}
+
+#[test]
+fn send_bulk_data_in_datagrams_if_tcp_is_blocked() {
+    for (sender, receiver) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        for (tcp, max_elapsed_ms) in [(Firewall::Reject, 100), (Firewall::Drop, 2200)] {
+            let mut network = Network::create_pair(0);
+            network.nodes.iter_mut().for_each(|node| node.tcp = tcp);
+            network.start_stream(sender, receiver, MIB);
+            assert!(network.run_until(|network| network.nodes[receiver].stream_bytes == MIB) < max_elapsed_ms);
+        }
+    }
+}
+
+#[test]
+fn dial_from_the_responder_if_the_initiator_cannot() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].tcp = Firewall::Reject;
+    network.start_stream(HOST, CLIENT, 4 * MIB);
+    network.run_until(|network| network.nodes[CLIENT].stream_bytes == 4 * MIB);
+    assert!(network.datagram_bytes < MIB, "datagram_bytes={}", network.datagram_bytes);
+}
+
+#[test]
+fn reply_from_the_address_that_the_peer_used() {
+    let network = Network::create_pair(0);
+    assert_eq!(network.nodes[HOST].last_source_ip, Some(network.nodes[HOST].address.ip()));
+}
+
+#[test]
+fn call_back_within_about_a_second_after_a_nat_rebinding() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config::default(), false);
+    network.connect(CLIENT, HOST);
+    network.run_for(5);
+    network.link(HOST, CLIENT).set_may_give(true);
+    network.call_and_run(3000);
+    for index in 1..10 {
+        network.nodes[CLIENT].address.set_port(index);
+        network.send_message(HOST, CLIENT, 500);
+        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == 500 * usize::from(index));
+        assert!(elapsed_ms < 1050, "elapsed_ms={elapsed_ms}");
+        network.run_for(1300);
+    }
+}

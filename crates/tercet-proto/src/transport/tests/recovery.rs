@@ -1,0 +1,91 @@
+//! Acknowledgements and the repair of losses.
+
+use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::SessionError;
+
+#[test]
+fn use_two_datagrams_for_each_sparse_call_and_one_final_acknowledgement() {
+    let mut network = Network::create_pair(100);
+    (0..10).for_each(|_| network.call_and_run(300));
+    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (20, 100));
+    network.run_for(2000);
+    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (21, 0));
+}
+
+#[test]
+fn repair_any_lost_datagram_without_waiting_for_the_deferral() {
+    for reply_bytes in (1..8000).step_by(37) {
+        for lost_offset in 0..=reply_bytes / 1100 + 1 {
+            let mut network = Network::create_pair(reply_bytes);
+            (0..2).for_each(|_| network.call_and_run(3));
+            network.lost_indexes = vec![network.datagram_count + lost_offset];
+            network.call_and_run(60);
+            let actual = [CLIENT, HOST].map(|index| network.nodes[index].message_bytes);
+            assert_eq!(actual, [3 * reply_bytes, 12], "lost_offset={lost_offset}");
+        }
+    }
+}
+
+#[test]
+fn repair_any_three_lost_datagrams_without_waiting_for_the_deferral() {
+    for loss_mask in (0u32..1 << 9).filter(|mask| mask.count_ones() <= 3) {
+        let mut network = Network::create_pair(2000);
+        (0..2).for_each(|_| network.call_and_run(3));
+        let lost_offsets = (0..9).filter(|offset| loss_mask >> offset & 1 == 1);
+        network.lost_indexes = lost_offsets.map(|offset| network.datagram_count + offset).collect();
+        network.call_and_run(250);
+        assert_eq!(
+            [CLIENT, HOST].map(|index| network.nodes[index].message_bytes),
+            [6000, 12],
+            "loss_mask={loss_mask:#b}"
+        );
+    }
+}
+
+#[test]
+fn close_without_waiting_for_the_deferral() {
+    let mut network = Network::create_pair(100);
+    network.call_and_run(5);
+    network.link(HOST, CLIENT).close(SessionError::Shutdown);
+    network.run_for(5);
+    assert!(network.nodes.iter().all(|node| node.transport.is_empty() && node.errors == [SessionError::Shutdown]));
+}
+
+#[test]
+fn probe_for_a_lost_tail_sooner_once_the_network_is_known_to_be_lossy() {
+    let mut network = Network::create_pair(100);
+    (0..20).for_each(|_| network.call_and_run(3));
+    let [first_ms, second_ms] = [2100, 2200].map(|expected_bytes| {
+        network.lost_indexes = vec![network.datagram_count + 1];
+        network.send_message(CLIENT, HOST, 4);
+        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == expected_bytes);
+        network.run_for(1000);
+        elapsed_ms
+    });
+    assert!(first_ms > 20 && second_ms < 10, "first_ms={first_ms}, second_ms={second_ms}");
+}
+
+#[test]
+fn back_off_beyond_a_second_and_resume_at_the_first_answer() {
+    let mut network = Network::create_pair(100);
+    network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+    network.call_and_run(20_000);
+    assert!(network.statistics(CLIENT).counters.retransmissions <= 10);
+    network.set_firewall(HOST, Firewall::Accept, Firewall::Drop);
+    assert!(network.run_until(|network| network.nodes[CLIENT].message_bytes == 100) < 1600);
+}
+
+#[test]
+fn acknowledge_stream_bytes_at_once_on_request() {
+    for (is_requested, expected_ms) in [(false, 15..20), (true, 1..4)] {
+        let mut network = Network::create_pair(0);
+        let channel = network.start_stream(CLIENT, HOST, 100_000);
+        network.run_for(100);
+        network.link(CLIENT, HOST).write_channel(channel, vec![0; 100_000].into());
+        if is_requested {
+            network.link(CLIENT, HOST).request_ack();
+        }
+        let elapsed_ms = network.run_until(|network| network.link(CLIENT, HOST).buffer_usage().stream_bytes == 0);
+        assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
+    }
+}
