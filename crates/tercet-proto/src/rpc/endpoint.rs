@@ -31,8 +31,8 @@ pub struct Endpoint(pub(super) Partition);
 
 /// Time and outputs.
 impl Endpoint {
-    /// Creates a node that advertises `addresses`; with none, it cannot be dialled.
-    /// `seed` must be secret and random, and different for each endpoint.
+    /// Creates a node of one partition, whose secrets all derive from `seed`. That must be secret and random, and
+    /// different for each endpoint.
     pub fn new(
         key: NodeKey,
         addresses: Vec<Address>,
@@ -40,15 +40,38 @@ impl Endpoint {
         seed: [u8; 32],
         now: Time,
     ) -> Result<Self, ConfigError> {
+        Ok(Self::new_partitioned(key, addresses, config, Entropy::from_seed(seed), now, 1)?.remove(0))
+    }
+
+    /// Creates the partitions of a node that advertises `addresses`; with none, it cannot be dialled.
+    /// `partition_count` is limited to the range from 1 to 255.
+    pub fn new_partitioned(
+        key: NodeKey,
+        addresses: Vec<Address>,
+        config: Config,
+        entropy: Entropy,
+        now: Time,
+        partition_count: usize,
+    ) -> Result<Vec<Self>, ConfigError> {
         config.validate()?;
         if !address::is_within_limits(&addresses) {
             let expected = format!("a list of at most {MAX_ADDRESSES} addresses and {MAX_ADDRESS_BYTES} bytes");
             return Err(ConfigError::InvalidValue { key: "advertise", value: format!("{addresses:?}"), expected });
         }
         let (config, node_id) = (Arc::new(config), key.id());
-        let transport = Transport::new(key, addresses, config.clone(), seed, now);
-        let node = Arc::new(NodeState::new(node_id, transport.context.incarnation, &config));
-        Ok(Self(Partition::new(transport, node, config, now, 0, 1)))
+        let count = u8::try_from(partition_count.max(1)).unwrap_or(u8::MAX);
+        let mut first = Transport::new(key, addresses, config.clone(), entropy, now);
+        let node = Arc::new(NodeState::new(node_id, first.incarnation(), &config));
+        let others: Vec<_> = (1..count).map(|index| first.create_partition(index)).collect();
+        let transports = std::iter::once(first).chain(others).zip(0..count);
+        Ok(transports
+            .map(|(transport, index)| Self(Partition::new(transport, node.clone(), config.clone(), now, index, count)))
+            .collect())
+    }
+
+    /// Sets the filter that accepts or refuses a peer by its node ID. It runs in handshake jobs.
+    pub fn set_peer_filter(&mut self, filter: PeerFilter) {
+        self.0.transport.set_peer_filter(filter);
     }
 
     /// Advances the endpoint's clock. An earlier time is ignored.
@@ -357,8 +380,8 @@ impl Endpoint {
     }
 
     fn create_uri(&self, name: &str) -> Uri {
-        let context = &self.0.transport.context;
-        Uri::new(&context.key, name, context.addresses.clone())
+        let transport = &self.0.transport;
+        Uri::new(&transport.node_key(), name, transport.addresses().to_vec())
     }
 }
 
@@ -414,7 +437,7 @@ impl Endpoint {
     /// Returns the sizes of all tables and the counters. The cost is linear in the number of sessions. Partition 0
     /// counts the objects of all partitions.
     pub fn statistics(&self) -> Statistics {
-        let (mut statistics, tables) = (self.0.transport.get_statistics(), &self.0.tables);
+        let (mut statistics, tables) = (self.0.transport.statistics(), &self.0.tables);
         statistics.object_count = if tables.outbox.partition() == 0 { tables.node.objects.len() } else { 0 };
         statistics.held_reference_count = tables.references.ids().len();
         statistics.outgoing_call_count = tables.calls.len();
@@ -442,7 +465,7 @@ impl Endpoint {
                     incoming_call_count: session.exports().usage().call_count(),
                     stream_count: session.stream_count(),
                     buffered_bytes: session.peer().account().total(),
-                    ..self.0.transport.peer_statistics(key, session.peer().node_id())?
+                    ..self.0.transport.peer_statistics(key)?
                 })
             })
             .collect()
@@ -518,21 +541,22 @@ impl Endpoint {
     /// Loads the state that `datagrams` will need into the CPU's cache. Optional; call it before handling a batch.
     pub fn prefetch_state<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]> + Clone) {
         let (transport, sessions) = (&self.0.transport, &self.0.sessions);
-        let sessions = datagrams.filter_map(|datagram| sessions.get(transport.prefetch_datagram(datagram)?));
-        sessions.clone().for_each(prefetch_value);
+        let keys = datagrams.filter_map(|datagram| transport.prefetch_datagram(datagram));
+        keys.clone().filter_map(|key| sessions.get(key)).for_each(prefetch_value);
         // This pass follows the pointers that the first one has loaded.
-        sessions.for_each(|session| session.exports().prefetch());
+        let keys = keys.inspect(|&key| transport.prefetch_link_buffers(key));
+        keys.filter_map(|key| sessions.get(key)).for_each(|session| session.exports().prefetch());
     }
 
     /// Handles one datagram, which it decrypts in place.
     pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
-        self.0.transport.handle_datagram(source, datagram);
+        self.0.transport.handle_datagram(source, None, datagram);
         self.0.run_tasks();
     }
 
     /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
     pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
-        self.0.transport.handle_datagram_at(source, local_ip, datagram);
+        self.0.transport.handle_datagram(source, local_ip, datagram);
         self.0.run_tasks();
     }
 

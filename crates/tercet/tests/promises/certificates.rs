@@ -167,3 +167,21 @@ async fn old_packets_do_not_shorten_the_life_of_a_certificate() {
     drop(pause);
     assert_eq!((call.await, gift.append(2).await), (Ok(()), Ok(())));
 }
+
+#[tokio::test]
+async fn refusal_names_its_cause_after_the_giver_has_left() {
+    let config = Config { certificate_ttl: Duration::from_secs(3), ..Config::default() };
+    let [host, giver, recipient] = Peer::start_configured_group(config).await;
+    let certificate = giver.connect_to(&host).await.issue_certificate(recipient.node.id()).await.unwrap();
+    let gift: StoreRef = recipient.node.redeem(certificate.clone());
+    gift.ready().await.unwrap();
+    giver.node.shutdown().await;
+
+    for expected in [ReferenceError::AlreadyRedeemed, ReferenceError::CertificateExpired] {
+        // The duplicate needs a handshake, which the certificate must admit.
+        for peer in [&recipient, &recipient.start_duplicate().await] {
+            assert_eq!(peer.node.redeem::<StoreRef>(certificate.clone()).ready().await, Err(expected.clone()));
+        }
+        wait_until("the host forgets the giver", || host.node.statistics().retained_session_count == 0).await;
+    }
+}

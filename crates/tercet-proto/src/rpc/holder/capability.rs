@@ -53,7 +53,7 @@ impl Capability {
                 (identifier, certificate.mac, certificate.claims.expected_delay)
             }
         };
-        Credential { identifier: identifier.encode_to_vec(), key, backlog: expected_delay }
+        Credential { identifier: identifier.encode_to_vec(), key, expected_delay }
     }
 }
 

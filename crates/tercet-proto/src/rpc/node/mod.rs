@@ -43,7 +43,7 @@ impl NodeState {
                 (self.issuers.compute_mac(initiator, &claims)?, claims.issuer.0, claims.expected_delay)
             }
         };
-        Some(Authorization { key, class, backlog: expected_delay })
+        Some(Authorization { key, class, expected_delay })
     }
 }
 

@@ -182,7 +182,7 @@ impl Partition {
             match key {
                 TimerKey::Session(key) => self.update_session(key, |session| session.handle_timeout()),
                 TimerKey::Export(key, number) => {
-                    self.update_session(key, |session| session.exports.handle_timeout(&mut session.context, number))
+                    self.update_session(key, |session| session.handle_export_timeout(number))
                 }
             };
         }
@@ -231,14 +231,14 @@ impl Partition {
                     Work::Message(message) => self.deliver_message(message),
                 }
             }
-            match self.transport.has_inputs().then(|| self.transport.poll_keyed_event()).flatten() {
+            match self.transport.has_inputs().then(|| self.transport.poll_event()).flatten() {
                 Some(event) => self.handle_transport_event(event),
                 None => return,
             }
         }
     }
 
-    fn handle_transport_event(&mut self, event: TransportEvent<SessionKey>) {
+    fn handle_transport_event(&mut self, event: TransportEvent) {
         match event {
             TransportEvent::Data { session, channel, bytes } => {
                 self.update_session(session, |session| session.handle_data(channel, bytes));
@@ -251,9 +251,9 @@ impl Partition {
                 self.transport.admit_initiation(*initiation, authorization);
             }
             TransportEvent::Established(key, node_id, info) => self.handle_established(key, node_id, info),
-            TransportEvent::Refused(key, incarnation) => {
+            TransportEvent::Refused(key, incarnation, host_time) => {
                 let (dial, now) = (self.sessions.get(key).and_then(Session::dial), self.tables.outbox.now());
-                if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, Time::ZERO)) {
+                if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, host_time)) {
                     self.end_session(key, &error, now);
                 }
             }

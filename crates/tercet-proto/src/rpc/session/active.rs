@@ -96,6 +96,11 @@ impl<'a> ActiveSession<'a> {
         self.handle_stream_events();
     }
 
+    pub fn handle_export_timeout(&mut self, number: ReferenceNumber) {
+        self.exports.update(&mut self.context, number, |export, _| export.clear_timer());
+        self.handle_stream_events();
+    }
+
     /// In the loopback session: creates the first reference to `object`.
     pub fn host_object(&mut self, object: Arc<Object>) -> ReferenceId {
         let id = self.context.tables.references.create_local(self.context.peer.create_object_id(object.number));

@@ -443,10 +443,6 @@ impl Exports {
         self.table.last().map(crate::prefetch::prefetch_value);
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context<'_>, number: ReferenceNumber) {
-        self.table.update(context, number, |export, _| export.clear_timer());
-    }
-
     pub(super) fn count_ledger_bytes(&self) -> usize {
         self.ledger.byte_count()
     }

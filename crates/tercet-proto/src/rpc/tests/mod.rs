@@ -20,6 +20,7 @@ struct Network {
     events: [Vec<Event>; 3],
     requests: [VecDeque<Request>; 3],
     now: Time,
+    dial_counts: [usize; 3],
 }
 
 const CALLER: usize = 0;
@@ -40,7 +41,13 @@ impl Network {
             let (seed, addresses) = ([index as u8; 32], vec![create_address(index).into()]);
             Endpoint::new(NodeKey::from_bytes(seed), addresses, configs[index].clone(), seed, Time::ZERO).unwrap()
         });
-        Self { endpoints, events: Default::default(), requests: Default::default(), now: Time::ZERO }
+        Self {
+            endpoints,
+            events: Default::default(),
+            requests: Default::default(),
+            now: Time::ZERO,
+            dial_counts: [0; 3],
+        }
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -74,6 +81,7 @@ impl Network {
             }
             datagram.clear();
         }
+        self.dial_counts[index] += std::iter::from_fn(|| self.endpoints[index].poll_io_event()).count();
     }
 
     fn take_events(&mut self, index: usize) -> Vec<Event> {
@@ -336,9 +344,9 @@ fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
         let silent_addresses = vec![create_address(9).into()];
         network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate.unwrap() });
         network.run_for(Duration::from_millis(300));
-        assert_eq!(network.endpoints[CALLEE].poll_io_event().is_some(), expects_dial);
+        assert_eq!(network.dial_counts[CALLEE] > 0, expects_dial);
         network.run_for(Duration::from_secs(5));
-        assert!(network.endpoints[CALLEE].poll_io_event().is_some());
+        assert!(network.dial_counts[CALLEE] > 0);
     }
 }
 
