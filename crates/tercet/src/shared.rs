@@ -69,9 +69,7 @@ impl Shared {
     pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
         let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
         let bulk_gate = Arc::new(BulkGate::new(runtime.thread_count()));
-        let create_partition = |(mailbox, mut endpoint): (_, Endpoint)| {
-            // Selects pulled requests.
-            endpoint.poll_request();
+        let create_partition = |(mailbox, endpoint)| {
             let state = State {
                 endpoint,
                 phase: Phase::Running,

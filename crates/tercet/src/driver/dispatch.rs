@@ -188,8 +188,6 @@ fn take_work(state: &mut State, now: Time, prefers_destructor: bool) -> Option<W
         return handlers.released_objects.pop_front().map(Work::Drop);
     };
     if let Request { is_refusable: true, later_call_count: 1.., deadline: Some(deadline), arrived_at, .. } = request
-        // Disabled until the endpoint fails the gifts behind a refused call.
-        && cfg!(any())
         && let Err(delay) =
             handlers.overload.admit_call(WaitingCall { arrived_at, deadline }, endpoint.queued_call_count(), now)
     {

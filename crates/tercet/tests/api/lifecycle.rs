@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tercet::{Config, Health, Node, NodeKey, ReferenceError, Remote, SessionError};
+use futures_util::FutureExt;
+use tercet::{AdministrationRef, Config, Health, Node, NodeKey, ReferenceError, ReferenceState, Remote, SessionError};
 
 use crate::support::*;
 
 const SHUTDOWN: ReferenceError = ReferenceError::Session(SessionError::Shutdown);
+const LOCAL_SHUTDOWN: ReferenceError = ReferenceError::Session(SessionError::LocalShutdown);
 
 test_matrix!(
     object_is_dropped_with_its_last_reference,
     unread_results_are_released,
     unpublish_refuses_only_new_connections,
+    drain_is_visible_and_waits_for_gifts,
     shutdown_drains_calls_and_notifies_peers,
     shutdown_drains_streams,
     shutdown_timeout_cancels_running_handlers,
@@ -57,6 +60,25 @@ async fn unpublish_refuses_only_new_connections() -> Result<()> {
     assert!(!host.unpublish("object"));
     assert_eq!(client.connect::<ServiceRef>(&uri).await.unwrap_err(), ReferenceError::NotPublished);
     assert_eq!(service.append(1).await?, 1);
+    Ok(())
+}
+
+async fn drain_is_visible_and_waits_for_gifts() -> Result<()> {
+    let (giver, host, recipient) = start_triple().await;
+    let gift = recipient.receive_gift(&host.service).await;
+    gift.ready().await?;
+    let (uri, administration_uri) = (publish_server(&host.node), host.node.publish_administration("administration")?);
+    let mut drained = std::pin::pin!(host.node.drain());
+    wait_until(|| host.service.state() == ReferenceState::Draining).await;
+
+    assert_eq!(giver.connect::<ServiceRef>(&uri).await.unwrap_err(), ReferenceError::Session(SessionError::Draining));
+    let administration: AdministrationRef = start_node().await.connect(&administration_uri).await?;
+    assert_ne!(administration.health().await?, Health::Serving);
+    assert_eq!(gift.append(1).await?, 1);
+    assert_eq!(drained.as_mut().now_or_never(), None);
+    drop(gift);
+    drained.await;
+    assert!(host.node.shutdown_within(Duration::from_secs(60)).await.is_clean());
     Ok(())
 }
 
@@ -118,9 +140,9 @@ async fn operations_on_stopped_node_fail() -> Result<()> {
     expect_not_executed(host.service.create_child().pipeline().append(1).await);
     expect_not_executed(ServiceRef::new(&client, Server::default()).append(1).await);
     host.service.writable().await;
-    assert_eq!(revoker.revoke().await, Err(SHUTDOWN));
-    assert_eq!(client.redeem::<ServiceRef>(certificate).ready().await, Err(SHUTDOWN));
-    assert_eq!(client.connect::<ServiceRef>(&publish_server(&host.node)).await.unwrap_err(), SHUTDOWN);
+    assert_eq!(revoker.revoke().await, Err(LOCAL_SHUTDOWN));
+    assert_eq!(client.redeem::<ServiceRef>(certificate).ready().await, Err(LOCAL_SHUTDOWN));
+    assert_eq!(client.connect::<ServiceRef>(&publish_server(&host.node)).await.unwrap_err(), LOCAL_SHUTDOWN);
     Ok(())
 }
 
