@@ -187,7 +187,8 @@ fn take_work(state: &mut State, now: Time, prefers_destructor: bool) -> Option<W
         handlers.overload.record_idle();
         return handlers.released_objects.pop_front().map(Work::Drop);
     };
-    if let Request { is_refusable: true, later_call_count: 1.., deadline: Some(deadline), arrived_at, .. } = request
+    if let Request { is_refusable: true, later_call_count: 1.., deadline, arrived_at, .. } = request
+        && request.message.streams.is_empty()
         && let Err(delay) =
             handlers.overload.admit_call(WaitingCall { arrived_at, deadline }, endpoint.queued_call_count(), now)
     {

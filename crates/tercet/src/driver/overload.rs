@@ -30,7 +30,7 @@ pub(super) struct OverloadDetector {
 pub(super) struct WaitingCall {
     /// When the kernel received it.
     pub arrived_at: Time,
-    pub deadline: Time,
+    pub deadline: Option<Time>,
 }
 
 impl OverloadDetector {
@@ -54,7 +54,7 @@ impl OverloadDetector {
             };
         }
         let delay = now - call.arrived_at;
-        let slack = call.deadline - now;
+        let slack = call.deadline.map_or(Duration::MAX, |deadline| deadline - now);
         if (self.is_overloaded() && delay > MAX_OVERLOAD_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
             self.refused_call_count += 1;
             return Err(delay);
@@ -83,7 +83,7 @@ mod tests {
             queue.extend(std::iter::repeat_n(now, count_arrivals(millisecond, queue.len())));
             while let Some(arrived_at) = queue.pop_front() {
                 let deadline = arrived_at + Duration::from_secs(timeout_s);
-                if detector.admit_call(WaitingCall { arrived_at, deadline }, queue.len(), now).is_ok() {
+                if detector.admit_call(WaitingCall { arrived_at, deadline: Some(deadline) }, queue.len(), now).is_ok() {
                     assert!(deadline - now > Duration::from_millis(100), "a call started just before its deadline");
                     started_count += 1;
                     break;

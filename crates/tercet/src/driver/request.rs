@@ -168,7 +168,7 @@ pub(super) fn log_blocking(node: &Node, interface: &str, method: &str, duration:
 
 fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
     catch_panic(|| {
-        future.as_mut().poll(context).map(|result| result?.check_holder(node).map_err(RequestError::InvalidResult))
+        future.as_mut().poll(context).map(|result| result?.prepare_gifts(node).map_err(RequestError::InvalidResult))
     })?
 }
 
