@@ -130,6 +130,7 @@ impl Process {
         if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.endpoint().handle_timeout();
         }
+        self.application.handle_events(world);
         self.application.run_tasks(world);
         while self.flush_output(world) && !self.has_crashed {}
         if let Err(message) = self.endpoint().audit() {

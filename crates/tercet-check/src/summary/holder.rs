@@ -119,11 +119,15 @@ struct PendingCall {
     digest: Digest,
     /// `None` for a streaming call.
     deadline: Option<Duration>,
+    /// When the call times out, unless it makes progress.
+    timeout_us: u64,
     expiry_us: u64,
 }
 
 impl PendingCall {
-    fn to_unanswered(&self, position: u32, gift_count: usize) -> UnansweredCall {
+    fn to_unanswered(&self, position: u32, gift_times: &[u64]) -> UnansweredCall {
+        // After a pause, a node can make a gift before it records a timeout that the library has already reported.
+        let gift_count = gift_times.partition_point(|&time_us| time_us < self.timeout_us);
         let Self { method, expiry_us, .. } = *self;
         UnansweredCall { position, method, expiry_us, precedes_early_result: false, gift_count: gift_count as u32 }
     }
@@ -147,6 +151,7 @@ pub(super) struct HolderSummarizer<'a> {
     pending_calls: FxHashMap<CallId, PendingCall>,
     handoffs: FxHashMap<GiftId, Handoff>,
     gifts: FxHashMap<GiftId, GivenGift>,
+    gift_times: Vec<u64>,
     grants: FxHashMap<GiftId, Grant>,
 }
 
@@ -160,6 +165,7 @@ impl<'a> HolderSummarizer<'a> {
             pending_calls: FxHashMap::default(),
             handoffs: FxHashMap::default(),
             gifts: FxHashMap::default(),
+            gift_times: Vec::new(),
             grants: FxHashMap::default(),
         }
     }
@@ -179,7 +185,7 @@ impl<'a> HolderSummarizer<'a> {
                 let deadline = (!streaming).then(|| Duration::from_millis(deadline_ms.into()));
                 let (start, expiry_us) =
                     (self.timing.start_operation(), time_us.saturating_add(u64::from(deadline_ms) * 1000));
-                self.send_call(call, PendingCall { start, method, digest, deadline, expiry_us })
+                self.send_call(call, PendingCall { start, method, digest, deadline, timeout_us: expiry_us, expiry_us })
             }
             Event::Shorten { call, remaining_us } => {
                 let pending = self.pending_calls.get_mut(&call).ok_or("the call is not pending")?;
@@ -260,7 +266,7 @@ impl<'a> HolderSummarizer<'a> {
 
     fn end_call(&mut self, call: CallId, outcome: Outcome, time_us: u64, report: &mut Report) -> RuleResult {
         let pending = self.pending_calls.remove(&call).ok_or("the call is not pending")?;
-        let PendingCall { start, method, digest, deadline, expiry_us } = pending;
+        let PendingCall { start, method, digest, deadline, expiry_us, .. } = pending;
         if outcome == Outcome::Expired && time_us < expiry_us {
             add_violation!(report, EarlyExpiry, "call {call} expired {} us before its deadline", expiry_us - time_us);
         }
@@ -275,7 +281,7 @@ impl<'a> HolderSummarizer<'a> {
             }
         }
         if matches!(outcome, Outcome::Unknown | Outcome::Expired) {
-            held.unanswered_calls.push(pending.to_unanswered(position, self.gifts.len()));
+            held.unanswered_calls.push(pending.to_unanswered(position, &self.gift_times));
         }
         match outcome {
             Outcome::Result(reply_digest) => {
@@ -315,7 +321,8 @@ impl<'a> HolderSummarizer<'a> {
         counts.gifts += 1;
         counts.order_races += u64::from(state.pending_count > 0);
         let fence = state.held.call_count;
-        let index = self.gifts.len() as u32;
+        let index = self.gift_times.len() as u32;
+        self.gift_times.push(self.timing.start_operation().time_us);
         let gift = GivenGift { id, index, reference, fence, recipient_identity, grant: None, revocation: None };
         insert_new(&mut self.gifts, id, gift)
     }
@@ -328,12 +335,13 @@ impl<'a> HolderSummarizer<'a> {
             self.timing.end_operation(Operation::Handoff(gift), start);
         }
         let state = self.references.get_mut(&handoff.reference).expect("a handoff has a reference");
+        let observed_us = (!state.is_released).then_some(time_us);
         if confirmed {
             counts.confirmed_gifts += 1;
-            state.held.working_since_us.get_or_insert(time_us);
+            state.held.working_since_us = state.held.working_since_us.or(observed_us);
         } else {
             counts.failed_gifts += 1;
-            state.held.failed_us = (!state.is_released).then_some(time_us);
+            state.held.failed_us = observed_us;
         }
         Ok(())
     }
@@ -366,7 +374,7 @@ impl<'a> HolderSummarizer<'a> {
             report.counts.unfinished_calls += 1;
             self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
             let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
-            state.held.unanswered_calls.push(pending.to_unanswered(call.position, self.gifts.len()));
+            state.held.unanswered_calls.push(pending.to_unanswered(call.position, &self.gift_times));
             state.held.listed_calls.push(ListedCall { position: call.position, method, digest, reply_digest: None });
         }
         for (gift, Handoff { reference, start, confirmed }) in self.handoffs.drain() {

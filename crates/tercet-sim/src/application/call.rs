@@ -44,8 +44,13 @@ impl Application {
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
+        let detached_deadline = self.detached_calls.remove(&call);
+        if result.is_err() && detached_deadline.is_some_and(|deadline| deadline <= world.timeline.now) {
+            // A detached call that expires breaks its reference.
+            world.ledger.permit_failure(Operation::Hold(call.reference));
+        }
         if result.as_ref().is_ok_and(|message| message.payload.is_empty()) {
-            assert!(self.detached_calls.contains(&call), "the result of {call} has no payload");
+            assert!(detached_deadline.is_some(), "the result of {call} has no payload");
             return world.record_event(self.node, Event::End { call, outcome: Outcome::Unknown });
         }
         self.record_end(world, call, result.as_ref());
@@ -97,14 +102,14 @@ impl Application {
         if let Some(reference) = pipelined_name {
             world.record_event(self.node, Event::Pipeline { gift: to_gift_id(reference), reference, call: name });
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
-            self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Gift);
+            self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Promise);
         }
         if world.random.draw_bool(program.deliberate_failure) {
             world.ledger.permit_failure(Operation::Call(name));
             let task = world.random.choose_item([Task::CancelCall(id), Task::ShortenTimeout(id)]);
             self.schedule_task(world, 4 * world.scenario.network.max_latency, task);
         } else if has_default_timeout && pipelined_name.is_none() && world.random.draw_bool(program.detachment) {
-            self.detached_calls.insert(name);
+            self.detached_calls.insert(name, world.timeline.now + world.scenario.timeouts().call_timeout);
             self.endpoint.detach_call(id);
         }
         self.start_streams(world, &streams);

@@ -34,7 +34,7 @@ impl Application {
         world.record_event(self.node, Event::Give { gift: to_gift_id(name), reference: source.name, recipient });
         world.ledger.mark_incomplete(self.node, Detail::Recipient(name));
         world.ledger.gift_sources.insert(name, source.name);
-        for &call in self.calls.values().filter(|call| call.reference == source.name) {
+        for call in (0..source.call_count).map(|position| CallId { reference: source.name, position }) {
             world.ledger.add_dependency(Operation::Handoff(name), Operation::Start(call));
         }
         if source.is_pending() {

@@ -7,7 +7,7 @@ mod message;
 mod reference;
 mod stream;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::time::Duration;
 
@@ -35,7 +35,8 @@ pub struct Application {
     presentations: Vec<gift::Presentation>,
     revokers: BTreeMap<RevokerId, gift::Revoker>,
     calls: BTreeMap<CallId, tercet_check::CallId>,
-    detached_calls: BTreeSet<tercet_check::CallId>,
+    /// The deadline of each detached call.
+    detached_calls: BTreeMap<tercet_check::CallId, Duration>,
     /// The number of calls that each reference makes once it has capacity.
     floods: BTreeMap<ReferenceId, usize>,
     handlers: BTreeMap<RequestId, handler::Handler>,
@@ -53,7 +54,8 @@ enum Task {
 }
 
 impl Application {
-    pub fn start(world: &mut World, node: usize, endpoint: Endpoint) -> Self {
+    pub fn start(world: &mut World, node: usize, mut endpoint: Endpoint) -> Self {
+        endpoint.report_dropped_calls(true);
         world.ledger.start_history(node);
         let mut application = Self {
             endpoint,
@@ -67,7 +69,7 @@ impl Application {
             presentations: Vec::new(),
             revokers: BTreeMap::new(),
             calls: BTreeMap::new(),
-            detached_calls: BTreeSet::new(),
+            detached_calls: BTreeMap::new(),
             floods: BTreeMap::new(),
             handlers: BTreeMap::new(),
             streams: BTreeMap::new(),

@@ -35,6 +35,7 @@ pub enum Origin {
     LocalObject,
     Uri,
     Gift,
+    Promise,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,8 +132,9 @@ impl Application {
         reference.state = if result.is_ok() { State::Confirmed } else { State::Broken };
         match (previous, reference.state) {
             (State::Pending, _) => {
-                if origin == Origin::Gift {
-                    let confirmed = !matches!(self.endpoint.reference_state(id), ReferenceState::Failed(_));
+                let confirmed = !matches!(self.endpoint.reference_state(id), ReferenceState::Failed(_));
+                // A promise whose call has an unknown outcome is broken, but neither confirmed nor definitely failed.
+                if origin == Origin::Gift || (origin == Origin::Promise && confirmed == result.is_ok()) {
                     world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed });
                 } else if origin == Origin::Uri && result.is_ok() {
                     let object_id = self.endpoint.object_id(id).expect("a confirmed reference has an object ID");
