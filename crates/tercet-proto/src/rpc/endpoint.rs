@@ -31,8 +31,7 @@ pub struct Endpoint(pub(super) Partition);
 
 /// Time and outputs.
 impl Endpoint {
-    /// Creates a node of one partition, whose secrets all derive from `seed`. That must be secret and random, and
-    /// different for each endpoint.
+    /// Creates a node of one partition, for simulations and tests. It is not secure: see [`Entropy::from_seed`].
     pub fn new(
         key: NodeKey,
         addresses: Vec<Address>,

@@ -169,6 +169,7 @@ impl<'a> ActiveSession<'a> {
         self.imports.end(&mut self.context, error);
         self.exports.end(&mut self.context, last_expiry);
         self.fail_streams(error);
+        self.context.tables.outbox.schedule_session(self.context.link.key());
         (self.control.partial_frame, self.control.idle_since) = (LazyBox::default(), None);
         self.wake_handshake_waiters();
     }
@@ -177,11 +178,11 @@ impl<'a> ActiveSession<'a> {
     pub fn advance(&mut self) {
         self.handle_stream_events();
         self.context.with_streams(|streams, context| streams.advance(context));
+        self.imports.advance(&mut self.context);
+        let deadline = self.exports.advance(&mut self.context).min(self.update_idleness());
         if self.handle_stream_events() {
             self.context.tables.outbox.schedule_session(self.context.link.key());
         }
-        self.imports.advance(&mut self.context);
-        let deadline = self.exports.advance(&mut self.context).min(self.update_idleness());
         self.update_account();
 
         let Context { link, tables, peer, streams } = &mut self.context;

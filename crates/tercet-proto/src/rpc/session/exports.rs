@@ -208,6 +208,7 @@ impl Exports {
         let mut rights = Rights::new(gift.grant.clone(), context.now(), false);
         self.ledger.add_revokers(&mut rights, &gift.revokers, context.now() + context.config().certificate_ttl)?;
         rights.restrict(inherited);
+        self.table.update(context, number, |parent, _| parent.accept());
         self.add_fork(context, number, ForkRequest { fork, fence: *fence, rights }).ok_or(ReferenceError::NotLocal)
     }
 
