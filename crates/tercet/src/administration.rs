@@ -93,7 +93,7 @@ impl Node {
     pub fn check_health(&self) -> Health {
         match self.shared().lock().phase {
             Phase::Running => {}
-            Phase::Draining { .. } | Phase::Closing => return Health::ShuttingDown,
+            Phase::Draining | Phase::Closing => return Health::ShuttingDown,
             Phase::Stopped => return Health::Stopped,
         }
         let (statistics, config) = (self.statistics(), self.config());

@@ -191,7 +191,6 @@ impl UntypedCall {
                 metadata: metadata.unwrap_or_default(),
                 is_provisional,
                 is_held,
-                ..OutgoingCall::default()
             };
             let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
             Ok::<_, RejectReason>((id, state.waiters.calls.insert(id), pipelined))

@@ -51,10 +51,6 @@ impl Encoded {
         Ok(self)
     }
 
-    pub(crate) fn check_holder(self, node: &Node) -> Result<Self, String> {
-        self.prepare_gifts(node)
-    }
-
     /// Returns the message. [`Attachments::start_streams`] must follow, without the node's lock.
     #[inline]
     pub(crate) fn into_message(mut self, endpoint: &mut Endpoint) -> (OutgoingMessage, Option<Box<Attachments>>) {
