@@ -86,7 +86,10 @@ impl Simulation {
             }
             Fault::Crash { is_power_loss, duration } => self.restart_node(node, is_power_loss, duration),
             Fault::CrashAfterHandshake => {
-                self.processes[node].iter_mut().for_each(|process| process.crashes_after_handshake = true);
+                self.processes[node]
+                    .iter_mut()
+                    .flat_map(|process| &mut process.partitions)
+                    .for_each(|partition| partition.crashes_after_handshake = true);
             }
             Fault::AddressSwap { peer } => {
                 let interfaces = &mut world.network.interfaces;
@@ -97,7 +100,7 @@ impl Simulation {
             }
             Fault::Eviction { peer } => {
                 if let Some(process) = self.processes[node].as_mut().and_then(|process| process.resume(world)) {
-                    process.endpoint().evict(world.scenario.nodes[peer].key.id());
+                    process.endpoints().for_each(|endpoint| _ = endpoint.evict(world.scenario.nodes[peer].key.id()));
                     self.wake_node(node);
                 }
             }

@@ -137,6 +137,10 @@ impl Ledger {
         self.failures.push((operation, cause));
     }
 
+    pub fn has_failed_revocation(&self) -> bool {
+        self.failures.iter().any(|(operation, _)| matches!(operation, Operation::Revocation(_)))
+    }
+
     /// Makes every later failure an error, in any profile.
     pub fn require_success(&mut self) {
         self.final_failure_count = Some(self.failures.len());

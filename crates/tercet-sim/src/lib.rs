@@ -11,6 +11,7 @@ mod content;
 mod fault;
 mod ledger;
 mod network;
+mod partition;
 mod process;
 mod processes;
 mod random;

@@ -1,29 +1,25 @@
-//! One incarnation of a node: the driver that connects an endpoint to the simulated clock and sockets.
+//! One incarnation of a node: its clock, its pauses and shutdown, and the routing of input to its partitions.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tercet_proto::{ConnectionId, Endpoint, HandshakeOutput, IoEvent, RecordReader, Statistics, Time};
+use tercet_proto::{Endpoint, Entropy, PartitionMessage, Time, select_partition};
 
 use crate::application::Application;
-use crate::network::tcp::{Segment, SocketId};
-use crate::simulation::{World, format_host_name};
+use crate::partition::Partition;
+use crate::simulation::World;
 use crate::timeline::Event;
 
-/// Jobs run at once, as on a driver's threads, so they finish in any order.
-const MAX_RUNNING_HANDSHAKES: usize = 3;
+/// The length of a record, and the bytes that [`select_partition`] needs.
+const ROUTING_BYTES: std::ops::Range<usize> = 4..15;
 
 pub struct Process {
-    pub application: Application,
-    pub crashes_after_handshake: bool,
-    has_crashed: bool,
+    pub partitions: Vec<Partition>,
+    /// The messages from each partition to each other one, with their arrival times.
+    messages: Vec<VecDeque<(Duration, PartitionMessage)>>,
     node: usize,
     clock: Clock,
-    connections: BTreeMap<ConnectionId, Connection>,
-    is_accepting: bool,
-    /// The handshake jobs that are running, each with the time at which it completes.
-    handshakes: Vec<(Duration, HandshakeOutput)>,
-    incoming_handshake_end: Duration,
     /// The time of the earliest timer event in the queue.
     wake_time: Option<Duration>,
     /// The start and the end of the current pause.
@@ -42,17 +38,20 @@ impl Process {
         (interface.is_running, interface.is_listening) = (true, settings.is_dialable);
         interface.datagrams.clear();
         let (key, config, seed) = (settings.key.clone(), settings.config.clone(), world.random.draw_bytes());
-        let endpoint = Endpoint::new(key, world.list_addresses(node), config, seed, origin);
+        let (addresses, count) = (world.list_addresses(node), settings.partition_count);
+        let endpoints = Endpoint::new_partitioned(key, addresses, config, Entropy::from_seed(seed), origin, count);
+        world.ledger.start_history(node);
+        let shared = Rc::default();
+        let start_partition =
+            |endpoint| Partition::new(node, Application::start(world, node, endpoint, Rc::clone(&shared)));
+        let mut partitions: Vec<_> =
+            endpoints.expect("scenarios have valid configurations").into_iter().map(start_partition).collect();
+        partitions[world.random.draw_integer(0..=count - 1)].application.publish_object(world);
         Self {
-            application: Application::start(world, node, endpoint.expect("scenarios have valid configurations")),
-            crashes_after_handshake: false,
-            has_crashed: false,
+            partitions,
+            messages: std::iter::repeat_with(VecDeque::new).take(count * count).collect(),
             node,
             clock,
-            connections: BTreeMap::new(),
-            is_accepting: true,
-            handshakes: Vec::new(),
-            incoming_handshake_end: Duration::ZERO,
             wake_time: None,
             pause: None,
             shutdown_deadline: None,
@@ -63,10 +62,13 @@ impl Process {
     /// Closes the sockets. After a power loss, a TCP peer learns of it only when it sends.
     pub fn terminate(self, world: &mut World, is_power_loss: bool) {
         world.ledger.terminated_nodes.push(self.node);
+        let counters = self.applications().map(|application| application.endpoint.statistics().counters);
+        *world.timeline.coverage.entry("resumed sessions".to_owned()).or_default() +=
+            counters.map(|counters| counters.handshakes_resumed).sum::<u64>();
         let interface = &mut world.network.interfaces[self.node];
         (interface.is_running, interface.is_listening) = (false, false);
         let backlog = std::mem::take(&mut interface.backlog);
-        for socket in self.connections.values().map(|connection| connection.socket).chain(backlog) {
+        for socket in self.partitions.iter().flat_map(Partition::list_sockets).chain(backlog) {
             if is_power_loss {
                 world.network.discard_socket(socket);
             } else {
@@ -87,57 +89,62 @@ impl Process {
             world.record_event(self.node, tercet_check::Event::Pause { duration_us });
         }
         self.pause.is_none().then(|| {
-            self.application.endpoint.set_time(self.clock.to_local_time(world.timeline.now));
+            let now = self.clock.to_local_time(world.timeline.now);
+            self.endpoints().for_each(|endpoint| endpoint.set_time(now));
             self
         })
     }
 
     pub fn start_shutdown(&mut self, deadline: Duration) {
-        self.application.stop_program();
-        self.endpoint().start_shutdown();
+        self.partitions.iter_mut().for_each(|partition| partition.application.stop_program());
+        self.endpoints().for_each(Endpoint::start_shutdown);
         self.shutdown_deadline = Some(deadline);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.shutdown_deadline.is_none() && !self.is_closing && self.application.is_idle()
+        self.shutdown_deadline.is_none() && !self.is_closing && self.applications().all(Application::is_idle)
     }
 
-    /// Returns whether every gauge is zero and every object was dropped.
     pub fn is_empty(&self) -> bool {
-        let mut statistics = self.application.endpoint.statistics();
-        statistics.counters = Default::default();
-        statistics == Statistics::default() && self.handshakes.is_empty() && !self.application.has_objects()
+        self.partitions.iter().all(Partition::is_empty) && self.messages.iter().all(VecDeque::is_empty)
     }
 
     pub fn has_exited(&self) -> bool {
-        self.has_crashed || (self.is_closing && self.application.endpoint.is_closed())
+        self.partitions.iter().any(Partition::has_crashed)
+            || (self.is_closing && self.applications().all(|application| application.endpoint.is_closed()))
+    }
+
+    pub fn applications(&self) -> impl Iterator<Item = &Application> {
+        self.partitions.iter().map(|partition| &partition.application)
+    }
+
+    pub fn endpoints(&mut self) -> impl Iterator<Item = &mut Endpoint> {
+        self.partitions.iter_mut().map(Partition::endpoint)
     }
 
     /// Handles all input and timers that are due, then sends all output.
     pub fn run_step(&mut self, world: &mut World) {
-        let now = world.timeline.now;
-        while let Some(mut datagram) = world.network.interfaces[self.node].datagrams.pop_front() {
-            let (length, source) = (datagram.bytes.len(), datagram.source);
-            world.timeline.write_trace(self.node, format_args!("  udp: {length} bytes from {source}"));
-            self.endpoint().handle_datagram(source, &mut datagram.bytes);
-        }
-        for (destination, error) in std::mem::take(&mut world.network.interfaces[self.node].errors) {
-            world.timeline.write_trace(self.node, format_args!("  udp: {error:?} for {destination}"));
-            self.endpoint().handle_datagram_error(destination, error);
-        }
+        let (now, count) = (world.timeline.now, self.partitions.len());
+        self.receive_datagrams(world);
         self.accept_connections(world);
-        self.read_connections(world);
-        if self.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.endpoint().handle_timeout();
+        let first_index = world.random.draw_integer(0..=count - 1);
+        for index in (first_index..count).chain(0..first_index) {
+            if !self.has_exited() {
+                self.run_partition(world, index);
+            }
         }
-        self.application.handle_events(world);
-        self.application.run_tasks(world);
-        while self.flush_output(world) && !self.has_crashed {}
-        if let Err(message) = self.endpoint().audit() {
-            panic!("audit of n{} failed: {message}", self.node);
+        let is_drained = |process: &mut Self| process.endpoints().all(|endpoint| endpoint.is_drained());
+        if self.shutdown_deadline.is_some_and(|time| time <= now || is_drained(self)) {
+            self.endpoints().for_each(Endpoint::close);
+            (self.shutdown_deadline, self.is_closing) = (None, true);
+            (0..count).for_each(|index| self.run_partition(world, index));
         }
 
-        let deadlines = [self.poll_timeout(), self.application.next_task_time(), self.shutdown_deadline];
+        let timeout =
+            self.endpoints().filter_map(Endpoint::poll_timeout).min().map(|time| self.clock.to_true_time(time));
+        let task_time = self.applications().filter_map(Application::next_task_time).min();
+        let message_time = self.messages.iter().filter_map(|queue| Some(queue.front()?.0)).min();
+        let deadlines = [timeout, task_time, message_time, self.shutdown_deadline];
         self.wake_time.take_if(|time| *time <= now);
         if let Some(deadline) = deadlines.into_iter().flatten().min()
             && self.wake_time.is_none_or(|time| deadline < time)
@@ -147,194 +154,60 @@ impl Process {
         }
     }
 
-    pub fn endpoint(&mut self) -> &mut Endpoint {
-        &mut self.application.endpoint
+    fn run_partition(&mut self, world: &mut World, index: usize) {
+        let (now, count) = (world.timeline.now, self.partitions.len());
+        let partition = &mut self.partitions[index];
+        for queue in &mut self.messages[index * count..][..count] {
+            while let Some((_, message)) = queue.pop_front_if(|(time, _)| *time <= now) {
+                partition.endpoint().handle_partition_message(message);
+            }
+        }
+        partition.read_connections(world);
+        if partition.endpoint().poll_timeout().is_some_and(|deadline| self.clock.to_true_time(deadline) <= now) {
+            partition.endpoint().handle_timeout();
+        }
+        partition.application.handle_events(world);
+        partition.application.run_tasks(world);
+        while partition.flush_output(world) && !partition.has_crashed() {}
+        while let Some((receiver, message)) = partition.endpoint().poll_partition_message() {
+            let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500, 5_000]));
+            self.messages[receiver * count + index].push_back((now + delay, message));
+        }
+        if let Err(message) = partition.endpoint().audit() {
+            panic!("audit of n{} failed: {message}", self.node);
+        }
     }
 
-    fn poll_timeout(&mut self) -> Option<Duration> {
-        self.endpoint().poll_timeout().map(|deadline| self.clock.to_true_time(deadline))
-    }
-
-    /// Polls the endpoint in the order that it documents. Returns whether the endpoint was mutated again.
-    fn flush_output(&mut self, world: &mut World) -> bool {
-        self.application.handle_events(world);
-        let mut buffer = Vec::new();
-        while let Some(transmit) = self.endpoint().poll_datagram(&mut buffer, world.random.choose_item([1, 16])) {
-            for datagram in buffer.chunks(transmit.segment_size) {
-                world.network.send_datagram(&mut world.timeline, self.node, transmit.destination, datagram);
-            }
-            buffer.clear();
-        }
-        let mut is_mutated = false;
-        while let Some(event) = self.endpoint().poll_io_event() {
-            world.timeline.write_trace(self.node, format_args!("  tcp: {event:?}"));
-            is_mutated |= matches!(event, IoEvent::Resolve { .. });
-            self.handle_io_event(world, event);
-        }
-        is_mutated |= self.write_connections(world);
-        is_mutated |= self.run_handshake(world);
-        let endpoint = &mut self.application.endpoint;
-        if self.shutdown_deadline.take_if(|time| *time <= world.timeline.now || endpoint.is_drained()).is_some() {
-            endpoint.close();
-            self.is_closing = true;
-            is_mutated = true;
-        }
-        is_mutated
-    }
-
-    /// Returns whether a handshake completed.
-    fn run_handshake(&mut self, world: &mut World) -> bool {
-        while self.handshakes.len() < MAX_RUNNING_HANDSHAKES
-            && let Some(job) = self.endpoint().poll_handshake()
-        {
-            // The shortest `handoff_timeout` covers a stall in only one of a handshake's three jobs.
-            let may_stall = job.is_incoming() || world.scenario.timeouts().handoff_timeout >= Duration::from_secs(1);
-            let duration_us = world.random.choose_item([0, 150, 150, 2_000, if may_stall { 120_000 } else { 0 }]);
-            let mut end = world.timeline.now + Duration::from_micros(duration_us);
-            // Half of the nodes have one core, on which a stall delays the incoming handshakes behind it.
-            if job.is_incoming() && self.node.is_multiple_of(2) {
-                end = end.max(self.incoming_handshake_end + Duration::from_micros(duration_us));
-                self.incoming_handshake_end = end;
-            }
-            self.handshakes.push((end, job.run()));
-            world.timeline.schedule_event(end, Event::WakeNode(self.node));
-        }
-        let Some((_, mut output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
-            return false;
-        };
-        if world.random.choose_item([false, true])
-            && let Some((datagram, destinations)) = output.take_datagram()
-        {
-            for destination in destinations {
-                world.network.send_datagram(&mut world.timeline, self.node, destination, &datagram);
-            }
-            self.endpoint().compute_spare_key();
-        }
-        let handled_count = self.endpoint().statistics().counters.calls_handled;
-        self.endpoint().finish_handshake(output);
-        if self.crashes_after_handshake {
-            self.application.handle_events(world);
-            self.has_crashed = self.endpoint().statistics().counters.calls_handled > handled_count;
-        }
-        true
-    }
-
-    fn handle_io_event(&mut self, world: &mut World, event: IoEvent) {
-        match event {
-            IoEvent::Connect { connection, address, .. } => {
-                let socket = world.network.dial_address(&mut world.timeline, self.node, address);
-                self.connections.insert(connection, Connection::new(socket, false));
-            }
-            IoEvent::Writable(id) | IoEvent::Shutdown(id) => {
-                if let Some(connection) = self.connections.get_mut(&id) {
-                    connection.has_records = true;
-                    connection.is_shutdown_requested |= matches!(event, IoEvent::Shutdown(_));
+    fn receive_datagrams(&mut self, world: &mut World) {
+        while let Some(mut datagram) = world.network.interfaces[self.node].datagrams.pop_front() {
+            let (length, source) = (datagram.bytes.len(), datagram.source);
+            world.timeline.write_trace(self.node, format_args!("  udp: {length} bytes from {source}"));
+            match select_partition(&datagram.bytes, self.partitions.len()) {
+                Some(index) => self.partitions[index].endpoint().handle_datagram(source, &mut datagram.bytes),
+                None => {
+                    self.endpoints().for_each(|endpoint| endpoint.handle_datagram(source, &mut datagram.bytes.clone()))
                 }
             }
-            IoEvent::Abort(id) => {
-                if let Some(connection) = self.connections.remove(&id) {
-                    world.network.close_socket(&mut world.timeline, connection.socket);
-                }
-            }
-            IoEvent::Resolve { session, host, .. } => {
-                let interfaces = world.network.interfaces.iter().enumerate();
-                let matches = interfaces.filter(|(node, _)| host == format_host_name(*node));
-                self.endpoint().handle_resolved(session, matches.map(|(_, interface)| interface.address).collect());
-            }
-            #[allow(unreachable_patterns)]
-            _ => {
-                self.is_accepting = true;
-                world.timeline.schedule_event(world.timeline.now, Event::WakeNode(self.node));
-            }
+        }
+        for (destination, error) in std::mem::take(&mut world.network.interfaces[self.node].errors) {
+            world.timeline.write_trace(self.node, format_args!("  udp: {error:?} for {destination}"));
+            self.endpoints().for_each(|endpoint| endpoint.handle_datagram_error(destination, error));
         }
     }
 
+    /// With several partitions, a connection waits until its first packet selects one.
     fn accept_connections(&mut self, world: &mut World) {
-        while self.is_accepting
-            && let Some(&socket) = world.network.interfaces[self.node].backlog.front()
-        {
-            let source = world.network.find_source_address(socket);
-            let accepted = self.endpoint().accept_connection(source);
-            world.timeline.write_trace(self.node, format_args!("  tcp: accept from {source} gives {accepted:?}"));
-            self.is_accepting = accepted.is_some();
-            if let Some(id) = accepted {
-                world.network.interfaces[self.node].backlog.pop_front();
-                self.connections.insert(id, Connection::new(socket, true));
-            }
-        }
-    }
-
-    fn read_connections(&mut self, world: &mut World) {
-        let endpoint = &mut self.application.endpoint;
-        self.connections.retain(|&id, connection| {
-            while let Some(segment) = world.network.read_segment(&mut world.timeline, connection.socket) {
-                match segment {
-                    Segment::Established => {
-                        connection.is_write_open = true;
-                        endpoint.handle_connected(id);
-                    }
-                    Segment::Data(bytes) => {
-                        world.timeline.write_trace(self.node, format_args!("  tcp: {} bytes from {id:?}", bytes.len()));
-                        connection.reader.prepare_buffer().extend_from_slice(&bytes);
-                        connection.reader.decrypt();
-                        endpoint.handle_records(id, &mut connection.reader);
-                    }
-                    Segment::End | Segment::Reset | Segment::Refused => {
-                        world.timeline.write_trace(self.node, format_args!("  tcp: {id:?} disconnected"));
-                        match segment {
-                            Segment::Refused => endpoint.handle_dial_refused(id),
-                            _ => endpoint.handle_disconnected(id),
-                        }
-                        world.network.close_socket(&mut world.timeline, connection.socket);
-                        return false;
-                    }
-                }
-            }
-            true
+        let mut backlog = std::mem::take(&mut world.network.interfaces[self.node].backlog);
+        backlog.retain(|&socket| {
+            let index = match self.partitions.len() {
+                1 => Some(0),
+                count => world.network.peek_bytes(&world.timeline, socket, ROUTING_BYTES.end).map(|bytes| {
+                    bytes.get(ROUTING_BYTES).and_then(|packet| select_partition(packet, count)).unwrap_or(0)
+                }),
+            };
+            !index.is_some_and(|index| self.partitions[index].accept_connection(world, socket))
         });
-    }
-
-    /// Returns whether a record was written.
-    fn write_connections(&mut self, world: &mut World) -> bool {
-        let mut has_written = false;
-        for (&id, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.is_write_open) {
-            while connection.has_records && world.network.is_writable(connection.socket) {
-                let Some(record) = self.application.endpoint.poll_record(id) else {
-                    connection.has_records = false;
-                    break;
-                };
-                let mut buffer = Vec::new();
-                let bytes = record.seal(&mut buffer);
-                world.timeline.write_trace(self.node, format_args!("  tcp: {} bytes to {id:?}", bytes.len()));
-                world.network.write_bytes(&mut world.timeline, connection.socket, bytes);
-                has_written = true;
-            }
-            if connection.is_shutdown_requested && !connection.has_records {
-                connection.is_write_open = false;
-                world.network.send_segment(&mut world.timeline, connection.socket, Segment::End);
-            }
-        }
-        has_written
-    }
-}
-
-struct Connection {
-    socket: SocketId,
-    reader: RecordReader,
-    is_write_open: bool,
-    has_records: bool,
-    is_shutdown_requested: bool,
-}
-
-impl Connection {
-    fn new(socket: SocketId, is_write_open: bool) -> Self {
-        Self {
-            socket,
-            reader: RecordReader::default(),
-            is_write_open,
-            has_records: false,
-            is_shutdown_requested: false,
-        }
+        world.network.interfaces[self.node].backlog = backlog;
     }
 }
 

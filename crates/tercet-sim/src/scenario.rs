@@ -153,6 +153,7 @@ pub struct NodeSettings {
     pub config: Config,
     /// The rate of the node's clock, relative to true time.
     pub clock_percent: u32,
+    pub partition_count: usize,
     pub is_dialable: bool,
     pub is_udp_blocked: bool,
     pub has_host_name: bool,
@@ -163,6 +164,8 @@ impl NodeSettings {
         config.max_wormhole_bytes = random.choose_item([0, KIB, KIB, KIB, 16 * KIB]);
         config.max_datagram_bytes = random.choose_item([1232, 1400, 8952, 8952]);
         config.session_linger = Duration::from_millis(random.choose_item([0, 100, 10_000, 10_000, 10_000]));
+        config.ticket_lifetime = Duration::from_secs(random.choose_item([0, 20, 86_400, 86_400, 86_400]));
+        config.max_tickets = random.choose_item([1, config.max_tickets, config.max_tickets]);
         if random.draw_bool(0.03) {
             config.paths = Paths::TcpOnly;
         }
@@ -185,6 +188,7 @@ impl NodeSettings {
             } else {
                 100
             },
+            partition_count: random.choose_item([1, 1, 1, 1, 2, 2, 3, 8]),
             is_dialable: node < 2 || random.draw_bool(0.9),
             is_udp_blocked: random.draw_bool(0.06),
             has_host_name: random.draw_bool(0.1),
@@ -251,7 +255,7 @@ impl NetworkSettings {
             max_replay_delay: 2 * config.lease_duration + config.certificate_ttl,
             socket_buffer_bytes: random.choose_item([16 * KIB, 256 * KIB]),
             impairments,
-            reduced_datagram_bytes: 1472,
+            reduced_datagram_bytes: random.choose_item([1252, 1352, 1472]),
             has_icmp: random.draw_bool(0.5),
         }
     }

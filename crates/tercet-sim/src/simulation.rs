@@ -99,20 +99,26 @@ impl Simulation {
 
     /// Runs the random programs under faults, ends the faults, and calls each remaining reference once.
     fn run_program(&mut self) -> Result<(), String> {
-        self.wait_until("the program ends", PHASE_TIMEOUT, |process| process.application.is_program_finished())?;
+        self.wait_until("the program ends", PHASE_TIMEOUT, |process| {
+            process.applications().all(Application::is_program_finished)
+        })?;
         self.remaining_faults = 0;
-        self.processes.iter_mut().flatten().for_each(|process| process.crashes_after_handshake = false);
+        self.processes
+            .iter_mut()
+            .flatten()
+            .flat_map(|process| &mut process.partitions)
+            .for_each(|partition| partition.crashes_after_handshake = false);
         self.world.network.settings.impairments = Impairments::default();
         while self.run_step(self.fault_period_end.max(self.world.network.last_replay_time))? {}
         self.wait_for_operations()?;
         self.world.scenario.program = ProgramSettings::default();
-        (0..self.processes.len()).for_each(|node| self.run_command(node, Application::call_each_reference));
+        self.broadcast_command(Application::call_each_reference);
         self.wait_for_operations()
     }
 
     /// Releases everything. Every gauge of every node must return to zero within the documented bounds.
     fn drain_tables(&mut self) -> Result<(), String> {
-        (0..self.processes.len()).for_each(|node| self.run_command(node, Application::release_all));
+        self.broadcast_command(Application::release_all);
         let config = self.world.scenario.timeouts();
         let bound = 2 * config.lease_duration + config.certificate_ttl + config.handoff_timeout;
         let timeout = self.world.scenario.scale_to_slowest_clock(bound + Duration::from_secs(30));
@@ -125,8 +131,8 @@ impl Simulation {
         let caller = (host + self.world.random.draw_integer(1..=self.processes.len() - 1)) % self.processes.len();
         while self.run_step(self.world.timeline.now)? {}
         self.world.ledger.require_success();
-        self.run_command(host, Application::publish_object);
-        self.run_command(caller, |application, world| {
+        self.run_command(host, 0, Application::publish_object);
+        self.run_command(caller, self.world.scenario.nodes[caller].partition_count - 1, |application, world| {
             application.connect_node(world, host);
             application.call_each_reference(world);
         });
@@ -144,7 +150,8 @@ impl Simulation {
             handoff_timeout: scenario.scale_to_slowest_clock(scenario.timeouts().handoff_timeout),
             slack: Duration::from_secs(1),
             shared_clock: true,
-            fault_free: !scenario.profile.has_all_faults() && !has_crash,
+            // A revocation that timed out can still take effect, and no history shows that.
+            fault_free: !scenario.profile.has_all_faults() && !has_crash && !self.world.ledger.has_failed_revocation(),
             max_gift_delay: (!scenario.profile.has_all_faults()).then_some(MAX_GIFT_DELAY),
             outages: self.world.ledger.outages.clone(),
             ..Options::default()
@@ -162,9 +169,19 @@ impl Simulation {
         }
     }
 
-    fn run_command(&mut self, node: usize, command: impl FnOnce(&mut Application, &mut World)) {
+    fn broadcast_command(&mut self, command: fn(&mut Application, &mut World)) {
+        for node in 0..self.processes.len() {
+            (0..self.world.scenario.nodes[node].partition_count)
+                .for_each(|partition| self.run_command(node, partition, command));
+        }
+    }
+
+    fn run_command(&mut self, node: usize, partition: usize, command: impl FnOnce(&mut Application, &mut World)) {
         let process = self.processes[node].as_mut().and_then(|process| process.resume(&mut self.world));
-        command(&mut process.expect("every process runs after the faults end").application, &mut self.world);
+        command(
+            &mut process.expect("every process runs after the faults end").partitions[partition].application,
+            &mut self.world,
+        );
         self.wake_node(node);
     }
 
@@ -177,7 +194,9 @@ impl Simulation {
         let deadline = self.world.timeline.now + timeout;
         while let Some(node) = self.processes.iter().position(|process| !process.as_ref().is_some_and(condition)) {
             if !self.run_step(deadline)? {
-                let state = self.processes[node].as_ref().map(|process| process.application.describe_state());
+                let state = self.processes[node]
+                    .as_ref()
+                    .map(|process| process.applications().map(Application::describe_state).collect::<String>());
                 return Err(format!("timed out waiting until {name}: n{node} has {}", state.unwrap_or_default()));
             }
         }

@@ -91,7 +91,9 @@ impl Application {
         }
 
         let (streams, has_default_timeout) = (call.message.streams.clone(), call.timeout.is_none());
-        let (id, pipelined_id) = match self.endpoint.start_call(target.id, call) {
+        let result = self.endpoint.start_call(target.id, call);
+        self.release_adopted_references();
+        let (id, pipelined_id) = match result {
             Ok(ids) => ids,
             Err(reason) => {
                 streams.into_iter().for_each(|stream| self.close_stream(world, stream));

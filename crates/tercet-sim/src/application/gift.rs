@@ -50,6 +50,24 @@ impl Application {
         gift
     }
 
+    pub(super) fn lend_gift(&mut self, world: &mut World) {
+        let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+        let gift = self.create_gift(world, index, name);
+        world.timeline.write_trace(self.node, format_args!("lends {}", to_gift_id(name)));
+        self.shared.borrow_mut().lent_gifts.push((self.endpoint.lend_gift(gift), name));
+    }
+
+    pub(super) fn adopt_gift(&mut self) -> Option<(Gift, ReferenceId)> {
+        let (gift, name) = self.shared.borrow_mut().lent_gifts.pop()?;
+        let id = self.endpoint.adopt_gift(gift);
+        self.adopted_references.push(id);
+        Some((id.into(), name))
+    }
+
+    pub(super) fn release_adopted_references(&mut self) {
+        self.adopted_references.drain(..).for_each(|id| self.endpoint.release_reference(id));
+    }
+
     /// Records the arrival of a gift, and usually uses it at once.
     pub(super) fn receive_gift(
         &mut self,

@@ -49,7 +49,7 @@ impl Application {
     fn start_handler(&mut self, world: &mut World, request: Request) {
         let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
         let call = description.call;
-        let object = *self.objects.get(&request.object).expect("no call starts on a released object");
+        let object = *self.shared.borrow().objects.get(&request.object).expect("no call starts on a released object");
         let caller = world.scenario.find_node(request.caller);
         // An application error leaves the pipelined reference without a target.
         let mut pipelined_reference = description.pipelined_reference;
@@ -123,6 +123,7 @@ impl Application {
         record_large_payload(world, call, &reply.payload);
         let streams = reply.streams.clone();
         self.endpoint.finish_request(id, Ok(reply));
+        self.release_adopted_references();
         if let Some(index) = temporary_index {
             self.release_reference(world, index);
         }

@@ -30,8 +30,11 @@ impl Application {
             && !self.references.is_empty()
             && world.random.draw_bool(gift_probability)
         {
-            let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
-            message.references.push(self.create_gift(world, index, name));
+            let (gift, name) = self.adopt_gift().unwrap_or_else(|| {
+                let (index, name) = (self.choose_reference(world), ReferenceId(world.ledger.allocate_id()));
+                (self.create_gift(world, index, name), name)
+            });
+            message.references.push(gift);
             world.ledger.messages[message_index].references.push(name);
         }
         while message.streams.len() < MAX_ATTACHMENTS && world.random.draw_bool(world.scenario.program.stream) {

@@ -1,4 +1,4 @@
-//! The random program that runs on each node, and records its history.
+//! The random program that runs on each partition of each node, and records its history.
 
 mod call;
 mod gift;
@@ -7,11 +7,15 @@ mod message;
 mod reference;
 mod stream;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tercet_proto::{CallId, Endpoint, Event, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId};
+use tercet_proto::{
+    CallId, Endpoint, Event, ForeignGift, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId,
+};
 
 use self::reference::HeldReference;
 use crate::ledger::Operation;
@@ -19,6 +23,14 @@ use crate::simulation::World;
 
 /// The number of messages in a run after which the programs make no further calls.
 const MAX_MESSAGES: usize = 400;
+
+/// What the partitions of a process share.
+#[derive(Default)]
+pub struct SharedState {
+    objects: BTreeMap<ObjectKey, tercet_check::ObjectId>,
+    /// Gifts that any partition may send, each with the name that it has at its recipient.
+    lent_gifts: Vec<(ForeignGift, tercet_check::ReferenceId)>,
+}
 
 pub struct Application {
     pub endpoint: Endpoint,
@@ -28,7 +40,9 @@ pub struct Application {
     keeps_gifts: bool,
     /// Timers in true time.
     tasks: Vec<(Duration, Task)>,
-    objects: BTreeMap<ObjectKey, tercet_check::ObjectId>,
+    shared: Rc<RefCell<SharedState>>,
+    /// The references that stand for other partitions' gifts in the message that is being built.
+    adopted_references: Vec<ReferenceId>,
     references: Vec<HeldReference>,
     /// The most recently used reference. Reusing it makes calls race with gifts.
     recent_reference: Option<tercet_check::ReferenceId>,
@@ -54,16 +68,20 @@ enum Task {
 }
 
 impl Application {
-    pub fn start(world: &mut World, node: usize, mut endpoint: Endpoint) -> Self {
+    pub fn start(world: &mut World, node: usize, mut endpoint: Endpoint, shared: Rc<RefCell<SharedState>>) -> Self {
         endpoint.report_dropped_calls(true);
-        world.ledger.start_history(node);
-        let mut application = Self {
+        Self {
             endpoint,
             node,
-            remaining_bursts: world.scenario.program.bursts_per_process,
+            remaining_bursts: world
+                .scenario
+                .program
+                .bursts_per_process
+                .div_ceil(world.scenario.nodes[node].partition_count),
             keeps_gifts: true,
             tasks: vec![(world.timeline.now, Task::RunBurst)],
-            objects: BTreeMap::new(),
+            shared,
+            adopted_references: Vec::new(),
             references: Vec::new(),
             recent_reference: None,
             presentations: Vec::new(),
@@ -73,9 +91,7 @@ impl Application {
             floods: BTreeMap::new(),
             handlers: BTreeMap::new(),
             streams: BTreeMap::new(),
-        };
-        application.publish_object(world);
-        application
+        }
     }
 
     pub fn stop_program(&mut self) {
@@ -87,7 +103,7 @@ impl Application {
     }
 
     pub fn has_objects(&self) -> bool {
-        !self.objects.is_empty()
+        !self.shared.borrow().objects.is_empty()
     }
 
     /// Returns whether every operation of this node has ended.
@@ -152,7 +168,7 @@ impl Application {
                     self.resume_flood(world, reference);
                 }
                 Event::ObjectReleased(key) => {
-                    let object = self.objects.remove(&key).expect("an object is released once");
+                    let object = self.shared.borrow_mut().objects.remove(&key).expect("an object is released once");
                     world.record_event(self.node, tercet_check::Event::Drop { object });
                 }
                 Event::StreamReady(stream) => self.poll_stream(world, stream),
@@ -188,6 +204,8 @@ impl Application {
             self.issue_certificate(world);
         } else if world.random.draw_bool(program.explicit_certificate / 2.0) {
             self.present_certificate(world);
+        } else if world.scenario.nodes[self.node].partition_count > 1 && world.random.draw_bool(program.gift / 3.0) {
+            self.lend_gift(world);
         } else if world.ledger.messages.len() < MAX_MESSAGES {
             self.start_random_call(world);
         }

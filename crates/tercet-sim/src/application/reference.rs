@@ -67,6 +67,8 @@ impl Application {
 
     pub fn release_all(&mut self, world: &mut World) {
         self.keeps_gifts = false;
+        while self.adopt_gift().is_some() {}
+        self.release_adopted_references();
         self.endpoint.unpublish(PUBLISHED_NAME);
         while let Some(index) = world.random.draw_index(self.references.len()) {
             self.release_reference(world, index);
@@ -83,7 +85,7 @@ impl Application {
             world.ledger.permit_failure(Operation::Handoff(reference));
         }
         let (key, id) = self.endpoint.create_object();
-        self.objects.insert(key, object);
+        self.shared.borrow_mut().objects.insert(key, object);
         self.insert_reference(world, id, reference, Origin::LocalObject);
         (self.references.len() - 1, object)
     }

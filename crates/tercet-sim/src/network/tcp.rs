@@ -84,6 +84,19 @@ impl Network {
         timeline.schedule_event(time, Event::WakeNode(receiver.node));
     }
 
+    /// Returns the first `length` unread bytes once they have arrived, or fewer if the connection has ended.
+    pub fn peek_bytes(&self, timeline: &Timeline, socket: SocketId, length: usize) -> Option<Vec<u8>> {
+        let mut prefix = Vec::new();
+        for (_, segment) in self.sockets[socket.0].incoming.iter().take_while(|(time, _)| *time <= timeline.now) {
+            let Segment::Data(bytes) = segment else { return Some(prefix) };
+            prefix.extend(bytes.iter().take(length - prefix.len()));
+            if prefix.len() == length {
+                return Some(prefix);
+            }
+        }
+        None
+    }
+
     pub fn read_segment(&mut self, timeline: &mut Timeline, socket: SocketId) -> Option<Segment> {
         let was_full = !self.is_writable(socket.peer());
         let receiver = &mut self.sockets[socket.0];
