@@ -58,8 +58,13 @@ impl Connection {
     }
 
     /// Serves the socket that `connect` returns until it closes or the endpoint aborts it.
-    pub(super) async fn run(self, connect: impl Future<Output = io::Result<Box<dyn StreamSocket>>>) {
-        let Some(result) = self.aborted.run_until_cancelled(async { self.serve(&*connect.await?).await }).await else {
+    pub(super) async fn run(
+        self,
+        connect: impl Future<Output = io::Result<Box<dyn StreamSocket>>>,
+        reader: RecordReader,
+    ) {
+        let Some(result) = self.aborted.run_until_cancelled(async { self.serve(&*connect.await?, reader).await }).await
+        else {
             return;
         };
         if let Err(error) = &result {
@@ -74,13 +79,12 @@ impl Connection {
         });
     }
 
-    async fn serve(&self, socket: &dyn StreamSocket) -> io::Result<()> {
+    async fn serve(&self, socket: &dyn StreamSocket, reader: RecordReader) -> io::Result<()> {
         self.shared.update(|state| state.endpoint.handle_connected(self.id));
-        tokio::try_join!(self.read_records(socket), self.write_records(socket)).map(drop)
+        tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop)
     }
 
-    async fn read_records(&self, socket: &dyn StreamSocket) -> io::Result<()> {
-        let mut reader = RecordReader::default();
+    async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
         let mut budget = self.shared.bulk_gate.create_budget();
         loop {
             poll_fn(|context| socket.poll_readable(context)).await?;

@@ -1,6 +1,8 @@
 //! Moves datagrams between a partition's socket and its endpoint.
 
-use tercet_proto::{Endpoint, Time, Transmit};
+use std::net::{IpAddr, SocketAddr};
+
+use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::platform::{Datagram, DatagramSocket};
 use crate::shared::Shared;
@@ -16,11 +18,34 @@ pub(super) fn receive_datagrams(shared: &Shared, socket: &dyn DatagramSocket, ma
 fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
     let (mut state, now) = shared.lock_and_set_time();
     state.endpoint.prefetch_state(datagrams.iter().map(|datagram| &*datagram.contents));
-    for datagram in datagrams {
-        state.endpoint.set_arrival_time(Time::ZERO + (now - Time::ZERO).saturating_sub(datagram.age));
-        for packet in datagram.contents.chunks_mut(datagram.segment_size.max(1)) {
-            state.endpoint.handle_datagram_at(datagram.source, datagram.local_ip, packet);
+    let (own_index, partition_count) = (shared.mailbox.partition_index(), shared.mailbox.partition_count());
+    for &mut Datagram { source, local_ip, age, segment_size, ref mut contents } in datagrams {
+        let arrival = Arrival { source, local_ip, time: Time::ZERO + (now - Time::ZERO).saturating_sub(age) };
+        for packet in contents.chunks_mut(segment_size.max(1)) {
+            let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };
+            let indexes = selected_index.map_or(0..partition_count, |index| index..index + 1);
+            for index in indexes.clone().filter(|&index| index != own_index) {
+                shared.mailbox.forward_datagram(index, arrival, packet);
+            }
+            if indexes.contains(&own_index) {
+                arrival.deliver(&mut state.endpoint, packet);
+            }
         }
+    }
+}
+
+/// Where and when the kernel received a datagram.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    source: SocketAddr,
+    local_ip: Option<IpAddr>,
+    time: Time,
+}
+
+impl Arrival {
+    pub fn deliver(self, endpoint: &mut Endpoint, packet: &mut [u8]) {
+        endpoint.set_arrival_time(self.time);
+        endpoint.handle_datagram_at(self.source, self.local_ip, packet);
     }
 }
 

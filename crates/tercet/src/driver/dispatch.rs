@@ -85,8 +85,8 @@ impl Dispatcher {
             let (mut state, now) = shared.lock_and_set_time();
             let continuation = outcome.take().and_then(|outcome| outcome.submit(&mut state, &mut self.notifications));
             let is_current = heartbeat.record_progress();
-            if is_current && matches!(self.role, Role::Driver(_)) {
-                shared.mailbox.take_notification();
+            if is_current && matches!(self.role, Role::Driver(_)) && shared.mailbox.take_notification() {
+                shared.mailbox.receive_messages(&mut state.endpoint);
             }
             // Destructors come last, but one starts each slice, so that none starves.
             let prefers_destructor = slice_end.is_none();

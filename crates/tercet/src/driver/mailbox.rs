@@ -1,4 +1,4 @@
-//! Wakes the driver of a partition.
+//! Wakes the driver of a partition, and carries messages between partitions.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
@@ -6,12 +6,17 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use std::task::Waker;
 
 use parking_lot::Mutex;
+use tercet_proto::{Endpoint, PartitionMessage};
+
+use super::datagram::Arrival;
 
 /// The driver runs, and has seen every change.
 const RUNNING: u8 = 0;
 /// The driver waits, and has seen every change.
 const IDLE: u8 = 1;
 const NOTIFIED: u8 = 2;
+/// An inbox with this many messages drops forwarded datagrams, as a full socket does.
+const MAX_FORWARDED_DATAGRAMS: usize = 4096;
 
 /// One partition's access to the inboxes of all partitions.
 pub(crate) struct Mailbox {
@@ -25,6 +30,13 @@ pub(crate) struct Mailbox {
 struct Inbox {
     status: AtomicU8,
     driver_waker: Mutex<Option<Waker>>,
+    messages: Mutex<Vec<Message>>,
+}
+
+enum Message {
+    Endpoint(PartitionMessage),
+    /// A datagram that arrived on another partition's socket.
+    Datagram(Arrival, Box<[u8]>),
 }
 
 impl Mailbox {
@@ -37,6 +49,48 @@ impl Mailbox {
     #[inline]
     pub(crate) fn notify(&self) {
         self.inbox().notify();
+    }
+
+    pub(super) fn partition_index(&self) -> usize {
+        self.index
+    }
+
+    pub(super) fn partition_count(&self) -> usize {
+        self.inboxes.len()
+    }
+
+    /// Posts the endpoint's messages, and returns whether there were any. The partition's lock keeps them in order.
+    pub(super) fn send_messages(&self, endpoint: &mut Endpoint) -> bool {
+        let mut has_sent = false;
+        while let Some((index, message)) = endpoint.poll_partition_message() {
+            self.inboxes[index].messages.lock().push(Message::Endpoint(message));
+            self.inboxes[index].notify();
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    pub(super) fn forward_datagram(&self, index: usize, arrival: Arrival, packet: &[u8]) {
+        let mut messages = self.inboxes[index].messages.lock();
+        if messages.len() < MAX_FORWARDED_DATAGRAMS {
+            messages.push(Message::Datagram(arrival, packet.into()));
+        }
+        drop(messages);
+        self.inboxes[index].notify();
+    }
+
+    /// Passes the messages of other partitions to `endpoint`.
+    pub(super) fn receive_messages(&self, endpoint: &mut Endpoint) {
+        if self.partition_count() == 1 {
+            return;
+        }
+        let messages = std::mem::take(&mut *self.inbox().messages.lock());
+        for message in messages {
+            match message {
+                Message::Endpoint(message) => endpoint.handle_partition_message(message),
+                Message::Datagram(arrival, mut packet) => arrival.deliver(endpoint, &mut packet),
+            }
+        }
     }
 
     /// Stores the waker that `create_waker` returns. No other driver stores one in between.

@@ -35,7 +35,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tercet_proto::{HandshakeJob, IoEvent, SessionId, Time};
+use tercet_proto::{HandshakeJob, IoEvent, RecordReader, SessionId, Time};
 use tokio::task::yield_now;
 
 pub(crate) use self::bulk::BulkGate;
@@ -188,10 +188,14 @@ impl Driver {
         }
         let spare_key_deadline = self.spare_keys.compute_due_keys(&mut state.endpoint, now);
         self.deadline = state.endpoint.poll_timeout().into_iter().chain(spare_key_deadline).min();
+        let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
         let phase = state.phase;
         let is_closed = phase == Phase::Stopped || (phase == Phase::Closing && state.endpoint.is_closed());
         drop(state);
 
+        if has_woken_partition && (is_busy || !jobs.is_empty()) {
+            self.shared.runtime.share_woken_task();
+        }
         self.unsent.flush(&*socket);
         tasks.into_iter().for_each(|task| drop(self.shared.spawn(task)));
         if phase == Phase::Draining {
@@ -263,9 +267,10 @@ fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> O
         IoEvent::Connect { connection, address } => {
             let (connection, shared) = (Connection::register(shared, state, connection), shared.clone());
             let source_ip = shared.settings.local_address.map(|address| address.ip());
-            return Some(Box::pin(
-                connection.run(async move { shared.runtime.platform().dial(address, source_ip).await }),
-            ));
+            return Some(Box::pin(connection.run(
+                async move { shared.runtime.platform().dial(address, source_ip).await },
+                RecordReader::default(),
+            )));
         }
         IoEvent::Resolve { session, host, port } => {
             return Some(Box::pin(resolve_host(shared.clone(), session, host, port)));
@@ -273,7 +278,7 @@ fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> O
         IoEvent::Writable(id) => state.connections.get(&id)?.wake_writer(),
         IoEvent::Shutdown(id) => state.connections.get_mut(&id)?.request_shutdown(),
         IoEvent::Abort(id) => _ = state.connections.remove(&id),
-        IoEvent::AcceptReady => shared.accept_ready.notify_one(),
+        IoEvent::AcceptReady => shared.accept_ready.notify_waiters(),
     }
     None
 }

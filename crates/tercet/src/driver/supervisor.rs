@@ -96,7 +96,7 @@ impl Supervisor {
     }
 
     pub(crate) fn collect_statistics(&self) -> Statistics {
-        self.partitions[0].lock().endpoint.statistics()
+        self.partitions.iter().map(|shared| shared.lock().endpoint.statistics()).sum()
     }
 
     pub(crate) fn start_drain(&self) {

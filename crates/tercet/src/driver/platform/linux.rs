@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 
 use nix::libc;
 use nix::sys::socket::{
@@ -13,6 +13,11 @@ use tercet_proto::DatagramError;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+/// The first byte of its initiator's node ID selects the partition of an `Initiation`, and that of the session ID the
+/// partition of other packets.
+const INITIATION_TAG: u32 = 1;
+const INITIATOR_OFFSET: u32 = 10;
+const SESSION_OFFSET: u32 = 1;
 const IPV4_AND_UDP_HEADER_BYTES: usize = 28;
 const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
 
@@ -23,6 +28,25 @@ pub(super) fn disable_unused_metadata(socket: &UdpSocket, reports_local_ip: bool
         _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
         _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
     }
+}
+
+/// Makes the kernel deliver each datagram for the port of `socket` to the socket of its partition. This only saves
+/// forwarding: the driver checks each packet itself.
+pub(super) fn attach_steering_filter(socket: &impl AsFd, socket_count: usize) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MOD, BPF_RET};
+
+    let mut instructions = [
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0),
+        (BPF_JMP | BPF_JEQ, INITIATION_TAG, 2),
+        (BPF_LD | BPF_B | BPF_ABS, INITIATOR_OFFSET, 0),
+        (BPF_JMP | BPF_JA, 1, 0),
+        (BPF_LD | BPF_B | BPF_ABS, SESSION_OFFSET, 0),
+        (BPF_ALU | BPF_MOD, socket_count as u32, 0),
+        (BPF_RET | BPF_A, 0, 0),
+    ]
+    .map(|(code, operand, false_jump)| libc::sock_filter { code: code as u16, jt: 0, jf: false_jump, k: operand });
+    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
 }
 
 /// Sends datagrams, given as destination and length, in one system call. Returns how many were sent.

@@ -101,6 +101,12 @@ fn bind_listener(address: SocketAddr, socket_count: usize, config: &Config) -> i
         socket.bind(&local_address.into())?;
         sockets.push(socket);
     }
+    #[cfg(target_os = "linux")]
+    if socket_count > 1
+        && let Err(error) = super::linux::attach_steering_filter(&sockets[0], socket_count)
+    {
+        tracing::debug!(%error, "cannot steer datagrams in the kernel; partitions will forward them");
+    }
     let datagram_sockets = register_sockets(sockets, address.ip().is_unspecified(), config)?;
     Ok(Sockets { datagram_sockets, listener: Some(Box::new(listener)), local_address: Some(local_address) })
 }
