@@ -1,4 +1,6 @@
-//! A host that serves small calls on several cores. It has one URI, and hands each caller off to the node of its object.
+//! A host whose objects each stay on one thread. It has one URI, and hands each caller off to the node of its object.
+//!
+//! A single node on a multi-threaded runtime also uses every core, but divides its peers and not its objects.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

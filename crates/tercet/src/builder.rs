@@ -5,14 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Time};
+use tercet_proto::{Endpoint, PeerFilter, Time};
 
 use crate::driver::platform::{Platform, Sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
 use crate::options::Options;
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
-use crate::{Address, Config, ConfigError, Interceptor, Node, NodeKey};
+use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey};
+
+/// Partitions divide the connections equally, and a small share would be used unevenly.
+const MIN_CONNECTIONS_PER_PARTITION: usize = 32;
 
 /// The options of a [`Node`].
 ///
@@ -37,6 +40,7 @@ pub struct NodeBuilder {
     advertised_addresses: Vec<Address>,
     config: Config,
     options: Options,
+    peer_filter: Option<PeerFilter>,
     platform: Option<Arc<dyn Platform>>,
 }
 
@@ -112,6 +116,14 @@ impl NodeBuilder {
         self
     }
 
+    /// Accepts only the peers for which `filter` returns true, whichever side dials.
+    ///
+    /// The filter runs during each handshake, before the node keeps any state for the peer, and must not block. A panic
+    /// refuses the peer. Established sessions are not checked again; see [`Node::evict`].
+    pub fn peer_filter(self, filter: impl Fn(NodeId) -> bool + Send + Sync + 'static) -> Self {
+        Self { peer_filter: Some(PeerFilter::new(filter)), ..self }
+    }
+
     /// Replaces the operating system, for a simulation. The node then uses no thread of its own and does not spin.
     #[doc(hidden)]
     pub fn platform(self, platform: Arc<dyn Platform>) -> Self {
@@ -126,22 +138,27 @@ impl NodeBuilder {
     pub async fn start(self) -> Result<Node, StartError> {
         self.validate()?;
         let runtime = Executor::new(self.platform.clone());
-        let sockets = self.bind_sockets(&runtime)?;
+        // The application needs descriptors too.
+        let max_connections = self.config.max_connections.min(runtime.platform().descriptor_limit() / 4 * 3);
+        let sockets = self.bind_sockets(&runtime, max_connections)?;
         let local_address = sockets.local_address;
-        let Self { key, advertised_addresses, config, options, .. } = self;
+        let Self { key, advertised_addresses, config, options, peer_filter, .. } = self;
         let addresses = match local_address {
             Some(local_address) => select_addresses(advertised_addresses, local_address)?,
             None => Vec::new(),
         };
         let key = key.unwrap_or_else(NodeKey::generate);
         let id = key.id();
-        // The application needs descriptors too.
-        let max_connections = config.max_connections.min((runtime.platform().descriptor_limit() / 4 * 3).max(1));
-        let endpoint_config = Config { max_connections, ..config.clone() };
-        let endpoint =
-            Endpoint::new(key, addresses.clone(), endpoint_config, runtime.platform().generate_seed(), Time::ZERO)?;
+        let partition_count = sockets.datagram_sockets.len();
+        let partition_config = Config { max_connections: (max_connections / partition_count).max(1), ..config.clone() };
+        let entropy = runtime.platform().create_entropy();
+        let mut endpoints =
+            Endpoint::new_partitioned(key, addresses.clone(), partition_config, entropy, Time::ZERO, partition_count)?;
+        if let Some(filter) = peer_filter {
+            endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
+        }
         let settings = Settings { id, addresses, local_address, config, telemetry: Telemetry::new(id, options) };
-        let node = Node::new(Shared::create_partitions(vec![endpoint], settings, runtime));
+        let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);
         Ok(node)
@@ -149,8 +166,7 @@ impl NodeBuilder {
 
     /// Starts the node on a new thread with a single-threaded runtime, which ends when the node has shut down.
     ///
-    /// One node serves small calls on about one core. A host that needs more starts one node for each core, and divides
-    /// its objects among them; see `examples/partitioned_host.rs`. Handlers, and tasks that they spawn, run on the thread.
+    /// Handlers, and tasks that they spawn, run on the thread, so the application's other tasks cannot delay them.
     pub async fn start_on_thread(self) -> Result<Node, StartError> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let run_thread = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
@@ -176,8 +192,10 @@ impl NodeBuilder {
         self.config.validate()
     }
 
-    fn bind_sockets(&self, runtime: &Executor) -> Result<Sockets, StartError> {
-        runtime.platform().bind(self.listen_address, 1, &self.config).map_err(|cause| {
+    fn bind_sockets(&self, runtime: &Executor, max_connections: usize) -> Result<Sockets, StartError> {
+        let max_partitions = (max_connections / MIN_CONNECTIONS_PER_PARTITION).clamp(1, self.config.max_partitions);
+        let partition_count = runtime.thread_count().min(max_partitions);
+        runtime.platform().bind(self.listen_address, partition_count, &self.config).map_err(|cause| {
             let address = self.listen_address.map_or("an ephemeral UDP port".into(), |address| address.to_string());
             StartError::Bind { address, cause }
         })

@@ -93,8 +93,9 @@ impl Node {
     ///
     /// Returns [`ReferenceError::NotLocal`] if another node hosts the object or holds `reference`.
     pub fn publish(&self, name: &str, reference: &impl Remote) -> Result<Uri, ReferenceError> {
-        let gift = reference.as_reference().to_publication(self)?;
-        self.shared().update(|state| state.endpoint.publish(name, gift))
+        let reference = reference.as_reference();
+        let gift = reference.to_publication(self)?;
+        reference.node().shared().update(|state| state.endpoint.publish(name, gift))
     }
 
     /// Refuses further connections through the URI of `name`, and returns whether it was published.

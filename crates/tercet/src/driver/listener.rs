@@ -17,8 +17,6 @@ use super::supervisor::Supervisor;
 use crate::shared::Shared;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The bulk data that takes as long as setting up a connection.
-const ACCEPT_COST_BYTES: usize = 48 * 1024;
 /// The length of a connection's first packet, and the part of that packet which names its partition.
 const ROUTING_PREFIX_BYTES: usize = RECORD_LENGTH_BYTES + 11;
 const RECORD_LENGTH_BYTES: usize = 4;
@@ -29,15 +27,14 @@ const CONTENDED_ROUTING_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(super) async fn accept_connections(supervisor: Arc<Supervisor>, listener: Box<dyn Listener>) {
     let shared = &supervisor.partitions()[0];
-    let mut budget = shared.bulk_gate.create_budget();
     let routing_permits = Arc::new(Semaphore::new(MAX_UNROUTED_CONNECTIONS));
     let mut is_failing = false;
     loop {
-        budget.acquire().await;
+        // The bulk gate would admit a few connections in each round of all busy ones, so dials would time out.
+        tokio::task::yield_now().await;
         match poll_fn(|context| listener.poll_accept(context)).await {
             Ok((socket, source)) => {
                 is_failing = false;
-                budget.record_operation(ACCEPT_COST_BYTES);
                 if supervisor.partitions().len() == 1 {
                     start_connection(shared, socket, source, RecordReader::default()).await;
                 } else if let Ok(permit) = routing_permits.clone().acquire_owned().await {

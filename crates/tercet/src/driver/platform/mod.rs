@@ -17,7 +17,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BufMut;
-use tercet_proto::{DatagramError, Transmit};
+use tercet_proto::{DatagramError, Entropy, Transmit};
 use tokio::time::Instant;
 
 pub(crate) use self::interfaces::list_interface_ips;
@@ -41,7 +41,14 @@ pub trait Platform: Debug + Send + Sync {
     fn resolve(&self, host: &str) -> BoxFuture<io::Result<Vec<IpAddr>>>;
 
     /// Returns the seed of the node's random values.
-    fn generate_seed(&self) -> [u8; 32];
+    fn generate_seed(&self) -> [u8; 32] {
+        unreachable!("a platform implements `generate_seed` or `create_entropy`")
+    }
+
+    /// Returns the source of the node's secrets and other random values.
+    fn create_entropy(&self) -> Entropy {
+        Entropy::from_seed(self.generate_seed())
+    }
 
     /// Returns how many descriptors the process may open.
     fn descriptor_limit(&self) -> usize;

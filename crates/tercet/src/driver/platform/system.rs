@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use bytes::BufMut;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
+use tercet_proto::Entropy;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::resolver::{Resolver, look_up_host};
@@ -66,8 +67,8 @@ impl Platform for System {
         Box::pin(self.resolver.clone().resolve(host.to_owned()))
     }
 
-    fn generate_seed(&self) -> [u8; 32] {
-        rand::random()
+    fn create_entropy(&self) -> Entropy {
+        Entropy::system()
     }
 
     fn descriptor_limit(&self) -> usize {
@@ -192,5 +193,27 @@ impl StreamSocket for TcpStream {
 
     fn shutdown(&self) -> io::Result<()> {
         SockRef::from(self).shutdown(Shutdown::Write)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn kernel_steers_each_packet_to_its_partition() -> io::Result<()> {
+        let sockets = System::new().bind(Some((Ipv4Addr::LOCALHOST, 0).into()), 3, &Config::default())?;
+        let sender = std::net::UdpSocket::bind("127.0.0.1:0")?;
+        for (tag, selector) in [1, 2, 6].into_iter().flat_map(|tag| (0..6).map(move |selector| (tag, selector))) {
+            let packet = [tag, selector, 0, 0, 0, 0, 0, 0, 0, 0, selector + 1];
+            sender.send_to(&packet, sockets.local_address.unwrap())?;
+            let socket = &sockets.datagram_sockets[tercet_proto::select_partition(&packet, 3).unwrap()];
+            tokio::time::timeout(Duration::from_secs(10), poll_fn(|context| socket.poll_readable(context))).await?;
+            socket.receive(&mut |datagrams| assert_eq!(datagrams[0].contents, packet));
+        }
+        Ok(())
     }
 }
