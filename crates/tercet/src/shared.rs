@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     pub runtime: Executor,
     pub reply_pressure: ReplyPressure,
     pub bulk_gate: Arc<BulkGate>,
+    pub source_gate: Arc<BulkGate>,
     /// Notified when the connection pool has room again.
     pub accept_ready: tokio::sync::Notify,
     /// Cancelled when the node has closed its sockets.
@@ -86,6 +87,7 @@ impl Shared {
                 runtime: runtime.clone(),
                 reply_pressure: ReplyPressure::default(),
                 bulk_gate: bulk_gate.clone(),
+                source_gate: bulk_gate.clone(),
                 accept_ready: tokio::sync::Notify::new(),
                 stopped: stopped.clone(),
             })

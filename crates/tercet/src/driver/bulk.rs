@@ -2,6 +2,9 @@
 //!
 //! The runtime serves ready tasks in order, so the driver would wait behind every busy connection. Connections instead
 //! wait at a gate, in order, and after each quantum of bytes the runtime polls its sockets and runs its other tasks.
+//!
+//! Outgoing streams wait before they read their source, at a gate of their own. A chunk is then encrypted and written
+//! while it is in the CPU's cache, and a stream that waits holds no memory.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Semaphore;
 
 /// About 0.1 ms of copying and encryption.
-const QUANTUM_BYTES: usize = 256 * 1024;
+pub(crate) const QUANTUM_BYTES: usize = 256 * 1024;
 /// The bytes that take as long as the system calls and the bookkeeping of one read or write.
 const OPERATION_COST_BYTES: usize = 16 * 1024;
 
@@ -24,21 +27,27 @@ impl BulkGate {
         Self { permits: Semaphore::new(2 * thread_count - 1), byte_count: AtomicUsize::new(0) }
     }
 
-    pub(super) fn create_budget(&self) -> Budget<'_> {
-        Budget { gate: self, remaining_bytes: 0 }
+    pub(crate) fn create_budget(&self, byte_count: usize) -> Budget<'_> {
+        Budget { gate: self, remaining_bytes: byte_count, has_passed: false }
     }
 }
 
-/// What one direction of a connection may move before it passes the gate again.
-pub(super) struct Budget<'a> {
+/// What a task may move before it passes the gate again.
+pub(crate) struct Budget<'a> {
     gate: &'a BulkGate,
     remaining_bytes: usize,
+    /// Only a quantum that the gate has granted counts toward its next yield.
+    has_passed: bool,
 }
 
 impl Budget<'_> {
+    pub fn is_exhausted(&self) -> bool {
+        self.remaining_bytes == 0
+    }
+
     /// Waits until the next operation may run.
     pub async fn acquire(&mut self) {
-        if self.remaining_bytes > 0 {
+        if !self.is_exhausted() {
             return;
         }
         let _permit = self.gate.permits.acquire().await;
@@ -46,17 +55,19 @@ impl Budget<'_> {
             self.gate.byte_count.store(0, Relaxed);
             tokio::task::yield_now().await;
         }
-        self.remaining_bytes = QUANTUM_BYTES;
+        (self.remaining_bytes, self.has_passed) = (QUANTUM_BYTES, true);
     }
 
     pub fn record_operation(&mut self, byte_count: usize) {
         let cost = byte_count + OPERATION_COST_BYTES;
         self.remaining_bytes = self.remaining_bytes.saturating_sub(cost);
-        self.gate.byte_count.fetch_add(cost, Relaxed);
+        if self.has_passed {
+            self.gate.byte_count.fetch_add(cost, Relaxed);
+        }
     }
 
-    /// Gives up the rest of the quantum before a wait, so that connections which wake together do not all run at once.
-    pub fn release(&mut self) {
-        self.remaining_bytes = 0;
+    /// Sets what the task may move after its next wait without passing the gate.
+    pub fn reset(&mut self, byte_count: usize) {
+        (self.remaining_bytes, self.has_passed) = (byte_count, false);
     }
 }

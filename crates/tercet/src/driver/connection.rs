@@ -11,9 +11,12 @@ use tercet_proto::{ConnectionId, Record, RecordReader};
 use tokio::sync::Notify;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::bulk::Budget;
+use super::bulk::{Budget, QUANTUM_BYTES};
 use super::platform::StreamSocket;
 use crate::shared::{Shared, State};
+
+/// Covers what streams write after one pass of their own gate.
+const UNGATED_WRITE_BYTES: usize = 3 * QUANTUM_BYTES;
 
 thread_local! {
     /// The buffer for encrypted records. A connection holds it only during a write, so an idle one has no buffer.
@@ -85,7 +88,7 @@ impl Connection {
     }
 
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
-        let mut budget = self.shared.bulk_gate.create_budget();
+        let mut budget = self.shared.bulk_gate.create_budget(0);
         loop {
             poll_fn(|context| socket.poll_readable(context)).await?;
             budget.acquire().await;
@@ -98,7 +101,7 @@ impl Connection {
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     reader.shrink();
-                    budget.release();
+                    budget.reset(0);
                 }
                 Err(error) => return Err(error),
             }
@@ -109,7 +112,7 @@ impl Connection {
     }
 
     async fn write_records(&self, socket: &dyn StreamSocket) -> io::Result<()> {
-        let mut budget = self.shared.bulk_gate.create_budget();
+        let mut budget = self.shared.bulk_gate.create_budget(UNGATED_WRITE_BYTES);
         while let Some(record) = self.wait_for_record(&mut budget).await {
             let mut buffer = RECORD_BUFFER.take();
             let mut bytes = record.seal(&mut buffer);
@@ -133,7 +136,7 @@ impl Connection {
             if record.is_some() || is_shutdown_requested {
                 return record;
             }
-            budget.release();
+            budget.reset(UNGATED_WRITE_BYTES);
             self.writable.notified().await;
         }
         None

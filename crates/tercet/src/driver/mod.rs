@@ -38,7 +38,7 @@ use std::time::{Duration, Instant};
 use tercet_proto::{HandshakeJob, IoEvent, RecordReader, SessionId, Time};
 use tokio::task::yield_now;
 
-pub(crate) use self::bulk::BulkGate;
+pub(crate) use self::bulk::{Budget, BulkGate, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
 use self::datagram::{SendQueue, receive_datagrams};
