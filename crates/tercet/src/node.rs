@@ -35,10 +35,14 @@ use crate::{
 /// # });
 /// ```
 #[derive(Clone)]
-pub struct Node {
-    guard: Arc<ShutdownGuard>,
+pub struct Node(Arc<PartitionHandle>);
+
+/// Aligned so that the reference counts of different partitions do not share a cache line.
+#[repr(align(128))]
+struct PartitionHandle {
     /// The partition that holds the references and objects which are created through this handle.
-    partition_index: usize,
+    shared: Arc<Shared>,
+    guard: Arc<ShutdownGuard>,
 }
 
 /// Starts the shutdown on drop.
@@ -178,17 +182,21 @@ impl Node {
     }
 
     pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
-        Self { guard: Arc::new(ShutdownGuard(Arc::new(Supervisor::new(partitions)))), partition_index: 0 }
+        let shared = partitions[0].clone();
+        Self(Arc::new(PartitionHandle {
+            shared,
+            guard: Arc::new(ShutdownGuard(Arc::new(Supervisor::new(partitions)))),
+        }))
     }
 
     #[inline]
     pub(crate) fn shared(&self) -> &Arc<Shared> {
-        &self.supervisor().partitions()[self.partition_index]
+        &self.0.shared
     }
 
     #[inline]
     pub(crate) fn supervisor(&self) -> &Arc<Supervisor> {
-        &self.guard.0
+        &self.0.guard.0
     }
 
     /// Whether both are handles to one node, in any of its partitions.
@@ -197,8 +205,12 @@ impl Node {
     }
 
     pub(crate) fn downgrade(&self) -> WeakNode {
-        let Self { guard, partition_index } = self;
-        WeakNode { guard: Arc::downgrade(guard), supervisor: guard.0.clone(), partition_index: *partition_index }
+        WeakNode {
+            handle: Arc::downgrade(&self.0),
+            guard: Arc::downgrade(&self.0.guard),
+            supervisor: self.supervisor().clone(),
+            shared: self.shared().clone(),
+        }
     }
 }
 
@@ -217,29 +229,34 @@ impl Drop for ShutdownGuard {
 /// A handle that does not keep the node running.
 #[derive(Clone)]
 pub(crate) struct WeakNode {
+    handle: Weak<PartitionHandle>,
     guard: Weak<ShutdownGuard>,
     supervisor: Arc<Supervisor>,
-    partition_index: usize,
+    shared: Arc<Shared>,
 }
 
 impl WeakNode {
     /// Creates a handle through which a stopped partition releases its last references.
     pub(crate) fn for_stopped_partition(shared: &Arc<Shared>) -> Self {
-        Self { guard: Weak::new(), supervisor: Arc::new(Supervisor::new(vec![shared.clone()])), partition_index: 0 }
+        let supervisor = Arc::new(Supervisor::new(vec![shared.clone()]));
+        Self { handle: Weak::new(), guard: Weak::new(), supervisor, shared: shared.clone() }
     }
 
     /// Always succeeds, because a node that is shutting down still runs the calls that it has received.
     pub(crate) fn upgrade(&self) -> Node {
-        let guard = self.guard.upgrade().unwrap_or_else(|| Arc::new(ShutdownGuard(self.supervisor.clone())));
-        Node { guard, partition_index: self.partition_index }
+        Node(self.handle.upgrade().unwrap_or_else(|| {
+            let guard = self.guard.upgrade().unwrap_or_else(|| Arc::new(ShutdownGuard(self.supervisor.clone())));
+            Arc::new(PartitionHandle { shared: self.shared.clone(), guard })
+        }))
     }
 
-    pub(crate) fn with_partition(self, partition_index: usize) -> Self {
-        Self { partition_index, ..self }
+    pub(crate) fn with_partition(self, index: usize) -> Self {
+        let shared = self.supervisor.partitions()[index].clone();
+        if Arc::ptr_eq(&shared, &self.shared) { self } else { Self { handle: Weak::new(), shared, ..self } }
     }
 
     pub(crate) fn shared(&self) -> &Arc<Shared> {
-        &self.supervisor.partitions()[self.partition_index]
+        &self.shared
     }
 
     pub(crate) fn supervisor(&self) -> &Supervisor {
