@@ -1,6 +1,5 @@
 //! A build grid on Tercet, with the load and fault driver that measures it.
 
-mod app;
 mod baseline;
 mod demo;
 mod fault;
@@ -58,8 +57,8 @@ enum Command {
     },
     #[command(hide = true)]
     Node(NodeArguments),
-    #[command(hide = true)]
-    DemoNode { directory: PathBuf },
+    #[command(hide = true, subcommand)]
+    DemoNode(tercet_build::role::Role),
     #[command(hide = true)]
     PlainNode(NodeArguments),
 }
@@ -79,7 +78,7 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             let launch = Launch::prepare(&arguments)?;
             Ok(run_workload(&launch).unwrap_or_else(|error| report_error(&error, EXIT_VOID)))
         }
-        Some(Command::DemoNode { directory }) => demo::run_process(directory).map(|()| 0),
+        Some(Command::DemoNode(role)) => demo::run_process(role).map(|()| 0),
         Some(Command::Report { directories, output }) => {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }

@@ -178,7 +178,7 @@ fn nodes_serve_metrics_and_health_with_monitoring() {
     let target_path = directory.path().join("targets/0.json");
     wait_until(|| target_path.exists());
     let targets: Value = serde_json::from_slice(&fs::read(target_path).unwrap()).unwrap();
-    for (path, expected_text) in [("/health", "serving"), ("/metrics", "tercet_session_count{node=")] {
+    for (path, expected_text) in [("/health", "serving"), ("/metrics", "tercet_sessions{node=")] {
         let mut stream = TcpStream::connect(targets[0]["targets"][0].as_str().unwrap()).unwrap();
         write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
         let response = io::read_to_string(stream).unwrap();

@@ -3,10 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use futures_util::{
-    FutureExt,
-    future::{join_all, try_join_all},
-};
+use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use tercet::{ReferenceError, Remote};

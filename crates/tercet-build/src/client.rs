@@ -1,0 +1,187 @@
+//! The user's side of the cluster.
+
+use std::{
+    collections::{HashMap, HashSet},
+    num::NonZeroUsize,
+    time::Duration,
+};
+
+use futures_util::future::{join_all, select_ok};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tercet::{ByteStream, Bytes, Node, NodeId, Remote, Uri};
+use tokio::io::AsyncReadExt;
+
+use crate::{
+    Blob, BuildError, Digest, Job, JobId, JobResult, Result,
+    error::retry_operation,
+    pool::{Pool, abandon_if_suspect},
+    scheduler::{Execution, SchedulerRef},
+    shard::ShardRef,
+};
+
+/// Limits the queueing and all attempts of a job. Failed nodes are noticed without it.
+const EXECUTION_TIMEOUT: Duration = Duration::from_hours(24);
+const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
+
+/// Stores blobs and records, and runs jobs.
+///
+/// A blob can be on any shard, so uploads need only one healthy shard, and a search asks all of them.
+pub struct Client {
+    shards: Pool<ShardRef>,
+    schedulers: Pool<SchedulerRef>,
+    /// The shard on which each blob was last seen.
+    locations: Mutex<LruCache<Digest, NodeId>>,
+}
+
+impl Client {
+    /// Connects to a cluster. It waits for each shard's first connection attempt, so that its blobs are found.
+    pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
+        let (shards, schedulers) = (Pool::new(node, shard_uris)?, Pool::new(node, scheduler_uris)?);
+        join_all(shards.ids().map(|id| shards.wait_for_node(id))).await;
+        Ok(Self { shards, schedulers, locations: Mutex::new(LruCache::sparse(MAX_CACHED_LOCATIONS)) })
+    }
+
+    /// Runs `job`. Dropping the future cancels it.
+    pub async fn execute_job(&self, job: &Job) -> Result<Execution> {
+        let job_id = rand::random();
+        let execution = match self.submit_job(job_id, job).await {
+            // A worker does not need its scheduler to finish, so the first submission races with a new one.
+            Err(error) if error.is_transient() => tokio::select! {
+                Ok(result) = self.wait_for_result(job_id) => Execution { result, attempt_count: None },
+                execution = retry_operation(|| self.submit_job(job_id, job)) => execution?,
+            },
+            execution => execution?,
+        };
+        let JobResult { outputs, stdout, stderr, .. } = &execution.result;
+        outputs
+            .iter()
+            .filter_map(|output| output.blob())
+            .chain([*stdout, *stderr])
+            .for_each(|blob| self.cache_location(blob));
+        Ok(execution)
+    }
+
+    /// Asks the shards for `digests`, and returns the blobs that exist.
+    pub async fn find_blobs(&self, digests: &[Digest]) -> HashMap<Digest, Blob> {
+        let cached_blobs = Vec::from_iter(digests.iter().filter_map(|&digest| self.find_cached_blob(digest)));
+        let expected_shard_ids: HashSet<_> = cached_blobs.iter().filter_map(|blob| blob.shard).collect();
+        let searches = self.shards.ids().map(|id| self.search_shard(id, digests, expected_shard_ids.contains(&id)));
+        let stored_blobs = join_all(searches).await.into_iter().flatten().inspect(|&blob| self.cache_location(blob));
+        let empty_blobs = cached_blobs.into_iter().filter(|blob| blob.shard.is_none());
+        stored_blobs.chain(empty_blobs).map(|blob| (blob.digest, blob)).collect()
+    }
+
+    /// Returns the last known location of each of `digests`, or [`BuildError::Missing`].
+    pub async fn locate_blobs(&self, digests: &[Digest]) -> Result<Vec<Blob>> {
+        match digests.iter().map(|&digest| self.find_cached_blob(digest)).collect() {
+            Some(blobs) => Ok(blobs),
+            None => self.confirm_blobs(digests).await,
+        }
+    }
+
+    /// Returns the current location of each of `digests`, or [`BuildError::Missing`].
+    pub async fn confirm_blobs(&self, digests: &[Digest]) -> Result<Vec<Blob>> {
+        let blobs = self.find_blobs(digests).await;
+        match Vec::from_iter(digests.iter().copied().filter(|digest| !blobs.contains_key(digest))) {
+            missing if missing.is_empty() => Ok(digests.iter().map(|digest| blobs[digest]).collect()),
+            missing => Err(BuildError::Missing(missing)),
+        }
+    }
+
+    /// Stores `data`, which must match `digest`, on any healthy shard. A stream allows only one attempt.
+    pub async fn upload_stream(&self, digest: Digest, data: ByteStream) -> Result<Blob> {
+        let (_, shard) = self.shards.choose_node(|_| 0).await?;
+        abandon_if_suspect(&shard, shard.put(digest, data)).await.inspect(|&blob| self.cache_location(blob))
+    }
+
+    /// Stores `content`, which must match `digest`, on any healthy shard.
+    pub async fn upload_bytes(&self, digest: Digest, content: Bytes) -> Result<Blob> {
+        retry_operation(|| self.upload_stream(digest, content.clone().into())).await
+    }
+
+    /// Returns the content of the blob `digest`, from `offset` on. It is verified if `offset` is 0.
+    pub async fn download_stream(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
+        let data = match self.open_blob(self.locate_blobs(&[digest]).await?[0], offset).await {
+            Err(_) => self.open_blob(self.confirm_blobs(&[digest]).await?[0], offset).await?,
+            Ok(data) => data,
+        };
+        Ok(if offset == 0 { digest.verify_stream(data) } else { data })
+    }
+
+    /// Returns the verified content of the blob `digest`.
+    pub async fn download_bytes(&self, digest: Digest) -> Result<Bytes> {
+        retry_operation(|| async {
+            let mut content = Vec::new();
+            self.download_stream(digest, 0).await?.read_to_end(&mut content).await?;
+            Ok(content.into())
+        })
+        .await
+    }
+
+    /// Returns the record of `key`. It fails at once while the key's shard is not healthy.
+    pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
+        let shard = self.find_record_shard(key)?;
+        abandon_if_suspect(&shard, shard.get_record(key)).await
+    }
+
+    /// Replaces the record of `key`. It fails at once while the key's shard is not healthy.
+    pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
+        let shard = self.find_record_shard(key)?;
+        abandon_if_suspect(&shard, shard.put_record(key, record)).await
+    }
+
+    async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
+        let (_, scheduler) = self.schedulers.choose_node(|_| 0).await?;
+        let call = scheduler.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone()).cancel_on_drop();
+        abandon_if_suspect(&scheduler, call).await
+    }
+
+    async fn wait_for_result(&self, job_id: JobId) -> Result<JobResult> {
+        let wait_on_shard = |id| async move {
+            let shard = self.shards.get(id)?.with_timeout(EXECUTION_TIMEOUT);
+            shard.wait_for_result(job_id).cancel_on_drop().await?
+        };
+        Ok(select_ok(self.shards.ids().map(|id| Box::pin(wait_on_shard(id)))).await?.0)
+    }
+
+    /// Returns those of `digests` that a shard stores. If it `is_expected` to store one, waits for it to restart.
+    async fn search_shard(&self, shard_id: NodeId, digests: &[Digest], is_expected: bool) -> Vec<Blob> {
+        let search = |shard: Result<ShardRef>| async {
+            let shard = shard?;
+            abandon_if_suspect(&shard, shard.find(digests.to_vec())).await
+        };
+        let found = match is_expected {
+            true => retry_operation(|| async { search(self.shards.wait_for_node(shard_id).await).await }).await,
+            false => search(self.shards.get(shard_id)).await,
+        };
+        if is_expected && found.is_err() {
+            // Its blobs count as missing from now on, so that clients upload them again.
+            self.locations.lock().retain(|_, id| *id != shard_id);
+        }
+        found.into_iter().flatten().map(|digest| Blob { digest, shard: Some(shard_id) }).collect()
+    }
+
+    async fn open_blob(&self, blob: Blob, offset: u64) -> Result<ByteStream> {
+        let Some(shard_id) = blob.shard else { return Ok(Bytes::new().into()) };
+        self.shards.get(shard_id)?.get(blob.digest, offset).await?
+    }
+
+    fn find_record_shard(&self, key: Digest) -> Result<ShardRef> {
+        let index = usize::from(u16::from_le_bytes([key.hash[0], key.hash[1]])) % self.shards.ids().len();
+        self.shards.get(self.shards.ids().nth(index).expect("`index` is less than the length"))
+    }
+
+    fn find_cached_blob(&self, digest: Digest) -> Option<Blob> {
+        if digest.size == 0 && digest == Digest::hash_bytes(digest.function, &[]) {
+            return Some(Blob { digest, shard: None });
+        }
+        self.locations.lock().get(&digest).map(|&id| Blob { digest, shard: Some(id) })
+    }
+
+    fn cache_location(&self, blob: Blob) {
+        if let Some(shard_id) = blob.shard {
+            self.locations.lock().put(blob.digest, shard_id);
+        }
+    }
+}

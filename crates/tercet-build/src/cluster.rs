@@ -1,0 +1,130 @@
+//! A cluster on this machine, with one process for each node.
+
+use std::{
+    num::NonZeroU8,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures_util::future::{select_all, try_join_all};
+use rustix::process::{Signal, kill_process};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+};
+
+use crate::{command::read_pid, role::URI_FILE};
+
+/// The file in a node's directory that holds the ID of its process.
+const PID_FILE: &str = "node.pid";
+
+/// The number of nodes of each role.
+#[derive(Args, Clone, Copy)]
+pub struct ClusterSize {
+    /// The number of shards
+    #[arg(long = "shards", default_value = "3")]
+    pub shard_count: NonZeroU8,
+    /// The number of workers
+    #[arg(long = "workers", default_value = "4")]
+    pub worker_count: NonZeroU8,
+    /// The number of schedulers
+    #[arg(long = "schedulers", default_value = "2")]
+    pub scheduler_count: NonZeroU8,
+}
+
+/// The processes of a cluster, by role. Dropping it kills them.
+#[expect(missing_docs, reason = "the fields are the roles")]
+pub struct Cluster {
+    pub shards: Vec<Process>,
+    pub workers: Vec<Process>,
+    pub schedulers: Vec<Process>,
+}
+
+impl Cluster {
+    /// Starts the nodes in subdirectories of `directory`, and waits until they serve.
+    ///
+    /// `create_command` returns a command that runs the [`Role`](crate::role::Role) of the given name.
+    pub async fn start(directory: &Path, size: ClusterSize, create_command: impl Fn(&str) -> Command) -> Result<Self> {
+        let start_role = |role: &str, count: NonZeroU8, arguments: &[PathBuf]| {
+            try_join_all((0..count.get()).map(|index| {
+                let (mut command, directory) = (create_command(role), directory.join(format!("{role}-{index}")));
+                command.arg(&directory).arg("--exit-with-parent").args(arguments);
+                Process::start(command, directory)
+            }))
+        };
+        let shards = start_role("shard", size.shard_count, &[]).await?;
+        let workers = start_role("worker", size.worker_count, &[]).await?;
+        let peers =
+            [vec!["--shards".into()], list_uri_files(&shards), vec!["--workers".into()], list_uri_files(&workers)];
+        Ok(Self { schedulers: start_role("scheduler", size.scheduler_count, &peers.concat()).await?, shards, workers })
+    }
+
+    /// Restarts each process that ends. It returns only if that fails.
+    pub async fn supervise_processes(&mut self) -> Result<()> {
+        let mut processes = Vec::from_iter(self.shards.iter_mut().chain(&mut self.workers).chain(&mut self.schedulers));
+        loop {
+            let (status, index, _) =
+                select_all(processes.iter_mut().map(|process| Box::pin(process.child.wait()))).await;
+            println!("restarting {:?} after {}", processes[index].directory, status?);
+            processes[index].restart().await?;
+        }
+    }
+
+    /// Stops every process gracefully.
+    pub async fn stop(mut self) -> Result<()> {
+        for processes in [&mut self.schedulers, &mut self.workers, &mut self.shards] {
+            try_join_all(processes.iter_mut().map(Process::stop)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the URI file of each of `processes`.
+pub fn list_uri_files(processes: &[Process]) -> Vec<PathBuf> {
+    processes.iter().map(|process| process.directory.join(URI_FILE)).collect()
+}
+
+/// The process of one node.
+pub struct Process {
+    command: Command,
+    directory: PathBuf,
+    child: Child,
+}
+
+impl Process {
+    /// Sends `signal` to the process.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(read_pid(&self.child).context("the process has ended")?, signal)?)
+    }
+
+    /// Waits until the process has ended, and starts it again.
+    pub async fn restart(&mut self) -> Result<()> {
+        self.child.wait().await?;
+        self.child = spawn_node(&mut self.command, &self.directory).await?;
+        Ok(())
+    }
+
+    async fn start(mut command: Command, directory: PathBuf) -> Result<Self> {
+        // In a group of its own, the process does not get the terminal's SIGINT, so `Cluster::stop` decides the order.
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0).kill_on_drop(true);
+        Ok(Self { child: spawn_node(&mut command, &directory).await?, command, directory })
+    }
+
+    async fn stop(&mut self) -> Result<()> {
+        self.send_signal(Signal::TERM)?;
+        let status = self.child.wait().await?;
+        ensure!(status.success(), "the node in {:?} ended with {status}", self.directory);
+        Ok(())
+    }
+}
+
+/// Starts `command`, and waits for the line that a node prints once it serves.
+async fn spawn_node(command: &mut Command, directory: &Path) -> Result<Child> {
+    let mut child = command.spawn().context("cannot start a process")?;
+    let mut output = BufReader::new(child.stdout.take().expect("standard output is a pipe")).lines();
+    output.next_line().await?.with_context(|| format!("the node in {directory:?} failed to start"))?;
+    tokio::fs::write(directory.join(PID_FILE), format!("{}\n", child.id().unwrap_or_default())).await?;
+    Ok(child)
+}

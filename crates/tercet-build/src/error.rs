@@ -1,0 +1,105 @@
+//! The errors of the cluster's methods, and the policy for repeating an operation.
+
+use std::{io, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tercet::{CallError, NestedCallError};
+use tokio::time::Instant;
+
+use crate::Digest;
+
+/// An operation is repeated for at least this long after its first failure, which allows for a restart.
+const RETRY_PERIOD: Duration = Duration::from_secs(30);
+/// It is also repeated at least this often, since one attempt can outlast [`RETRY_PERIOD`].
+const MIN_RETRY_COUNT: u32 = 3;
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
+
+/// The result of a method.
+pub type Result<T, E = BuildError> = std::result::Result<T, E>;
+
+/// Why an operation failed. A command that exits with an error status is a [`JobResult`](crate::JobResult) instead.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum BuildError {
+    /// The request can never succeed.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// These blobs must be uploaded again.
+    #[error("{} of the blobs are on no shard, starting with {:?}", .0.len(), .0.first())]
+    Missing(Vec<Digest>),
+    /// Content does not match its digest.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The command was killed at its timeout.
+    #[error("the command exceeded its timeout of {0:?}")]
+    Timeout(Duration),
+    /// The job was cancelled, or given to another worker.
+    #[error("the job was cancelled or reassigned")]
+    Cancelled,
+    /// A call to another node failed.
+    #[error(transparent)]
+    Call(#[from] NestedCallError),
+    /// Another node is not healthy, or a stream from it broke.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A file system operation failed.
+    #[error("{0}")]
+    Io(String),
+}
+
+impl BuildError {
+    /// Returns whether the operation can succeed later or on another node.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Call(_) | Self::Unavailable(_))
+    }
+}
+
+impl From<CallError> for BuildError {
+    fn from(error: CallError) -> Self {
+        Self::Call(error.into())
+    }
+}
+
+impl From<io::Error> for BuildError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Corrupt(error.to_string()),
+            io::ErrorKind::ConnectionAborted => Self::Unavailable(error.to_string()),
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}
+
+/// Paces the attempts of one operation.
+///
+/// Tercet never repeats a call. This application can, even after an unknown outcome, because content addressing makes
+/// every one of its operations idempotent.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    retry_count: u32,
+    first_failure: Option<Instant>,
+}
+
+impl Backoff {
+    /// Waits until the next attempt is due, or returns `error` if there is none.
+    pub async fn wait_after(&mut self, error: BuildError) -> Result<()> {
+        let elapsed = self.first_failure.get_or_insert_with(Instant::now).elapsed();
+        if !error.is_transient() || (elapsed > RETRY_PERIOD && self.retry_count >= MIN_RETRY_COUNT) {
+            return Err(error);
+        }
+        tracing::debug!(%error, "repeating an operation");
+        tokio::time::sleep(RETRY_DELAY_STEP * self.retry_count).await;
+        self.retry_count += 1;
+        Ok(())
+    }
+}
+
+/// Runs `attempt` until it succeeds or its [`Backoff`] ends.
+pub(crate) async fn retry_operation<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut() -> F) -> Result<T> {
+    let mut backoff = Backoff::default();
+    loop {
+        match attempt().await {
+            Ok(value) => return Ok(value),
+            Err(error) => backoff.wait_after(error).await?,
+        }
+    }
+}

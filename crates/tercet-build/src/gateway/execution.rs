@@ -1,0 +1,207 @@
+//! The `Execution` service: an action becomes a job.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bazel_remote_apis::google::{
+    longrunning::{Operation, operation},
+    protobuf,
+};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared, WeakShared},
+    stream,
+};
+use parking_lot::Mutex;
+use prost::Message;
+use tonic::{Request, Response, Status};
+
+use super::{
+    Reply, ReplyStream,
+    action_cache::find_cached_result,
+    api::{self, command::OutputDirectoryFormat, execution_server::Execution, execution_stage::Value as Stage},
+    convert::{encode_execution_error, pack_message, parse_digest, parse_function},
+    download_message,
+    tree::{OutputIndex, list_inputs},
+    upload_message,
+};
+use crate::{BuildError, Client, Digest, EntryKind, Job, JobPath, JobResult, Result, run_transfers};
+
+/// The timeout of an action that names none, and the longest that one can name.
+const MAX_ACTION_TIMEOUT: Duration = Duration::from_hours(6);
+
+type ResponseFuture = BoxFuture<'static, api::ExecuteResponse>;
+
+/// Runs actions. An operation is cancelled and forgotten when its last stream is dropped.
+pub struct Executor {
+    client: Arc<Client>,
+    operations: Mutex<HashMap<String, WeakShared<ResponseFuture>>>,
+}
+
+impl Executor {
+    pub fn new(client: Arc<Client>) -> Self {
+        Self { client, operations: Mutex::default() }
+    }
+}
+
+#[tonic::async_trait]
+impl Execution for Executor {
+    type ExecuteStream = ReplyStream<Operation>;
+    type WaitExecutionStream = ReplyStream<Operation>;
+
+    async fn execute(&self, request: Request<api::ExecuteRequest>) -> Reply<Self::ExecuteStream> {
+        let api::ExecuteRequest { action_digest, skip_cache_lookup, digest_function, .. } = request.into_inner();
+        let action = parse_digest(parse_function(digest_function)?, action_digest.as_ref())?;
+        let response = respond_to_action(self.client.clone(), action, skip_cache_lookup).boxed().shared();
+        let (name, mut operations) = (format!("operations/{:032x}", rand::random::<u128>()), self.operations.lock());
+        if operations.len() == operations.capacity() {
+            operations.retain(|_, response| response.upgrade().is_some());
+        }
+        operations.extend(response.downgrade().map(|response| (name.clone(), response)));
+        Ok(stream_operation(name, response))
+    }
+
+    async fn wait_execution(&self, request: Request<api::WaitExecutionRequest>) -> Reply<Self::WaitExecutionStream> {
+        let name = request.into_inner().name;
+        let response = self.operations.lock().get(&name).and_then(WeakShared::upgrade);
+        Ok(stream_operation(name, response.ok_or_else(|| Status::not_found("the operation is not running"))?))
+    }
+}
+
+fn stream_operation(name: String, response: Shared<ResponseFuture>) -> Response<ReplyStream<Operation>> {
+    let describe_operation = move |response: Option<api::ExecuteResponse>| {
+        let stage = if response.is_some() { Stage::Completed } else { Stage::Executing };
+        let metadata = api::ExecuteOperationMetadata { stage: stage.into(), ..Default::default() };
+        let response =
+            response.map(|response| pack_message("build.bazel.remote.execution.v2.ExecuteResponse", &response));
+        Ok(Operation {
+            name: name.clone(),
+            metadata: Some(pack_message("build.bazel.remote.execution.v2.ExecuteOperationMetadata", &metadata)),
+            done: response.is_some(),
+            result: response.map(operation::Result::Response),
+        })
+    };
+    Response::new(stream::iter([None]).chain(stream::once(response.map(Some))).map(describe_operation).boxed())
+}
+
+async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_lookup: bool) -> api::ExecuteResponse {
+    if !skip_cache_lookup && let result @ Some(_) = find_cached_result(&client, action).await {
+        return api::ExecuteResponse { result, cached_result: true, ..Default::default() };
+    }
+    match run_action(&client, action).await {
+        Ok(result) => api::ExecuteResponse { result: Some(result), ..Default::default() },
+        Err(error) => api::ExecuteResponse { status: Some(encode_execution_error(error)), ..Default::default() },
+    }
+}
+
+async fn run_action(client: &Client, action_digest: Digest) -> Result<api::ActionResult> {
+    let function = action_digest.function;
+    let action: api::Action = download_message(client, action_digest).await?;
+    let (command, inputs) = tokio::try_join!(
+        download_message::<api::Command>(client, parse_digest(function, action.command_digest.as_ref())?),
+        list_inputs(client, parse_digest(function, action.input_root_digest.as_ref())?),
+    )?;
+    check_properties(&action, &command)?;
+    let working_directory = JobPath::new(&command.working_directory)?;
+    let job = Job {
+        arguments: command.arguments.clone(),
+        environment: command.environment_variables.iter().cloned().map(|entry| (entry.name, entry.value)).collect(),
+        output_paths: list_output_paths(&command)
+            .iter()
+            .map(|path| working_directory.join(path))
+            .collect::<Result<_>>()?,
+        working_directory,
+        inputs,
+        hash_function: function,
+        timeout: parse_timeout(action.timeout.unwrap_or_default())?,
+    };
+    let result = convert_result(client, &command, &job, client.execute_job(&job).await?.result).await?;
+    if result.exit_code == 0
+        && !action.do_not_cache
+        && let Err(error) = client.write_record(action_digest, result.encode_to_vec().into()).await
+    {
+        tracing::debug!(%error, "cannot cache the result of {action_digest}");
+    }
+    Ok(result)
+}
+
+async fn convert_result(
+    client: &Client,
+    command: &api::Command,
+    job: &Job,
+    job_result: JobResult,
+) -> Result<api::ActionResult> {
+    let mut result = api::ActionResult {
+        exit_code: job_result.exit_code,
+        stdout_digest: Some(job_result.stdout.digest.into()),
+        stderr_digest: Some(job_result.stderr.digest.into()),
+        ..Default::default()
+    };
+    let outputs = OutputIndex::new(job.hash_function, &job_result.outputs);
+    for (path, job_path) in list_output_paths(command).into_iter().zip(&job.output_paths) {
+        match outputs.get(job_path).cloned() {
+            Some(EntryKind::File { blob, is_executable }) => {
+                let digest = Some(blob.digest.into());
+                result.output_files.push(api::OutputFile { path, digest, is_executable, ..Default::default() });
+            }
+            Some(EntryKind::Symlink { target }) => {
+                add_output_symlink(&mut result, command, api::OutputSymlink { path, target, node_properties: None })
+            }
+            Some(EntryKind::Directory) => {
+                let (tree, mut directory) =
+                    (outputs.build_tree(job_path), api::OutputDirectory { path, ..Default::default() });
+                directory.tree_digest = Some(upload_message(client, job.hash_function, &tree).await?);
+                if command.output_directory_format() != OutputDirectoryFormat::TreeOnly {
+                    let uploads = tree
+                        .children
+                        .iter()
+                        .chain(&tree.root)
+                        .map(|part| upload_message(client, job.hash_function, part));
+                    directory.root_directory_digest = run_transfers(uploads).await?.pop();
+                }
+                result.output_directories.push(directory);
+            }
+            None => {}
+        }
+    }
+    Ok(result)
+}
+
+#[expect(deprecated, reason = "version 2.0 of the API has separate fields for files and directories")]
+fn list_output_paths(command: &api::Command) -> Vec<String> {
+    match command.output_paths.is_empty() {
+        true => [&command.output_files[..], &command.output_directories].concat(),
+        false => command.output_paths.clone(),
+    }
+}
+
+#[expect(deprecated, reason = "version 2.0 of the API has separate fields for files and directories")]
+fn add_output_symlink(result: &mut api::ActionResult, command: &api::Command, symlink: api::OutputSymlink) {
+    if command.output_files.contains(&symlink.path) {
+        result.output_file_symlinks.push(symlink.clone());
+    } else if command.output_directories.contains(&symlink.path) {
+        result.output_directory_symlinks.push(symlink.clone());
+    }
+    result.output_symlinks.push(symlink);
+}
+
+/// Refuses an action that needs more than a Linux worker, such as a container image.
+#[expect(deprecated, reason = "before version 2.2 of the API, the platform is a field of the command")]
+fn check_properties(action: &api::Action, command: &api::Command) -> Result<()> {
+    let properties = action.platform.iter().chain(&command.platform).flat_map(|platform| &platform.properties);
+    let properties =
+        properties.filter(|property| property.name != "OSFamily" || !property.value.eq_ignore_ascii_case("linux"));
+    match properties.map(|property| &property.name).chain(&command.output_node_properties).next() {
+        Some(name) => Err(BuildError::InvalidArgument(format!("the property {name:?} is not supported"))),
+        None => Ok(()),
+    }
+}
+
+fn parse_timeout(protobuf::Duration { seconds, nanos }: protobuf::Duration) -> Result<Duration> {
+    match Duration::try_from_secs_f64(seconds as f64 + f64::from(nanos) / 1e9) {
+        Ok(Duration::ZERO) => Ok(MAX_ACTION_TIMEOUT),
+        Ok(timeout) if timeout <= MAX_ACTION_TIMEOUT => Ok(timeout),
+        _ => {
+            Err(BuildError::InvalidArgument(format!("timeout {seconds}s is not between 0s and {MAX_ACTION_TIMEOUT:?}")))
+        }
+    }
+}

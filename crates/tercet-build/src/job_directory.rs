@@ -1,0 +1,138 @@
+//! The files of a running job.
+
+use std::{
+    collections::HashSet,
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crate::{Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, run_blocking};
+
+/// A temporary directory with the job's own tree in `root/`, and its standard output and error beside that.
+pub struct JobDirectory {
+    path: PathBuf,
+    job: Arc<Job>,
+}
+
+impl JobDirectory {
+    /// Creates the directory of `job` in `parent`, which must be canonical. Its input files are still empty.
+    pub async fn create(parent: &Path, job: Arc<Job>) -> Result<Arc<Self>> {
+        let directory = Self { path: parent.join(format!("{:016x}", rand::random::<u64>())), job };
+        run_blocking(|| directory.create_inputs().map(|()| Arc::new(directory))).await
+    }
+
+    /// Returns the location of `path` on this machine.
+    pub fn resolve_path(&self, path: &JobPath) -> PathBuf {
+        path.resolve_in(&self.path.join("root"))
+    }
+
+    pub fn stdout_path(&self) -> PathBuf {
+        self.path.join("stdout")
+    }
+
+    pub fn stderr_path(&self) -> PathBuf {
+        self.path.join("stderr")
+    }
+
+    /// Lists and hashes what the command has produced. No blob of the result has a shard yet.
+    pub async fn describe_result(self: &Arc<Self>, exit_code: i32) -> Result<JobResult> {
+        let directory = self.clone();
+        run_blocking(move || {
+            let (stdout, stderr) =
+                (directory.hash_file(&directory.stdout_path())?, directory.hash_file(&directory.stderr_path())?);
+            Ok(JobResult { exit_code, outputs: directory.list_outputs()?, stdout, stderr })
+        })
+        .await
+    }
+
+    /// Creates every directory first, so that no other entry is created through a link.
+    fn create_inputs(&self) -> Result<()> {
+        let Job { inputs, output_paths, working_directory, .. } = &*self.job;
+        let paths = inputs.iter().map(|input| &input.path).chain(output_paths);
+        let parents = paths.filter_map(|path| Some(path.split_name()?.0));
+        let directories = inputs.iter().filter(|input| input.kind == EntryKind::Directory).map(|input| &input.path);
+        for path in parents.chain(directories.chain([working_directory]).cloned()).collect::<HashSet<_>>() {
+            self.create_entry(&path, fs::create_dir_all)?;
+        }
+        for Entry { path, kind } in inputs {
+            match kind {
+                EntryKind::File { blob, .. } if blob.shard.is_none() && blob.digest.size > 0 => {
+                    return Err(BuildError::Missing(vec![blob.digest]));
+                }
+                &EntryKind::File { is_executable, .. } => {
+                    let mode = if is_executable { 0o755 } else { 0o644 };
+                    self.create_entry(path, |path| File::options().write(true).create_new(true).mode(mode).open(path))?;
+                }
+                EntryKind::Symlink { target } => {
+                    path.check_link_target(target)?;
+                    self.create_entry(path, |path| symlink(target, path))?;
+                }
+                EntryKind::Directory => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn create_entry<T>(&self, path: &JobPath, create: impl FnOnce(PathBuf) -> io::Result<T>) -> Result<T> {
+        use io::ErrorKind::{AlreadyExists, InvalidFilename, InvalidInput};
+        create(self.resolve_path(path)).map_err(|error| match error.kind() {
+            AlreadyExists | InvalidFilename | InvalidInput => {
+                BuildError::InvalidArgument(format!("cannot create {path:?}: {error}"))
+            }
+            _ => error.into(),
+        })
+    }
+
+    fn list_outputs(&self) -> Result<Vec<Entry>> {
+        let (root, mut outputs) = (self.resolve_path(&JobPath::default()), Vec::new());
+        let mut paths = Vec::from_iter(self.job.output_paths.iter().rev().cloned());
+        while let Some(path) = paths.pop() {
+            let reject_output = |reason| BuildError::InvalidArgument(format!("the output {path:?} {reason}"));
+            let decode_name = |name: OsString| name.into_string().map_err(|_| reject_output("is not UTF-8"));
+            let location = self.resolve_path(&path);
+            let metadata = match location.symlink_metadata() {
+                Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                    continue;
+                }
+                metadata => metadata?,
+            };
+            if let Some((parent, _)) = path.split_name()
+                && !self.resolve_path(&parent).canonicalize()?.starts_with(&root)
+            {
+                return Err(reject_output("is behind a link that leaves the job's directory"));
+            }
+            let kind = if metadata.is_file() {
+                let is_executable = metadata.permissions().mode() & 0o100 != 0;
+                EntryKind::File { blob: self.hash_file(&location)?, is_executable }
+            } else if metadata.is_symlink() {
+                let target = decode_name(location.read_link()?.into())?;
+                path.check_link_target(&target)?;
+                EntryKind::Symlink { target }
+            } else if metadata.is_dir() {
+                for child in location.read_dir()? {
+                    paths.push(path.join_name(&decode_name(child?.file_name())?)?);
+                }
+                EntryKind::Directory
+            } else {
+                return Err(reject_output("is not a file, link or directory"));
+            };
+            outputs.push(Entry { path, kind });
+        }
+        Ok(outputs)
+    }
+
+    fn hash_file(&self, path: &Path) -> io::Result<Blob> {
+        Ok(Blob { digest: Digest::hash_file(self.job.hash_function, path)?, shard: None })
+    }
+}
+
+impl Drop for JobDirectory {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        tokio::task::spawn_blocking(|| fs::remove_dir_all(path));
+    }
+}

@@ -1,0 +1,52 @@
+//! A cluster that runs the commands of a build: start here to see Tercet's public API in use.
+//!
+//! ```text
+//! client --execute(job)--> scheduler --run(references)--> worker
+//!   |                          |                            |
+//!   |                     open_output                       |
+//!   |                          v                            |
+//!   +------put, get--------> shard <-----get, put, commit---+
+//! ```
+//!
+//! The [`scheduler`] hands the [`worker`] a read-only reference to each [`shard`] that stores an input, and a revocable
+//! one for the outputs. Blobs then flow between worker and shard, whether or not the scheduler is still alive.
+
+mod client;
+pub mod cluster;
+mod command;
+mod digest;
+mod error;
+#[cfg(feature = "gateway")]
+pub mod gateway;
+mod history;
+mod job;
+mod job_directory;
+mod pool;
+pub mod role;
+pub mod scheduler;
+pub mod shard;
+mod store;
+pub mod worker;
+
+use futures_util::stream::{self, Buffered, StreamExt, TryCollect, TryStreamExt};
+
+pub use client::Client;
+pub use digest::{Digest, HashFunction};
+pub use error::{BuildError, Result};
+pub use history::Gift;
+pub use job::{Blob, Entry, EntryKind, Job, JobId, JobPath, JobResult};
+
+/// The number of blobs that one job or request transfers at once.
+const CONCURRENT_TRANSFERS: usize = 16;
+
+/// Awaits `transfers`, [`CONCURRENT_TRANSFERS`] at a time, and returns their results in order.
+fn run_transfers<T, E, F: Future<Output = Result<T, E>>>(
+    transfers: impl IntoIterator<Item = F>,
+) -> TryCollect<Buffered<stream::Iter<std::vec::IntoIter<F>>>, Vec<T>> {
+    stream::iter(Vec::from_iter(transfers)).buffered(CONCURRENT_TRANSFERS).try_collect()
+}
+
+/// Runs file system calls on tokio's blocking pool.
+async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(operation).await.map_err(std::io::Error::from)?
+}

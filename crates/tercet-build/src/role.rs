@@ -1,0 +1,191 @@
+//! The process of one node: its options, its files and its life cycle.
+
+use std::{
+    fs::{self, File},
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU16,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tercet::{Address, Node, NodeKey, Remote, Uri};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    history::{finish_history, start_history},
+    scheduler::{LeastLoadScheduler, SchedulerRef},
+    shard::{DiskShard, ShardRef},
+    worker::{CommandWorker, WorkerRef},
+};
+
+/// The file in a node's directory that holds the URI of its object.
+pub const URI_FILE: &str = "node.uri";
+/// The URI for `tercet top` and `tercet health`.
+const ADMINISTRATION_URI_FILE: &str = "administration.uri";
+const KEY_FILE: &str = "node.key";
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a process does.
+#[derive(Subcommand)]
+#[expect(missing_docs, reason = "a comment on a flattened field would replace the help text")]
+pub enum Role {
+    /// Store blobs in the node's directory
+    Shard(NodeOptions),
+    /// Run the commands of whoever has this node's URI, without a sandbox
+    Worker {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// The number of jobs that run at once
+        #[arg(long, default_value = "4")]
+        slots: NonZeroU16,
+    },
+    /// Assign jobs to workers
+    Scheduler {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// The node.uri file of each shard
+        #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+        shards: Vec<PathBuf>,
+        /// The node.uri file of each worker
+        #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+        workers: Vec<PathBuf>,
+    },
+    /// Serve the Remote Execution API to a build client
+    #[cfg(feature = "gateway")]
+    Gateway {
+        /// The address for gRPC. It has no authentication: whoever reaches it can run commands on the workers
+        #[arg(long, default_value = crate::gateway::DEFAULT_ADDRESS)]
+        listen: SocketAddr,
+        /// The node.uri file of each shard
+        #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+        shards: Vec<PathBuf>,
+        /// The node.uri file of each scheduler
+        #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
+        schedulers: Vec<PathBuf>,
+    },
+}
+
+/// The options of a node that hosts an object.
+#[derive(Args)]
+pub struct NodeOptions {
+    /// The directory for the node's key, URIs and data
+    directory: PathBuf,
+    /// The address for UDP and TCP. Port 0 is that of the previous start, or else a free one
+    #[arg(long, default_value_t = (Ipv4Addr::LOCALHOST, 0).into())]
+    listen: SocketAddr,
+    /// A name or address, with a port, at which other nodes reach this one
+    #[arg(long)]
+    advertise: Vec<Address>,
+    #[arg(long, hide = true)]
+    history_directory: Option<PathBuf>,
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+impl Role {
+    /// Serves until SIGTERM or SIGINT, then finishes the work in progress.
+    pub async fn serve(self) -> Result<()> {
+        match self {
+            Self::Shard(options) => {
+                options.serve_object(|node| Ok(ShardRef::new(node, DiskShard::open(&options.directory)?))).await
+            }
+            Self::Worker { options, slots } => {
+                let directory = options.directory.join("tercet-jobs");
+                options.serve_object(|node| Ok(WorkerRef::new(node, CommandWorker::open(&directory, slots)?))).await
+            }
+            Self::Scheduler { options, shards, workers } => {
+                let (shards, workers) = (load_uris(&shards)?, load_uris(&workers)?);
+                options
+                    .serve_object(|node| Ok(SchedulerRef::new(node, LeastLoadScheduler::new(node, &shards, &workers)?)))
+                    .await
+            }
+            #[cfg(feature = "gateway")]
+            Self::Gateway { listen, shards, schedulers } => {
+                let node = Node::builder().start().await?;
+                let client = crate::Client::connect(&node, &load_uris(&shards)?, &load_uris(&schedulers)?).await?;
+                let listener =
+                    tokio::net::TcpListener::bind(listen).await.with_context(|| format!("cannot bind to {listen}"))?;
+                let termination = watch_termination()?;
+                println!("serving grpc://{}", listener.local_addr()?);
+                tokio::select! {
+                    result = crate::gateway::serve_gateway(listener, client) => result?,
+                    () = termination => {}
+                }
+                node.shutdown().await;
+                Ok(())
+            }
+        }
+    }
+}
+
+impl NodeOptions {
+    async fn serve_object<R: Remote>(&self, host_object: impl FnOnce(&Node) -> Result<R>) -> Result<()> {
+        let directory = &self.directory;
+        if self.exit_with_parent {
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+        }
+        let _lock = lock_directory(directory).with_context(|| format!("cannot create and lock {directory:?}"))?;
+        let (termination, node) = (watch_termination()?, self.start_node().await?);
+        node.publish("build", &host_object(&node)?)?.save(directory.join(URI_FILE))?;
+        node.publish_administration("administration")?.save(directory.join(ADMINISTRATION_URI_FILE))?;
+        println!("serving {:?}", directory.join(URI_FILE));
+        termination.await;
+        // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
+        _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
+        node.shutdown().await;
+        finish_history().await;
+        Ok(())
+    }
+
+    /// Starts the node with the key and the port of its previous start, so that its URI stays valid.
+    async fn start_node(&self) -> Result<Node> {
+        let key_path = self.directory.join(KEY_FILE);
+        let key = NodeKey::load_or_generate(&key_path).with_context(|| format!("cannot load {key_path:?}"))?;
+        let mut address = self.listen;
+        if let (0, Ok(uri)) = (address.port(), Uri::load(self.directory.join(URI_FILE))) {
+            address.set_port(match uri.addresses() {
+                [Address::Ip(address), ..] => address.port(),
+                [Address::Name { port, .. }, ..] => *port,
+                _ => 0,
+            });
+        }
+        let mut builder = Node::builder().listen(address);
+        if let Some(directory) = &self.history_directory {
+            builder = builder.interceptor(start_history(directory, key.id())?);
+        }
+        Ok(self
+            .advertise
+            .iter()
+            .cloned()
+            .fold(builder.key(key), |builder, address| builder.advertise(address))
+            .start()
+            .await?)
+    }
+}
+
+/// Reads the URI in each of `paths`.
+pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
+    paths.iter().map(|path| Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))).collect()
+}
+
+/// Installs handlers for SIGTERM and SIGINT, and returns a future of the first such signal.
+pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    fs::create_dir_all(directory)?;
+    let file = File::open(directory)?;
+    file.try_lock().context("another process uses it")?;
+    Ok(file)
+}

@@ -1,0 +1,132 @@
+//! The scheduler: the giver of the references that are handed off. No blob passes through it.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tercet::{Context, Grant, Node, NodeId, Remote, Uri};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    BuildError, Gift, Job, JobId, JobResult, Result,
+    error::retry_operation,
+    history::GiftRevoker,
+    pool::{Pool, abandon_if_suspect},
+    shard::{OutputRef, ShardRef},
+    worker::{Assignment, WorkerRef},
+};
+
+/// Assigns jobs to workers.
+#[tercet::interface(concurrent)]
+pub trait Scheduler {
+    /// Runs `job`, on another worker if one fails. Cancelling the call stops the job.
+    async fn execute(&self, context: Context, job_id: JobId, job: Job) -> Result<Execution, BuildError>;
+}
+
+/// Gives a worker the references of one job, and new ones after a shard has restarted.
+#[tercet::interface(concurrent)]
+pub trait Giver {
+    /// Returns a read-only reference to a shard that stores an input of the job.
+    async fn give_input(&self, shard_id: NodeId) -> Result<Gift<ShardRef>, BuildError>;
+    /// Returns a revocable reference for the job's outputs, on any healthy shard.
+    async fn give_output(&self) -> Result<Gift<OutputRef>, BuildError>;
+}
+
+/// A job that has ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Execution {
+    /// What the command produced.
+    pub result: JobResult,
+    /// The number of times that the job was assigned. It is unknown if the job outlived its scheduler.
+    pub attempt_count: Option<u32>,
+}
+
+/// A scheduler that chooses the healthy worker to which it has assigned the fewest running jobs.
+pub struct LeastLoadScheduler {
+    shards: Arc<Pool<ShardRef>>,
+    workers: Pool<WorkerRef>,
+    running_jobs: HashMap<NodeId, TaskTracker>,
+}
+
+impl LeastLoadScheduler {
+    /// Creates a scheduler for these shards and workers, which need not be running yet.
+    pub fn new(node: &Node, shard_uris: &[Uri], worker_uris: &[Uri]) -> Result<Self> {
+        let workers = Pool::new(node, worker_uris)?;
+        let running_jobs = workers.ids().map(|id| (id, TaskTracker::new())).collect();
+        Ok(Self { shards: Arc::new(Pool::new(node, shard_uris)?), workers, running_jobs })
+    }
+
+    async fn assign_job(&self, context: &Context, job_id: JobId, job: &Job) -> Result<JobResult> {
+        let input_shard_ids: BTreeSet<_> = job.inputs.iter().filter_map(|input| input.blob()?.shard).collect();
+        let (worker_id, worker) = self.workers.choose_node(|id| self.running_jobs[&id].len()).await?;
+        let _running_job = self.running_jobs[&worker_id].token();
+        tracing::debug!(job_id, %worker_id, inputs = job.inputs.len(), input_shards = input_shard_ids.len());
+
+        let revokers = Mutex::new(Some(Vec::new()));
+        let attempt = Arc::new(Attempt { shards: self.shards.clone(), job_id, worker_id, input_shard_ids, revokers });
+        let inputs = try_join_all(attempt.input_shard_ids.iter().map(|&id| attempt.give_input(id))).await?;
+        let assignment = Assignment {
+            job: job.clone(),
+            inputs: attempt.input_shard_ids.iter().copied().zip(inputs).collect(),
+            output: attempt.give_output().await?,
+            giver: GiverRef::new(context.node(), attempt.clone()),
+        };
+        // Passing the references in a call is the handoff.
+        let result = abandon_if_suspect(&worker, worker.with_context(context).run(assignment).cancel_on_drop()).await;
+        if result.is_err() {
+            // The worker may still be running. It stops when it learns of the revocation.
+            attempt.revoke_outputs();
+        }
+        if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
+    }
+}
+
+impl Scheduler for LeastLoadScheduler {
+    async fn execute(&self, context: Context, job_id: JobId, job: Job) -> Result<Execution> {
+        let mut attempt_count = 0;
+        let assign_job = || {
+            attempt_count += 1;
+            self.assign_job(&context, job_id, &job)
+        };
+        Ok(Execution { result: retry_operation(assign_job).await?, attempt_count: Some(attempt_count) })
+    }
+}
+
+/// One job on one worker.
+struct Attempt {
+    shards: Arc<Pool<ShardRef>>,
+    job_id: JobId,
+    worker_id: NodeId,
+    input_shard_ids: BTreeSet<NodeId>,
+    /// `None` once the outputs are revoked.
+    revokers: Mutex<Option<Vec<GiftRevoker>>>,
+}
+
+impl Attempt {
+    fn revoke_outputs(&self) {
+        self.revokers.lock().take().into_iter().flatten().for_each(GiftRevoker::revoke);
+    }
+}
+
+impl Giver for Attempt {
+    async fn give_input(&self, shard_id: NodeId) -> Result<Gift<ShardRef>> {
+        if !self.input_shard_ids.contains(&shard_id) {
+            return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
+        }
+        let shard = self.shards.wait_for_node(shard_id).await?;
+        Ok(Gift::new(shard.restrict(Grant::new().methods(["get"]).no_onward_gifts()), shard_id, self.worker_id))
+    }
+
+    async fn give_output(&self) -> Result<Gift<OutputRef>> {
+        let (shard_id, shard) = self.shards.choose_node(|_| 0).await?;
+        // The reference is passed on before the shard has created its object.
+        let output = shard.open_output(self.job_id).pipeline().restrict(Grant::new().no_onward_gifts());
+        let (gift, revoker) = Gift::new(output, shard_id, self.worker_id).revocable();
+        self.revokers.lock().as_mut().ok_or(BuildError::Cancelled)?.push(revoker);
+        Ok(gift)
+    }
+}

@@ -1,0 +1,123 @@
+//! A directory of blobs, each named by its digest, and of small records, each named by a key.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, SeekFrom},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tercet::{ByteStream, Bytes};
+
+use crate::{BuildError, Digest, HashFunction, Result, run_blocking};
+
+/// The prefix of the name of a file that is still being written.
+const UPLOAD_PREFIX: &str = "upload-";
+const RECORD_EXTENSION: &str = "record";
+
+/// Stores blobs and records. Whatever it has confirmed survives a power loss.
+#[derive(Clone)]
+pub struct Store {
+    directory: Arc<Path>,
+    /// The files whose directory entries are not yet durable.
+    unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
+}
+
+impl Store {
+    /// Opens or creates the store in `directory`, and removes the uploads that a crash interrupted.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(UPLOAD_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        // Any of these can be new. One that this process cannot open is not.
+        for ancestor in directory.canonicalize()?.ancestors().flat_map(File::open) {
+            ancestor.sync_all()?;
+        }
+        Ok(Self { directory: directory.into(), unsynced_paths: Arc::default() })
+    }
+
+    /// Returns those of `digests` that are stored durably.
+    pub async fn find_blobs(&self, mut digests: Vec<Digest>) -> Result<Vec<Digest>> {
+        let store = self.clone();
+        run_blocking(move || {
+            digests.retain(|&digest| store.locate_file(digest).metadata().is_ok_and(|file| file.len() == digest.size));
+            if digests.iter().any(|&digest| store.unsynced_paths.lock().contains(&store.locate_file(digest))) {
+                store.sync_directory()?;
+            }
+            Ok(digests)
+        })
+        .await
+    }
+
+    /// Returns the content of the blob `digest`, from `offset` on.
+    pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
+        let path = self.locate_file(digest);
+        run_blocking(move || match File::open(path) {
+            Ok(mut file) if file.metadata()?.len() == digest.size => {
+                file.seek(SeekFrom::Start(offset))?;
+                Ok(ByteStream::from_file(file))
+            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+            _ => Err(BuildError::Missing(vec![digest])),
+        })
+        .await
+    }
+
+    /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
+    pub async fn write_blob(&self, digest: Digest, data: ByteStream) -> Result<()> {
+        match self.write_file(self.locate_file(digest), digest.verify_stream(data)).await {
+            Err(BuildError::Corrupt(message)) => Err(BuildError::InvalidArgument(message)),
+            result => result,
+        }
+    }
+
+    /// Returns the record of `key`.
+    pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
+        match tokio::fs::read(self.locate_record(key)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            record => Ok(Some(record?.into())),
+        }
+    }
+
+    /// Replaces the record of `key`.
+    pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
+        self.write_file(self.locate_record(key), record.into()).await
+    }
+
+    async fn write_file(&self, path: PathBuf, data: ByteStream) -> Result<()> {
+        let (store, directory) = (self.clone(), self.directory.clone());
+        let upload = run_blocking(|| Ok(NamedTempFile::with_prefix_in(UPLOAD_PREFIX, directory)?)).await?;
+        data.write_to_file(upload.as_file().try_clone()?).await?;
+        run_blocking(move || {
+            upload.as_file().sync_all()?;
+            store.unsynced_paths.lock().push(path.clone());
+            upload.persist(&path).map_err(io::Error::from)?;
+            store.sync_directory()?;
+            store.unsynced_paths.lock().retain(|unsynced_path| *unsynced_path != path);
+            Ok(())
+        })
+        .await
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn locate_file(&self, digest: Digest) -> PathBuf {
+        let prefix = match digest.function {
+            HashFunction::Blake3 => "",
+            HashFunction::Sha256 => "sha256-",
+        };
+        self.directory.join(format!("{prefix}{}", hex::encode(digest.hash)))
+    }
+
+    fn locate_record(&self, key: Digest) -> PathBuf {
+        self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size))
+    }
+}

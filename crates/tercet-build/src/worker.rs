@@ -1,0 +1,130 @@
+//! The worker: the recipient of the references that are handed off.
+
+use std::{
+    fs::{self, File},
+    io,
+    num::NonZeroU16,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tercet::{ByteStream, NodeId, ReferenceError, Remote};
+use tokio::sync::Semaphore;
+
+use crate::{
+    Blob, BuildError, Entry, EntryKind, Gift, Job, JobResult, Result,
+    command::run_command,
+    error::Backoff,
+    job_directory::JobDirectory,
+    run_blocking, run_transfers,
+    scheduler::GiverRef,
+    shard::{OutputRef, ShardRef},
+};
+
+/// Runs jobs.
+#[tercet::interface(concurrent)]
+pub trait Worker {
+    /// Downloads the inputs of a job, runs its command, and uploads its outputs.
+    async fn run(&self, assignment: Assignment) -> Result<JobResult, BuildError>;
+}
+
+/// A job as its worker sees it. The references are the worker's only access to the cluster.
+#[derive(Serialize, Deserialize)]
+pub struct Assignment {
+    /// What to run.
+    pub job: Job,
+    /// A read-only reference to each shard that stores an input.
+    pub inputs: Vec<(NodeId, Gift<ShardRef>)>,
+    /// Takes the outputs. Its revocation cancels the job.
+    pub output: Gift<OutputRef>,
+    /// Replaces references that have broken.
+    pub giver: GiverRef,
+}
+
+/// A worker that runs each command in a directory of its own, without a sandbox.
+pub struct CommandWorker {
+    directory: PathBuf,
+    slots: Semaphore,
+}
+
+impl CommandWorker {
+    /// Creates a worker that runs up to `slot_count` jobs at once in `directory`, which it empties.
+    pub fn open(directory: &Path, slot_count: NonZeroU16) -> io::Result<Self> {
+        // This fails if a command of a killed predecessor is still writing. The next start removes the rest.
+        _ = fs::remove_dir_all(directory);
+        fs::create_dir_all(directory)?;
+        Ok(Self { directory: directory.canonicalize()?, slots: Semaphore::new(slot_count.get().into()) })
+    }
+}
+
+impl Worker for CommandWorker {
+    async fn run(&self, Assignment { job, inputs, output, giver }: Assignment) -> Result<JobResult> {
+        let inputs = Vec::from_iter(inputs.into_iter().map(|(shard_id, gift)| (shard_id, gift.accept())));
+        let (job, mut output) = (Arc::new(job), output.accept());
+        let produce_outputs = async {
+            let _slot = self.slots.acquire().await;
+            let directory = JobDirectory::create(&self.directory, job.clone()).await?;
+            try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, &giver))).await?;
+            let exit_code = run_command(&job, &directory).await?;
+            Ok::<_, BuildError>((directory.describe_result(exit_code).await?, directory))
+        };
+        // The end of the scheduler's call is no reason to stop: the client can get the result from the shard.
+        let (mut result, directory) = tokio::select! {
+            outputs = produce_outputs => outputs?,
+            ReferenceError::Revoked = output.closed() => return Err(BuildError::Cancelled),
+        };
+
+        let mut backoff = Backoff::default();
+        while let Err(error) = upload_outputs(&mut result, &directory, &output).await {
+            backoff.wait_after(error).await?;
+            output = giver.give_output().await??.accept();
+        }
+        Ok(result)
+    }
+}
+
+/// Downloads the inputs that one shard stores.
+async fn download_inputs(
+    job: &Job,
+    directory: &JobDirectory,
+    (shard_id, mut shard): (NodeId, ShardRef),
+    giver: &GiverRef,
+) -> Result<()> {
+    let inputs = job.inputs.iter().filter(|input| input.blob().is_some_and(|blob| blob.shard == Some(shard_id)));
+    let (inputs, mut backoff) = (Vec::from_iter(inputs), Backoff::default());
+    while let Err(error) = run_transfers(inputs.iter().map(|input| download_input(input, directory, &shard))).await {
+        backoff.wait_after(error).await?;
+        shard = giver.give_input(shard_id).await??.accept();
+    }
+    Ok(())
+}
+
+async fn download_input(input: &Entry, directory: &JobDirectory, shard: &ShardRef) -> Result<()> {
+    let Some(Blob { digest, .. }) = input.blob() else { return Ok(()) };
+    let data = digest.verify_stream(shard.get(digest, 0).await??);
+    let path = directory.resolve_path(&input.path);
+    data.write_to_file(run_blocking(|| Ok(File::create(path)?)).await?).await?;
+    Ok(())
+}
+
+/// Uploads the blobs of `result` that have no shard yet, then commits it.
+async fn upload_outputs(result: &mut JobResult, directory: &JobDirectory, output: &OutputRef) -> Result<()> {
+    let mut files = vec![(&mut result.stdout, directory.stdout_path()), (&mut result.stderr, directory.stderr_path())];
+    for Entry { path, kind } in &mut result.outputs {
+        if let EntryKind::File { blob, .. } = kind {
+            files.push((blob, directory.resolve_path(path)));
+        }
+    }
+    run_transfers(files.into_iter().map(|(blob, path)| upload_output(blob, path, output))).await?;
+    Ok(output.commit(result.clone()).detach()?)
+}
+
+async fn upload_output(blob: &mut Blob, path: PathBuf, output: &OutputRef) -> Result<()> {
+    if blob.shard.is_none() && blob.digest.size > 0 {
+        let file = run_blocking(|| Ok(File::open(path)?)).await?;
+        *blob = output.put(blob.digest, ByteStream::from_file(file)).await??;
+    }
+    Ok(())
+}

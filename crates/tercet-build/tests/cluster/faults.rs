@@ -1,0 +1,61 @@
+use rustix::process::Signal;
+use tercet_build::{Client, scheduler::Execution};
+
+use crate::fixture::*;
+
+/// Runs a job, with `inject_fault` while its command runs. Returns its attempts, and the starts of its command.
+async fn run_with_fault(client: &Client, inject_fault: impl AsyncFnOnce(&str)) -> (Option<u32>, usize) {
+    let blocked = BlockedJob::new();
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        inject_fault(blocked.wait_for_start().await.1.to_str().unwrap()).await;
+        blocked.unblock();
+    });
+    let Execution { result, attempt_count } = execution.unwrap();
+    assert_eq!(client.download_bytes(result.stdout.digest).await.unwrap(), "done");
+    (attempt_count, blocked.list_starts().len())
+}
+
+#[tokio::test]
+async fn worker_keeps_its_work_when_the_output_shard_restarts() {
+    let Fixture { client, cluster, .. } = &mut Fixture::start().await;
+    let counts = run_with_fault(client, async |_| restart_process(&mut cluster.shards[0], Signal::KILL).await).await;
+    assert_eq!(counts, (Some(1), 1));
+}
+
+#[tokio::test]
+async fn job_of_a_killed_worker_is_reassigned() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let kill_worker = async |directory: &str| {
+        cluster.workers[usize::from(directory.contains("worker-1"))].send_signal(Signal::KILL).unwrap();
+    };
+    assert_eq!(run_with_fault(client, kill_worker).await, (Some(2), 2));
+}
+
+#[tokio::test]
+async fn job_outlives_its_scheduler() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let counts = run_with_fault(client, async |_| cluster.schedulers[0].send_signal(Signal::KILL).unwrap()).await;
+    assert_eq!(counts, (None, 1));
+}
+
+#[tokio::test]
+async fn inputs_are_readable_right_after_their_shard_restarts() {
+    let Fixture { client, cluster, .. } = &mut Fixture::start().await;
+    let job = create_job("cat input", vec![upload_input(client, "input", "content").await], &[]);
+    for signal in [Signal::KILL, Signal::TERM] {
+        restart_process(&mut cluster.shards[0], signal).await;
+        let Execution { result, attempt_count } = client.execute_job(&job).await.unwrap();
+        assert_eq!((result.stdout.digest, attempt_count), (hash_text("content"), Some(1)));
+    }
+}
+
+#[tokio::test]
+async fn dropping_an_execution_kills_its_command() {
+    let (fixture, blocked) = (Fixture::start().await, BlockedJob::new());
+    let (process, directory) = tokio::select! {
+        execution = fixture.client.execute_job(&blocked.job) => panic!("the job ended: {execution:?}"),
+        start = blocked.wait_for_start() => start,
+    };
+    wait_until(|| !process.join("cwd").exists() && !directory.exists()).await;
+    assert_eq!(blocked.list_starts().len(), 1);
+}

@@ -1,0 +1,118 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tercet::Node;
+use tercet_build::{
+    Client, Digest, Entry, EntryKind, HashFunction, Job, JobPath,
+    cluster::{Cluster, ClusterSize, Process, list_uri_files},
+    role::load_uris,
+};
+
+/// One shard, two workers, one scheduler and a client.
+pub struct Fixture {
+    pub client: Client,
+    pub cluster: Cluster,
+    pub directory: TempDir,
+}
+
+impl Fixture {
+    pub async fn start() -> Self {
+        Self::start_in(tempfile::tempdir().unwrap()).await
+    }
+
+    pub async fn start_in(directory: TempDir) -> Self {
+        let [shard_count, worker_count, scheduler_count] = [1, 2, 1].map(|count| count.try_into().unwrap());
+        let size = ClusterSize { shard_count, worker_count, scheduler_count };
+        let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
+        Self { client: connect_client(&cluster).await, cluster, directory }
+    }
+}
+
+pub fn create_command(role: &str) -> tokio::process::Command {
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tercet-build"));
+    command.arg(role).env("RUST_LOG", "error");
+    command
+}
+
+pub async fn connect_client(cluster: &Cluster) -> Client {
+    let [shards, schedulers] =
+        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
+    Client::connect(&Node::builder().start().await.unwrap(), &shards, &schedulers).await.unwrap()
+}
+
+pub async fn restart_process(process: &mut Process, signal: Signal) {
+    process.send_signal(signal).unwrap();
+    process.restart().await.unwrap();
+}
+
+pub fn hash_text(text: &str) -> Digest {
+    Digest::hash_bytes(HashFunction::Sha256, text.as_bytes())
+}
+
+pub fn create_job(script: &str, inputs: Vec<Entry>, output_paths: &[&str]) -> Job {
+    Job {
+        arguments: vec!["sh".into(), "-ec".into(), script.into()],
+        environment: vec![("PATH".into(), std::env::var("PATH").unwrap())],
+        working_directory: JobPath::default(),
+        inputs,
+        output_paths: output_paths.iter().map(|&path| JobPath::new(path).unwrap()).collect(),
+        hash_function: HashFunction::Sha256,
+        timeout: Duration::from_mins(5),
+    }
+}
+
+pub fn create_entry(path: &str, kind: EntryKind) -> Entry {
+    Entry { path: JobPath::new(path).unwrap(), kind }
+}
+
+pub async fn upload_input(client: &Client, path: &str, text: &'static str) -> Entry {
+    let blob = client.upload_bytes(hash_text(text), text.into()).await.unwrap();
+    create_entry(path, EntryKind::File { blob, is_executable: text.starts_with("#!") })
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let poll_condition = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll_condition).await.expect("the condition holds within 60 s");
+}
+
+/// A job that logs each of its starts, and prints `done` once the test lets it.
+pub struct BlockedJob {
+    pub job: Job,
+    directory: TempDir,
+}
+
+impl BlockedJob {
+    pub fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("blocked"), "").unwrap();
+        let script = r#"echo $$ $PWD >> "$0/starts"; while [ -e "$0/blocked" ]; do sleep 0.02; done; printf done"#;
+        let mut job = create_job(script, Vec::new(), &[]);
+        job.arguments.push(directory.path().display().to_string());
+        Self { job, directory }
+    }
+
+    /// Returns the `/proc` entry and the working directory of each start.
+    pub fn list_starts(&self) -> Vec<(PathBuf, PathBuf)> {
+        let log = fs::read_to_string(self.directory.path().join("starts")).unwrap_or_default();
+        let starts = log.lines().filter_map(|line| line.split_once(' '));
+        starts.map(|(pid, directory)| (Path::new("/proc").join(pid), directory.into())).collect()
+    }
+
+    pub async fn wait_for_start(&self) -> (PathBuf, PathBuf) {
+        wait_until(|| !self.list_starts().is_empty()).await;
+        self.list_starts().remove(0)
+    }
+
+    pub fn unblock(&self) {
+        fs::remove_file(self.directory.path().join("blocked")).unwrap();
+    }
+}

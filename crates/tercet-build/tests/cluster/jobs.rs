@@ -1,0 +1,94 @@
+use std::time::Duration;
+
+use tercet::{Bytes, CallError, Node, ReferenceError, RejectReason, Remote};
+use tercet_build::{
+    BuildError, EntryKind, Job, JobPath, JobResult,
+    cluster::list_uri_files,
+    role::load_uris,
+    scheduler::{LeastLoadScheduler, SchedulerRef},
+    worker::{Assignment, Worker, WorkerRef},
+};
+use tokio::sync::mpsc;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn job_reads_and_writes_files_links_and_directories() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let script =
+        "#!/bin/sh\nmkdir -p ../out/tree; cat link > ../out/tree/copy; ln -s tree ../out/link; echo $0 >&2; exit 3";
+    let inputs = vec![
+        upload_input(client, "source/tool", script).await,
+        upload_input(client, "data/input", "content").await,
+        create_entry("source/link", EntryKind::Symlink { target: "../data/input".into() }),
+    ];
+    let expected_outputs = [
+        create_entry("out/tree", EntryKind::Directory),
+        create_entry("out/tree/copy", inputs[1].kind.clone()),
+        create_entry("out/link", EntryKind::Symlink { target: "tree".into() }),
+    ];
+    let job = Job {
+        arguments: vec!["./tool".into()],
+        working_directory: JobPath::new("source").unwrap(),
+        ..create_job("", inputs, &["out/tree", "out/absent", "out/link"])
+    };
+    let result = client.execute_job(&job).await.unwrap().result;
+    assert_eq!((result.exit_code, result.stdout.digest), (3, hash_text("")));
+    assert_eq!(result.outputs, expected_outputs);
+    assert_eq!(client.download_bytes(result.stderr.digest).await.unwrap(), "./tool\n");
+}
+
+#[tokio::test]
+async fn invalid_jobs_are_refused() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let create_link = |target: &str| create_entry("link", EntryKind::Symlink { target: target.into() });
+    for (job, expected_text) in [
+        (create_job("true", vec![create_link("..")], &[]), "leave the job's directory"),
+        (create_job("true", vec![create_link("a"), upload_input(client, "link/b", "b").await], &[]), "cannot create"),
+        (create_job("rmdir out; ln -s .. out", Vec::new(), &["out/stdout"]), "leaves the job's directory"),
+        (create_job("mkfifo pipe", Vec::new(), &["pipe"]), "not a file"),
+        (Job { arguments: vec!["./absent".into()], ..create_job("", Vec::new(), &[]) }, "cannot start"),
+    ] {
+        let error = client.execute_job(&job).await.unwrap_err();
+        assert!(matches!(&error, BuildError::InvalidArgument(text) if text.contains(expected_text)), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn command_is_killed_at_its_timeout() {
+    let job = Job { timeout: Duration::from_millis(50), ..create_job("sleep 600", Vec::new(), &[]) };
+    let error = Fixture::start().await.client.execute_job(&job).await.unwrap_err();
+    assert!(matches!(error, BuildError::Timeout(_)), "{error:?}");
+}
+
+/// Passes its assignments to the test, and never answers.
+struct StalledWorker(mpsc::UnboundedSender<Assignment>);
+
+impl Worker for StalledWorker {
+    async fn run(&self, assignment: Assignment) -> Result<JobResult, BuildError> {
+        assert!(self.0.send(assignment).is_ok());
+        std::future::pending().await
+    }
+}
+
+#[tokio::test]
+async fn worker_cannot_write_to_an_input_or_after_its_attempt_has_ended() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let (worker_node, scheduler_node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
+    let (sender, mut assignments) = mpsc::unbounded_channel();
+    let worker_uri = worker_node.publish("worker", &WorkerRef::new(&worker_node, StalledWorker(sender))).unwrap();
+    let shard_uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
+    let scheduler = LeastLoadScheduler::new(&scheduler_node, &shard_uris, &[worker_uri]).unwrap();
+    let job = create_job("true", vec![upload_input(client, "input", "content").await], &[]);
+    let call = SchedulerRef::new(&scheduler_node, scheduler).execute(1, job);
+
+    let Assignment { mut inputs, output, giver, .. } = assignments.recv().await.unwrap();
+    let (input, output) = (inputs.remove(0).1.accept(), output.accept());
+    let error = input.put(hash_text("new"), Bytes::from("new").into()).await.unwrap_err();
+    assert!(matches!(error, CallError::NotExecuted(RejectReason::NotGranted { .. })), "{error:?}");
+    output.put(hash_text("new"), Bytes::from("new").into()).await.unwrap().unwrap();
+
+    call.cancel();
+    assert_eq!(output.closed().await, ReferenceError::Revoked);
+    assert!(matches!(giver.give_output().await.unwrap(), Err(BuildError::Cancelled)));
+}

@@ -1,0 +1,69 @@
+use std::fs;
+
+use rustix::process::Signal;
+use tercet::ByteStream;
+use tercet_build::{BuildError, Digest, HashFunction};
+use tokio::io::AsyncWriteExt;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn shard_directory_of_the_first_release_opens() {
+    // That release named each file by its BLAKE3 hash alone.
+    const FILE_NAME: &str = "6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85";
+    let directory = tempfile::tempdir().unwrap();
+    let shard_directory = directory.path().join("shard-0");
+    fs::create_dir(&shard_directory).unwrap();
+    fs::write(shard_directory.join(FILE_NAME), "abc").unwrap();
+    fs::write(shard_directory.join("upload-Ab12Cd"), "interrupted").unwrap();
+
+    let Fixture { client, .. } = &Fixture::start_in(directory).await;
+    assert_eq!(client.download_bytes(Digest::hash_bytes(HashFunction::Blake3, b"abc")).await.unwrap(), "abc");
+    assert!(!shard_directory.join("upload-Ab12Cd").exists());
+}
+
+#[tokio::test]
+async fn only_confirmed_blobs_and_records_exist_after_a_kill() {
+    let Fixture { client, cluster, .. } = &mut Fixture::start().await;
+    let digests @ [complete, mismatched, unfinished] = ["complete", "mismatched", "unfinished"].map(hash_text);
+    client.upload_bytes(complete, "complete".into()).await.unwrap();
+    client.write_record(complete, "record".into()).await.unwrap();
+    for content in ["mismatch", "MISMATCHED", "mismatched and longer"] {
+        let error = client.upload_bytes(mismatched, content.into()).await.unwrap_err();
+        assert!(matches!(error, BuildError::InvalidArgument(_)), "{error:?}");
+    }
+    let (mut writer, data) = ByteStream::pipe();
+    let write_without_shutdown = async move { writer.write_all(b"unfinished").await.unwrap() };
+    assert!(tokio::join!(client.upload_stream(unfinished, data), write_without_shutdown).0.is_err());
+
+    restart_process(&mut cluster.shards[0], Signal::KILL).await;
+    assert_eq!(Vec::from_iter(client.find_blobs(&digests).await.into_keys()), [complete]);
+    assert!(client.find_blobs(&[Digest { size: 1, ..complete }]).await.is_empty());
+    assert_eq!(client.download_bytes(complete).await.unwrap(), "complete");
+    assert_eq!(client.read_record(complete).await.unwrap().unwrap(), "record");
+}
+
+#[tokio::test]
+async fn damaged_and_lost_inputs_are_reported() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    let job = create_job("cat input", vec![upload_input(client, "input", "content").await], &[]);
+    let digest = hash_text("content");
+    let path = directory.path().join(format!("shard-0/sha256-{}", hex::encode(digest.hash)));
+
+    fs::write(&path, "CONTENT").unwrap();
+    assert!(matches!(client.execute_job(&job).await, Err(BuildError::Corrupt(_))));
+    assert!(matches!(client.download_bytes(digest).await, Err(BuildError::Corrupt(_))));
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(client.execute_job(&job).await, Err(BuildError::Missing(digests)) if digests == [digest]));
+    assert!(client.find_blobs(&[digest]).await.is_empty());
+}
+
+#[tokio::test]
+async fn second_process_cannot_use_the_directory_of_a_shard() {
+    let fixture = Fixture::start().await;
+    let output = create_command("shard").arg(fixture.directory.path().join("shard-0")).output().await.unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("another process"),
+        "{output:?}"
+    );
+}
