@@ -7,7 +7,7 @@ use std::{collections::HashMap, path::Path, sync::OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, CallInfo, Interceptor, NodeId, Remote, Revoker};
+use tercet::{CallError, CallInfo, Interceptor, NodeId, ReferenceState, Remote, Revoker};
 use tercet_check::{CallId, Event, GiftId, HEARTBEAT_INTERVAL, NodeName, ObjectId, Outcome, Recorder, ReferenceId};
 use tokio_util::task::TaskTracker;
 
@@ -46,7 +46,8 @@ impl<R: Remote> Gift<R> {
         history.recorder.record(Event::Receive { gift, reference: ReferenceId(gift.0) });
         let reference = self.reference.clone();
         history.tasks.spawn(async move {
-            history.recorder.record(Event::Settle { gift, confirmed: reference.ready().await.is_ok() });
+            let state = reference.wait_for_state(|state| *state != ReferenceState::Pending).await;
+            history.recorder.record(Event::Settle { gift, confirmed: !matches!(state, ReferenceState::Failed(_)) });
         });
         self.reference.with_metadata(REFERENCE_KEY, gift.0.to_string())
     }

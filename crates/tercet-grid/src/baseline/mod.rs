@@ -43,8 +43,8 @@ pub async fn run_node(process: NodeProcess) -> Result<()> {
     tokio::join!(node.send_assignments(), node.send_resident_calls(), node.sleep_until(node.get_load_end()));
     node.operations.close();
     tokio::select! {
-        () = node.operations.wait() => node.process.finish().await,
-        () = node.process.wait_for_stop() => {}
+        () = node.operations.wait() => { node.process.finish().await; }
+        _ = node.process.wait_for_stop() => {}
     }
     node.meter.finish(Gauges::default());
     empty_history.record(Event::Exit);

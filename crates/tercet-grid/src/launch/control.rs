@@ -16,6 +16,8 @@ pub(super) enum Command {
     Connect,
     /// The run starts, or started, when `CLOCK_MONOTONIC` reads `origin_ns`.
     Start { origin_ns: i64 },
+    /// A rolling restart has reached the node. It is killed unless it has ended by the time of the restart.
+    Restart,
     /// The drain is over.
     Stop,
 }

@@ -22,7 +22,7 @@ use anyhow::{Result, ensure};
 use crate::{fault::NetworkFaults, plan::Plan};
 pub use arguments::RunArguments;
 pub use clock::RunClock;
-pub use process::{NodeArguments, NodeProcess};
+pub use process::{NodeArguments, NodeProcess, StopReason};
 pub use record::{MachineRecord, Sample, read_machine_record, read_samples};
 
 /// This machine's part of a run, with its input validated and its resources reserved.

@@ -41,6 +41,13 @@ pub struct NodeArguments {
     address: SocketAddr,
 }
 
+/// Why the launcher tells a process to end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StopReason {
+    EndOfRun,
+    RollingRestart,
+}
+
 /// The identity of this process, and its channel to the launcher.
 ///
 /// A node binds `address`, awaits [`Self::wait_for_peers`], connects, awaits [`Self::wait_for_start`], does its work and
@@ -112,14 +119,20 @@ impl NodeProcess {
     }
 
     /// Reports that this node's work is over, and waits until it may exit.
-    pub async fn finish(&self) {
+    pub async fn finish(&self) -> StopReason {
         self.notify_launcher(NodeEvent::Reached(Phase::Finished));
-        self.wait_for_stop().await;
+        self.wait_for_stop().await
     }
 
-    /// Waits until the drain is over. This is cancel safe.
-    pub async fn wait_for_stop(&self) {
-        while self.receive_command().await != Command::Stop {}
+    /// Waits until the launcher tells this process to end. This is cancel safe.
+    pub async fn wait_for_stop(&self) -> StopReason {
+        loop {
+            match self.receive_command().await {
+                Command::Stop => return StopReason::EndOfRun,
+                Command::Restart => return StopReason::RollingRestart,
+                Command::Connect | Command::Start { .. } => {}
+            }
+        }
     }
 
     /// Kills this process with SIGKILL. The launcher restarts the node after `restart_delay`.

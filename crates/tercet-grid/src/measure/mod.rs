@@ -97,6 +97,11 @@ impl Meter {
         self.append_record(&Record::AssignmentEnd { assignment: token.0, outcome, time: self.now() });
     }
 
+    /// Records that a job has failed in its last reissue.
+    pub fn record_failed_job(&self) {
+        self.append_record(&Record::FailedJob);
+    }
+
     /// Records that this node has received a reference.
     pub fn start_reference(&self, start: ReferenceStart) -> ReferenceToken {
         let record = Record::Reference { start, time: self.now() };

@@ -129,4 +129,5 @@ pub enum Record {
     Gauges { gauges: Gauges, payload_bytes: u64, unscored_call_count: u64, time: Duration },
     WrongAnswer(String),
     Finish { time: Duration },
+    FailedJob,
 }

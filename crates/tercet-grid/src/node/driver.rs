@@ -23,7 +23,7 @@ use tokio_util::task::TaskTracker;
 
 use super::timer::Timer;
 use crate::{
-    launch::{NodeProcess, RunClock},
+    launch::{NodeProcess, RunClock, StopReason},
     layout::HISTORY_DIRECTORY,
     measure::{Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
@@ -78,8 +78,8 @@ impl Driver {
         self.started.set((clock, Meter::create(&self.process, clock)?)).ok().context("the run has already started")
     }
 
-    /// Waits until this node's work is over and the launcher lets it exit, or until the drain times out.
-    pub async fn drain(&self) {
+    /// Waits until this node's work is over and the launcher lets it exit, or until the launcher stops it.
+    pub async fn drain(&self) -> StopReason {
         let wait_until_idle = async {
             self.sleep_until(self.load_end()).await;
             for tracker in [&self.tasks, &self.fresh_objects] {
@@ -89,7 +89,7 @@ impl Driver {
         };
         tokio::select! {
             () = wait_until_idle => self.process.finish().await,
-            () = self.process.wait_for_stop() => {}
+            reason = self.process.wait_for_stop() => reason,
         }
     }
 

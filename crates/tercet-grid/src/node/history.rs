@@ -3,9 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tercet::{CallError, ReferenceError};
+use tercet::{CallError, ReferenceState, RejectReason};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Outcome, ReferenceId};
-use tokio::sync::Notify;
 
 use super::{
     artifact::generate_bytes,
@@ -21,14 +20,11 @@ pub struct ReferenceHistory {
     pub object: ObjectDescriptor,
     id: ReferenceId,
     state: Mutex<State>,
-    /// Notified when the last pending call ends.
-    idle: Notify,
 }
 
 #[derive(Default)]
 struct State {
     call_count: u32,
-    pending_call_count: u32,
     /// The position and the execution index of the latest reply.
     latest_reply: Option<(u32, u64)>,
     has_failed: bool,
@@ -58,7 +54,7 @@ impl ReferenceHistory {
         let id = ReferenceId(driver.allocate_id());
         driver.record(describe(id));
         record_object_event(driver, object, ObjectEvent::Held);
-        Arc::new(Self { driver, object, id, state: Mutex::default(), idle: Notify::new() })
+        Arc::new(Self { driver, object, id, state: Mutex::default() })
     }
 
     /// Records a call, and returns its argument. The caller must submit it before it yields.
@@ -66,7 +62,6 @@ impl ReferenceHistory {
         let mut state = self.state.lock();
         let position = state.call_count;
         state.call_count += 1;
-        state.pending_call_count += 1;
         let request = Request {
             reference: self.id,
             position,
@@ -84,33 +79,24 @@ impl ReferenceHistory {
     pub fn record_end(&self, call: SentCall, result: Result<&Reply, &CallError>) -> bool {
         let outcome = match result {
             Ok(reply) => Outcome::Result(reply.compute_digest()),
+            Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
             Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
             Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
         };
         self.driver.record(Event::End { call: call.id, outcome });
-        self.count_ended_call();
         let Ok(reply) = result.inspect_err(|error| self.log_failure(error)) else { return false };
         let verdict = self.state.lock().check_reply(call, self.object.id, reply);
         verdict.map_err(|error| self.driver.meter().record_wrong_answer(format!("call {}: {error}", call.id))).is_ok()
     }
 
     /// Records the end of the handoff `gift`. Returns whether it was confirmed.
-    pub async fn record_settle(&self, gift: GiftId, result: Result<(), ReferenceError>) -> bool {
-        if result.is_err() {
+    pub fn record_settle(&self, gift: GiftId, state: ReferenceState) -> bool {
+        if let ReferenceState::Failed(error) | ReferenceState::Broken(error) = &state {
+            self.log_failure(error);
             let mut state = self.state.lock();
             state.broken_position = Some(state.call_count);
         }
-        let confirmed = match result.inspect_err(|error| self.log_failure(error)) {
-            Ok(()) => true,
-            // These also break a confirmed reference. After a pause, one can arrive together with the confirmation.
-            Err(ReferenceError::Session(_) | ReferenceError::Revoked | ReferenceError::GiftExpired) => {
-                while self.state.lock().pending_call_count > 0 {
-                    self.idle.notified().await;
-                }
-                self.state.lock().latest_reply.is_some()
-            }
-            Err(_) => false,
-        };
+        let confirmed = !matches!(state, ReferenceState::Failed(_));
         self.driver.record(Event::Settle { gift, confirmed });
         confirmed
     }
@@ -124,14 +110,6 @@ impl ReferenceHistory {
     pub fn record_release(&self) {
         self.driver.record(Event::Release { reference: self.id });
         record_object_event(self.driver, self.object, ObjectEvent::Released);
-    }
-
-    fn count_ended_call(&self) {
-        let pending_call_count = &mut self.state.lock().pending_call_count;
-        *pending_call_count -= 1;
-        if *pending_call_count == 0 {
-            self.idle.notify_one();
-        }
     }
 
     /// Logs the cause of the reference's first failure, which the history does not store.

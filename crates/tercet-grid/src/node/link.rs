@@ -1,13 +1,11 @@
-//! Keeps references to a node's service and objects, and fetches new ones after the node restarts.
+//! References to a node's service and objects. The library replaces the first after a restart, and this the others.
 
-use std::{collections::HashMap, future::pending, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::Result;
-use tercet::{Remote, Uri};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use futures_util::future::{OptionFuture, try_join_all};
+use tercet::{CallError, Reconnecting, ReferenceState, Remote, Uri};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     driver::Driver,
@@ -17,15 +15,14 @@ use super::{
 };
 use crate::plan::NodeIndex;
 
-/// Shorter than `handoff_timeout`, whose growing retransmission intervals would be slow to find a restarted node.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const RECONNECT_DELAY: Duration = Duration::from_millis(200);
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const OBJECTS_PER_CALL: usize = 256;
 
 /// The current references to one node.
-pub struct Link(watch::Receiver<Option<Arc<Connection>>>);
+pub struct Link {
+    connection: watch::Receiver<Option<Arc<Connection>>>,
+    _task: AbortOnDropHandle<()>,
+}
 
 /// References to one process of a node.
 pub struct Connection {
@@ -37,45 +34,49 @@ pub struct Connection {
 impl Link {
     /// Starts a task that connects to `node` and opens its objects with `object_indexes`, as often as necessary.
     pub fn start(driver: &'static Driver, node: NodeIndex, object_indexes: Vec<u32>) -> Self {
-        let (sender, receiver) = watch::channel(None);
-        tokio::spawn(async move {
+        let (sender, connection) = watch::channel(None);
+        let task = tokio::spawn(async move {
             if driver.process.generation > 0 {
                 // Addresses depend on the run time.
                 driver.wait_for_start().await;
             }
-            while !sender.is_closed() {
-                let address = driver.get_address(node);
-                if let Ok(connection) = connect(driver, node, &object_indexes).await {
-                    let peer = connection.peer.clone();
-                    sender.send_replace(Some(Arc::new(connection)));
-                    tokio::select! {
-                        _ = peer.service.closed() => {}
-                        () = wait_for_move(driver, &peer, address) => {}
-                    }
-                    sender.send_replace(None);
-                }
-                sleep(RECONNECT_DELAY).await;
+            let mut services = Reconnecting::from_fn(&driver.node, move || create_service_uri(driver, node));
+            let mut _opening = None;
+            while let Some(service) = services.next_reference().await {
+                let opening = publish_connection(driver, service, object_indexes.clone(), sender.clone());
+                _opening = Some(AbortOnDropHandle::new(tokio::spawn(opening)));
             }
         });
-        Self(receiver)
+        Self { connection, _task: AbortOnDropHandle::new(task) }
     }
 
-    /// Returns the connection, unless the node is known to be unreachable.
+    /// Returns the connection, unless the node is suspect, draining or down.
     pub fn get_connection(&self) -> Option<Arc<Connection>> {
-        self.0.borrow().clone()
+        let connection = self.connection.borrow().clone();
+        connection.filter(|connection| is_healthy(&connection.peer.service.state()))
     }
 
+    /// Waits until the node is healthy.
     pub async fn wait_for_connection(&self) -> Arc<Connection> {
-        let mut receiver = self.0.clone();
-        let connection = receiver.wait_for(Option::is_some).await.ok().and_then(|connection| connection.clone());
-        connection.expect("the link's task runs as long as the link exists")
+        let mut receiver = self.connection.clone();
+        loop {
+            let recovery = receiver.borrow_and_update().clone().map(async |connection| {
+                connection.peer.service.wait_for_state(is_healthy).await;
+                connection
+            });
+            tokio::select! {
+                Some(connection) = OptionFuture::from(recovery) => return connection,
+                Ok(()) = receiver.changed() => {}
+                else => std::future::pending().await,
+            }
+        }
     }
 
     /// Waits until a connection has replaced the current one.
     pub async fn wait_for_reconnection(&self) {
-        let mut receiver = self.0.clone();
+        let mut receiver = self.connection.clone();
         receiver.mark_unchanged();
-        while receiver.changed().await.is_ok() && receiver.borrow().is_none() {}
+        _ = receiver.changed().await;
     }
 }
 
@@ -84,32 +85,37 @@ pub fn create_service_uri(driver: &Driver, node: NodeIndex) -> Uri {
     Uri::new(&driver.plan().get_key(node), SERVICE_NAME, [driver.get_address(node).into()])
 }
 
-async fn connect(driver: &'static Driver, node: NodeIndex, object_indexes: &[u32]) -> Result<Connection> {
-    let uri = create_service_uri(driver, node);
-    let service: ServiceRef = timeout(CONNECT_TIMEOUT, driver.node.connect(&uri)).await??;
-    let name = service.get_name().await?;
-    let mut objects = HashMap::with_capacity(object_indexes.len());
-    for indexes in object_indexes.chunks(OBJECTS_PER_CALL) {
-        for (&index, remote) in indexes.iter().zip(service.open_objects(indexes.to_vec()).await?) {
-            let object = describe_shared_object(driver, name, index);
-            objects.insert(index, Arc::new(RecordedReference::acquire(driver, object, remote)));
+/// Opens the objects of `service`, which is idempotent, until that succeeds.
+async fn publish_connection(
+    driver: &'static Driver,
+    service: ServiceRef,
+    object_indexes: Vec<u32>,
+    sender: watch::Sender<Option<Arc<Connection>>>,
+) {
+    loop {
+        match open_connection(driver, service.clone(), &object_indexes).await {
+            Ok(connection) => return drop(sender.send_replace(Some(Arc::new(connection)))),
+            Err(error) => driver.log(format_args!("cannot open the objects of a node: {error}")),
         }
+        tokio::time::sleep(OPEN_RETRY_DELAY).await;
+        service.wait_for_state(is_healthy).await;
     }
+}
+
+async fn open_connection(
+    driver: &'static Driver,
+    service: ServiceRef,
+    indexes: &[u32],
+) -> Result<Connection, CallError> {
+    let calls = indexes.chunks(OBJECTS_PER_CALL).map(|indexes| service.open_objects(indexes.to_vec()));
+    let (name, remotes) = tokio::try_join!(service.get_name(), try_join_all(calls))?;
+    let acquire_object = |(&index, remote)| {
+        (index, Arc::new(RecordedReference::acquire(driver, describe_shared_object(driver, name, index), remote)))
+    };
+    let objects = indexes.iter().zip(remotes.into_iter().flatten()).map(acquire_object).collect();
     Ok(Connection { peer: Peer { name, service }, objects })
 }
 
-/// Calls `peer` periodically if the workload has faults, and returns when it is silent and has left `address`.
-///
-/// An idle session would learn of a restart only at its next lease renewal, or by losing a job. A node that restarts at
-/// another address cannot even reset the session.
-async fn wait_for_move(driver: &Driver, peer: &Peer, address: SocketAddr) {
-    while !driver.plan().faults.is_empty() && driver.now() < driver.load_end() {
-        // The jitter keeps the checks of a scheduler's links apart.
-        sleep(HEALTH_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
-        let is_silent = peer.service.get_name().timeout(HEALTH_CHECK_TIMEOUT).await.is_err();
-        if is_silent && driver.get_address(peer.name.identity) != address {
-            return;
-        }
-    }
-    pending().await
+fn is_healthy(state: &ReferenceState) -> bool {
+    *state == ReferenceState::Healthy
 }

@@ -31,7 +31,7 @@ use anyhow::Result;
 
 use self::{driver::Driver, schedule::WorkRates, scheduler::Scheduler};
 use crate::{
-    launch::NodeProcess,
+    launch::{NodeProcess, StopReason},
     plan::{Plan, Role},
 };
 
@@ -57,7 +57,13 @@ async fn serve_role(process: NodeProcess) -> Result<()> {
     }
     probe::start_worker_probes(driver);
     driver.start_clock().await?;
-    driver.drain().await;
-    driver.exit().await;
+    match driver.drain().await {
+        StopReason::EndOfRun => driver.exit().await,
+        // The records stay open, so whatever the shutdown cuts off is scored as after a kill.
+        StopReason::RollingRestart => {
+            driver.node.drain().await;
+            driver.node.shutdown().await;
+        }
+    }
     Ok(())
 }

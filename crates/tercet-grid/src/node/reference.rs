@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tercet::Remote;
+use tercet::{ReferenceState, Remote};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
@@ -42,7 +42,7 @@ impl RecordedReference {
     /// Waits for the end of the handoff `gift`. Returns whether it was confirmed.
     pub fn settle(&self, gift: GiftId) -> impl Future<Output = bool> + use<> {
         let (remote, history) = (self.remote.clone(), self.history.clone());
-        async move { history.record_settle(gift, remote.ready().await).await }
+        async move { history.record_settle(gift, remote.wait_for_state(|state| *state != ReferenceState::Pending).await) }
     }
 
     /// Creates a gift for `recipient`. The caller must send it before it yields.

@@ -130,6 +130,8 @@ impl<'a> Metrics<'a> {
             .map(|scope| self.summary.get_histogram(scope, Quantity::Call));
         self.set_value("survivor_call_success", after.get_success_share());
         self.set_value("survivor_latency_ratio", divide(after.get_quantile_ms(0.5), before.get_quantile_ms(0.5)));
+        let failed_job_count = self.summary.get_count(Counter::FailedJobs) as f64;
+        self.set_value("failed_jobs", self.plan.workload.reissue.as_ref().map(|_| failed_job_count));
         let limits = JobLimits {
             all_ready_p99_ms: self.get_limit("all_ready_p99").unwrap_or(f64::INFINITY),
             success_share: self.get_limit("handoff_success").unwrap_or(1.0),

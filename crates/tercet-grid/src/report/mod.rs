@@ -25,12 +25,15 @@ use std::{
     collections::BTreeMap,
     fs,
     io::{self, Write},
+    ops::Range,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
+    launch::read_machine_record,
     layout::{HISTORY_DIRECTORY, HTML_REPORT_FILE, JSON_REPORT_FILE, MANIFEST_FILE, SUMMARY_DIRECTORY},
     plan::Plan,
 };
@@ -40,6 +43,8 @@ use summary::Summary;
 pub use table::describe_check;
 pub use verdict::Verdict;
 
+/// How long a giver's earlier calls may delay the first call through a confirmed gift.
+const MAX_GIFT_DELAY: Duration = Duration::from_secs(5);
 const SUMMARY_FILE: &str = "measurements.bin";
 const COMPACT_HISTORY_FILE: &str = "history.bin";
 
@@ -60,6 +65,8 @@ pub fn write_report(directories: &[impl AsRef<Path>], output_directory: &Path) -
         let paths: Vec<_> = summary_directories.iter().map(|directory| directory.join(COMPACT_HISTORY_FILE)).collect();
         tercet_check::check_compacted(&paths, &options)?
     } else {
+        options.max_gift_delay = Some(MAX_GIFT_DELAY);
+        options.outages = list_outages(&plan, read_machine_record(&manifest_directory)?.origin_ns);
         tercet_check::check_directory(&manifest_directory.join(HISTORY_DIRECTORY), &options)?
     };
     let report = Report::new(&plan, &summary, check);
@@ -117,6 +124,22 @@ fn create_check_options(plan: &Plan) -> Result<tercet_check::Options> {
         fault_free: !plan.is_fleet() && plan.faults.is_empty() && plan.workload.recipients.is_empty(),
         ..tercet_check::Options::default()
     })
+}
+
+/// Lists the network faults and overloads, each with its recovery time, of a run that started at `origin_ns`.
+fn list_outages(plan: &Plan, origin_ns: i64) -> Vec<tercet_check::Outage> {
+    let convert_time = |run_time: Duration| (run_time.as_micros() as u64).saturating_add_signed(origin_ns / 1000);
+    // Each path that a network fault affects has a target at one end.
+    let faults = plan.faults.iter().filter(|fault| fault.spec.kind.needs_namespace());
+    let faults = faults.map(|fault| (fault.targets.clone(), fault.start..fault.end));
+    let overloads = recovery::list_overloads(&plan.workload).into_iter();
+    let overloads = overloads.map(|period| ((0..plan.get_node_count()).collect(), period));
+    let recovery_time = exposure::get_recovery_time(&plan.workload);
+    let list_node_outages = |(nodes, period): (Vec<_>, Range<Duration>)| {
+        let interval_us = convert_time(period.start)..convert_time(period.end + recovery_time);
+        nodes.into_iter().map(move |identity| tercet_check::Outage { identity, interval_us: interval_us.clone() })
+    };
+    faults.chain(overloads).flat_map(list_node_outages).collect()
 }
 
 #[cfg(test)]

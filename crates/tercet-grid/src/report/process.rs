@@ -144,6 +144,7 @@ impl<'a, 'b> Process<'a, 'b> {
             Record::Object { object, host, event, time } => {
                 self.holdings.apply_event(&mut self.scorer.summary, (host, object), event, time);
             }
+            Record::FailedJob => self.scorer.summary.add_count(Counter::FailedJobs, 1),
             Record::Probe(probe) => self.scorer.summary.probes.push(probe),
             Record::Gauges { gauges, payload_bytes, unscored_call_count, time } => {
                 self.score_totals(Totals { time, gauges, payload_bytes, unscored_call_count });

@@ -74,6 +74,8 @@ pub enum Counter {
     SchedulerHandoffs,
     /// The packets, connections or flows to which a network fault applied.
     FaultEffects(usize),
+    /// Jobs that failed in their last reissue.
+    FailedJobs,
 }
 
 /// Everything that the report needs to know about a set of processes, apart from their histories.

@@ -26,7 +26,7 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 24] = [
+pub(super) const METRICS: [(&str, LimitKind); 25] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
@@ -39,6 +39,7 @@ pub(super) const METRICS: [(&str, LimitKind); 24] = [
     ("stampede_success", LimitKind::Floor),
     ("survivor_call_success", LimitKind::Floor),
     ("bulk_vs_plain_tcp", LimitKind::Floor),
+    ("failed_jobs", LimitKind::Ceiling),
     ("min_order_races", LimitKind::Floor),
     ("min_unknown_calls", LimitKind::Floor),
     ("stampede_memory_mib", LimitKind::Ceiling),

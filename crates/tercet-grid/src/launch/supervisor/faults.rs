@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use super::Supervisor;
 use crate::{
     fault::{Cause, FaultRecord, read_fault_log},
-    launch::read_samples,
+    launch::{control::Command, read_samples},
     plan::NodeIndex,
     workload::FaultKind,
 };
@@ -76,7 +76,7 @@ impl Supervisor<'_> {
             match action {
                 Action::StartFault(index) => self.start_fault(index, time)?,
                 Action::EndNetworkFault(index) => self.end_network_fault(index)?,
-                Action::Restart(node) if self.nodes[&node].down_until == Some(time) => self.spawn_node(node, time)?,
+                Action::Restart(node) if self.nodes[&node].down_until == Some(time) => self.restart_node(node, time)?,
                 Action::Resume(node) if self.nodes[&node].paused_until == time => {
                     self.signal_node(node, Signal::CONT)?
                 }
@@ -131,8 +131,14 @@ impl Supervisor<'_> {
             }));
         }
         match fault.spec.kind {
-            FaultKind::KillRestart | FaultKind::PowerLoss | FaultKind::RollingRestart | FaultKind::SwapAddresses => {
+            FaultKind::KillRestart | FaultKind::PowerLoss | FaultKind::SwapAddresses => {
                 self.kill_nodes(&local_targets, fault.end)
+            }
+            FaultKind::RollingRestart => {
+                self.schedule_restarts(&local_targets, fault.end);
+                let children = local_targets.iter().filter_map(|node| self.children.running.get(node));
+                children.for_each(|child| child.send_command(Command::Restart));
+                Ok(())
             }
             FaultKind::Pause => local_targets.into_iter().try_for_each(|node| self.pause_node(node, fault.end)),
             // The targets inject these into themselves.
@@ -184,15 +190,23 @@ impl Supervisor<'_> {
     }
 
     fn kill_nodes(&mut self, nodes: &[NodeIndex], restart_time: Duration) -> Result<()> {
+        self.schedule_restarts(nodes, restart_time);
+        self.children.kill_children(nodes)
+    }
+
+    fn schedule_restarts(&mut self, nodes: &[NodeIndex], restart_time: Duration) {
         for &node in nodes {
             let state = self.nodes.entry(node).or_default();
             state.down_until = state.down_until.max(Some(restart_time));
-            // After the scored period a new process would have no work.
-            if restart_time < self.plan.workload.get_scored_range().end {
-                self.timers.push(Reverse((restart_time, Action::Restart(node))));
-            }
+            self.timers.push(Reverse((restart_time, Action::Restart(node))));
         }
-        self.children.kill_children(nodes)
+    }
+
+    /// Kills a process that is still draining, and starts the next one.
+    fn restart_node(&mut self, node: NodeIndex, time: Duration) -> Result<()> {
+        self.children.kill_children(&[node])?;
+        // After the scored period a new process would have no work.
+        if time < self.plan.workload.get_scored_range().end { self.spawn_node(node, time) } else { Ok(()) }
     }
 
     fn pause_node(&mut self, node: NodeIndex, resume_time: Duration) -> Result<()> {

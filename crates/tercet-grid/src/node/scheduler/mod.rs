@@ -11,7 +11,8 @@ use std::{
 use anyhow::Result;
 use futures_util::future::{OptionFuture, join_all};
 use rand::{Rng, seq::IndexedRandom};
-use tercet::Call;
+use serde::de::DeserializeOwned;
+use tercet::{Call, CallError, ReferenceState, Remote};
 
 use self::gifts::Revocation;
 use super::{
@@ -31,8 +32,6 @@ use crate::{
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for the first job of a restarted scheduler.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout of `wait_for_job`. A transfer can take any time, and the session's lease detects a dead worker.
-const JOB_TIMEOUT: Duration = Duration::from_hours(24);
 
 /// The links and the schedule of a scheduler process.
 pub struct Scheduler {
@@ -48,7 +47,7 @@ pub struct Scheduler {
 pub struct Attempt {
     outcome: AssignmentOutcome,
     /// The worker's report of the job's end, if it was requested.
-    completion: Option<Call<bool>>,
+    completion: Option<WorkerCall<bool>>,
     revocations: Vec<Revocation>,
 }
 
@@ -110,11 +109,15 @@ impl Scheduler {
     }
 
     async fn run_job(&self, mut assignment: Assignment) {
-        let (driver, reissue) = (self.driver, self.driver.workload().reissue.as_ref());
-        for reissue in reissue.into_iter().flat_map(|reissue| std::iter::repeat_n(reissue, reissue.attempts as usize)) {
+        let driver = self.driver;
+        let Some(reissue) = &driver.workload().reissue else { return drop(self.assign_job(&assignment, false).await) };
+        for remaining_count in (0..=reissue.attempts).rev() {
             let mut attempt = self.assign_job(&assignment, true).await;
             if attempt.wait_for_completion().await {
                 return;
+            }
+            if remaining_count == 0 {
+                return driver.meter().record_failed_job();
             }
             // The first worker may be alive, and must not write after its replacement has started.
             join_all(attempt.revocations.into_iter().map(|revocation| revocation.revoke(driver))).await;
@@ -122,15 +125,15 @@ impl Scheduler {
             if start >= driver.load_end() {
                 return;
             }
-            self.redraw_assignment(&mut assignment, start);
             driver.sleep_until(start).await;
+            self.redraw_assignment(&mut assignment, start);
         }
-        self.assign_job(&assignment, false).await;
     }
 
-    /// Fails with the index of a node to which there is no connection.
+    /// Fails with the index of a node that is not healthy. Another worker can replace this one, but no other shard.
     async fn send_assignment(&self, assignment: &Assignment, awaits_completion: bool) -> Result<Attempt, NodeIndex> {
         let (driver, job) = (self.driver, assignment.job);
+        self.wait_for_shards(assignment).await;
         let worker = self.find_peer(assignment.worker).ok_or(assignment.worker)?;
         let is_revocable = awaits_completion && driver.workload().reissue.is_some();
         let planned_gifts = self.plan_gifts(assignment)?;
@@ -138,10 +141,14 @@ impl Scheduler {
         let gifts =
             self.prepare_gifts(assignment, &planned_gifts, &worker, &mut rng, is_revocable.then_some(&mut revocations));
         let gifts = gifts::adapt_to_recipient(driver, gifts, assignment.worker).await?;
-        let call = worker.service.assign(job, gifts).timeout(driver.call_timeout());
+        let call = worker.service.with_timeout(driver.call_timeout()).assign(job, gifts);
         driver.trigger_kill_after_send().await;
-        let completion = awaits_completion.then(|| worker.service.wait_for_job(job.id).timeout(JOB_TIMEOUT));
-        let outcome = match call.await {
+        let replaceable_worker = is_revocable.then(|| worker.service.clone());
+        let completion = awaits_completion.then(|| WorkerCall {
+            call: worker.service.with_timeout(Duration::MAX).wait_for_job(job.id),
+            replaceable_worker: replaceable_worker.clone(),
+        });
+        let outcome = match (WorkerCall { call, replaceable_worker }).wait_for_result().await {
             Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
             Err(error) => {
                 driver.log(format_args!("an assignment to node {} failed: {error}", assignment.worker));
@@ -151,11 +158,12 @@ impl Scheduler {
         Ok(Attempt { outcome, completion, revocations })
     }
 
-    /// Turns a failed `assignment` into a new job at `start`, on a newly drawn worker.
+    /// Turns a failed `assignment` into a new job at `start`, on a newly drawn healthy worker.
     fn redraw_assignment(&self, assignment: &mut Assignment, start: Duration) {
         let (rng, job) = (&mut assignment.job.create_rng("reissue"), &mut assignment.job);
         (job.id, job.class, job.start_us) = (rng.random(), Class::Reissue, start.as_micros() as u64);
-        assignment.worker = *self.workers.choose(rng).unwrap_or(&assignment.worker);
+        let mut workers = self.workers.choose_multiple(rng, self.workers.len()).copied();
+        assignment.worker = workers.find(|&worker| self.find_peer(worker).is_some()).unwrap_or(assignment.worker);
     }
 
     fn find_peer(&self, node: NodeIndex) -> Option<Peer> {
@@ -163,6 +171,18 @@ impl Scheduler {
             return Some(Peer { name: self.driver.name(), service: self.service.clone() });
         }
         Some(self.links[&node].get_connection()?.peer.clone())
+    }
+
+    /// Waits, for at most `handoff_timeout`, until the shards of `assignment` are healthy at the same time.
+    async fn wait_for_shards(&self, assignment: &Assignment) {
+        let deadline = tokio::time::Instant::now() + self.driver.config.handoff_timeout;
+        let find_unhealthy_link = || {
+            let mut links = assignment.handoffs.iter().map(|handoff| &self.links[&handoff.shard]);
+            links.find(|link| link.get_connection().is_none())
+        };
+        while let Some(link) = find_unhealthy_link()
+            && Box::pin(tokio::time::timeout_at(deadline, link.wait_for_connection())).await.is_ok()
+        {}
     }
 
     async fn wait_for_links(&self, timeout: Duration) {
@@ -173,10 +193,31 @@ impl Scheduler {
     }
 }
 
+/// A call to the worker of a job.
+struct WorkerCall<T> {
+    call: Call<T>,
+    /// The worker, if the job can be reissued.
+    replaceable_worker: Option<ServiceRef>,
+}
+
+impl<T: DeserializeOwned> WorkerCall<T> {
+    /// Cancels the call when a replaceable worker becomes suspect.
+    async fn wait_for_result(mut self) -> Result<T, CallError> {
+        if let Some(worker) = &self.replaceable_worker {
+            tokio::select! {
+                biased;
+                result = &mut self.call => return result,
+                _ = worker.wait_for_state(|state| *state == ReferenceState::Suspect) => self.call.cancel(),
+            }
+        }
+        self.call.await
+    }
+}
+
 impl Attempt {
     /// Waits until the job has ended or failed. Returns whether it succeeded.
     pub async fn wait_for_completion(&mut self) -> bool {
-        let completion = OptionFuture::from(self.completion.take()).await;
+        let completion = OptionFuture::from(self.completion.take().map(WorkerCall::wait_for_result)).await;
         matches!((self.outcome, completion), (AssignmentOutcome::Ready(_), Some(Ok(true))))
     }
 }
