@@ -23,6 +23,8 @@ use crate::{
 /// Limits the queueing and all attempts of a job. Failed nodes are noticed without it.
 const EXECUTION_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
+const MAX_CACHED_CONTENTS: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
+const MAX_CACHED_CONTENT_BYTES: usize = 4096;
 
 /// Stores blobs and records, and runs jobs.
 ///
@@ -32,6 +34,8 @@ pub struct Client {
     schedulers: Pool<SchedulerRef>,
     /// The shard on which each blob was last seen.
     locations: Mutex<LruCache<Digest, NodeId>>,
+    /// Small blobs that were recently uploaded or downloaded.
+    contents: Mutex<LruCache<Digest, Bytes>>,
 }
 
 impl Client {
@@ -39,7 +43,8 @@ impl Client {
     pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
         let (shards, schedulers) = (Pool::new(node, shard_uris)?, Pool::new(node, scheduler_uris)?);
         join_all(shards.ids().map(|id| shards.wait_for_node(id))).await;
-        Ok(Self { shards, schedulers, locations: Mutex::new(LruCache::sparse(MAX_CACHED_LOCATIONS)) })
+        let (locations, contents) = (LruCache::sparse(MAX_CACHED_LOCATIONS), LruCache::sparse(MAX_CACHED_CONTENTS));
+        Ok(Self { shards, schedulers, locations: locations.into(), contents: contents.into() })
     }
 
     /// Runs `job`. Dropping the future cancels it.
@@ -97,7 +102,9 @@ impl Client {
 
     /// Stores `content`, which must match `digest`, on any healthy shard.
     pub async fn upload_bytes(&self, digest: Digest, content: Bytes) -> Result<Blob> {
-        retry_operation(|| self.upload_stream(digest, content.clone().into())).await
+        let blob = retry_operation(|| self.upload_stream(digest, content.clone().into())).await?;
+        self.cache_content(digest, &content);
+        Ok(blob)
     }
 
     /// Returns the content of the blob `digest`, from `offset` on. It is verified if `offset` is 0.
@@ -114,9 +121,18 @@ impl Client {
         retry_operation(|| async {
             let mut content = Vec::new();
             self.download_stream(digest, 0).await?.read_to_end(&mut content).await?;
+            self.cache_content(digest, &content);
             Ok(content.into())
         })
         .await
+    }
+
+    /// Like [`Self::download_bytes`], but may answer from memory, without checking that a shard still has the blob.
+    pub async fn read_cached_bytes(&self, digest: Digest) -> Result<Bytes> {
+        if let Some(content) = self.contents.lock().get(&digest) {
+            return Ok(content.clone());
+        }
+        self.download_bytes(digest).await
     }
 
     /// Returns the record of `key`. It fails at once while the key's shard is not healthy.
@@ -177,6 +193,12 @@ impl Client {
             return Some(Blob { digest, shard: None });
         }
         self.locations.lock().get(&digest).map(|&id| Blob { digest, shard: Some(id) })
+    }
+
+    fn cache_content(&self, digest: Digest, content: &[u8]) {
+        if content.len() <= MAX_CACHED_CONTENT_BYTES {
+            self.contents.lock().put(digest, Bytes::copy_from_slice(content));
+        }
     }
 
     fn cache_location(&self, blob: Blob) {

@@ -44,7 +44,8 @@ async fn confirm_outputs(client: &Client, function: HashFunction, result: &api::
     }
     let nested_files = directories.iter().flat_map(|directory| &directory.files).map(|file| &file.digest);
     let files = result.output_files.iter().map(|file| &file.digest).chain(nested_files);
-    let digests = files.chain([&result.stdout_digest, &result.stderr_digest]).flatten();
+    let trees = result.output_directories.iter().map(|output| &output.tree_digest);
+    let digests = files.chain(trees).chain([&result.stdout_digest, &result.stderr_digest]).flatten();
     let digests: Vec<_> = digests.map(|digest| parse_digest(function, Some(digest))).collect::<Result<_>>()?;
     client.confirm_blobs(&digests).await.map(drop)
 }

@@ -36,14 +36,17 @@ impl byte_stream_server::ByteStream for Gateway {
         let mut requests = request.into_inner();
         let first_request = receive_request(&mut requests).await?;
         let digest = parse_resource_name(&first_request.resource_name)?;
-        let (writer, data) = ByteStream::pipe();
-        tokio::select! {
-            biased;
-            Err(status) = copy_requests(first_request, requests, writer) => Err(status),
-            blob = self.client.upload_stream(digest, data) => {
-                Ok(Response::new(api::WriteResponse { committed_size: blob?.digest.size.cast_signed() }))
-            }
+        if first_request.finish_write && first_request.write_offset == 0 {
+            self.client.upload_bytes(digest, first_request.data.into()).await?;
+        } else {
+            let (writer, data) = ByteStream::pipe();
+            tokio::select! {
+                biased;
+                Err(status) = copy_requests(first_request, requests, writer) => return Err(status),
+                blob = self.client.upload_stream(digest, data) => blob?,
+            };
         }
+        Ok(Response::new(api::WriteResponse { committed_size: digest.size.cast_signed() }))
     }
 
     /// An interrupted upload leaves nothing, so it resumes at offset 0.

@@ -90,7 +90,7 @@ async fn download_message<M: Message + Default>(client: &Client, digest: Digest)
     if digest.size > MAX_MESSAGE_BYTES as u64 {
         return Err(BuildError::InvalidArgument(format!("{digest} exceeds the limit of {MAX_MESSAGE_BYTES} bytes")));
     }
-    M::decode(client.download_bytes(digest).await?)
+    M::decode(client.read_cached_bytes(digest).await?)
         .map_err(|error| BuildError::InvalidArgument(format!("{digest}: {error}")))
 }
 
