@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet::{CallError, CallInfo, Interceptor, NodeId, ReferenceState, Remote, Revoker};
 use tercet_check::{CallId, Event, GiftId, HEARTBEAT_INTERVAL, NodeName, ObjectId, Outcome, Recorder, ReferenceId};
-use tokio_util::task::TaskTracker;
 
 /// The metadata that names a call in the history.
 const REFERENCE_KEY: &str = "history-reference";
@@ -45,7 +44,7 @@ impl<R: Remote> Gift<R> {
         let Some((history, gift)) = HISTORY.get().zip(self.id) else { return self.reference };
         history.recorder.record(Event::Receive { gift, reference: ReferenceId(gift.0) });
         let reference = self.reference.clone();
-        history.tasks.spawn(async move {
+        tokio::spawn(async move {
             let state = reference.wait_for_state(|state| *state != ReferenceState::Pending).await;
             history.recorder.record(Event::Settle { gift, confirmed: !matches!(state, ReferenceState::Failed(_)) });
         });
@@ -71,21 +70,19 @@ impl GiftRevoker {
 }
 
 /// The history of this process. All objects of a shard count as one object.
+///
+/// It has no `Exit` event, because a call that the application drops has no recorded end.
 pub struct History {
     recorder: Recorder,
     object: ObjectId,
     call_counts: Mutex<HashMap<ReferenceId, u32>>,
-    /// The handoffs that have not ended.
-    tasks: TaskTracker,
 }
 
 /// Starts the history of the node `node_id` in `directory`. The node must use the returned interceptor.
 pub fn start_history(directory: &Path, node_id: NodeId) -> anyhow::Result<impl Interceptor + use<>> {
     let (recorder, object) =
         (Recorder::create(directory, name_node(node_id, std::process::id()))?, name_object(node_id));
-    recorder.record(Event::Create { object });
-    let history =
-        HISTORY.get_or_init(|| History { recorder, object, call_counts: Mutex::default(), tasks: TaskTracker::new() });
+    let history = HISTORY.get_or_init(|| History { recorder, object, call_counts: Mutex::default() });
     tokio::spawn(async {
         loop {
             history.recorder.record_heartbeat();
@@ -95,12 +92,10 @@ pub fn start_history(directory: &Path, node_id: NodeId) -> anyhow::Result<impl I
     Ok(history)
 }
 
-/// Ends the history, if there is one. The node must have shut down, so that every call has ended.
-pub async fn finish_history() {
+/// Records that this process hosts a shard.
+pub fn record_shard() {
     if let Some(history) = HISTORY.get() {
-        history.tasks.close();
-        history.tasks.wait().await;
-        history.recorder.record(Event::Exit);
+        history.recorder.record(Event::Create { object: history.object });
     }
 }
 

@@ -5,6 +5,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU16,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,11 +13,11 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeKey, Remote, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    history::{finish_history, start_history},
+    history::{record_shard, start_history},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
     worker::{CommandWorker, WorkerRef},
@@ -27,6 +28,9 @@ pub const URI_FILE: &str = "node.uri";
 /// The URI for `tercet top` and `tercet health`.
 const ADMINISTRATION_URI_FILE: &str = "administration.uri";
 const KEY_FILE: &str = "node.key";
+/// Below Linux's ephemeral ports, one of which any connection can take while the node restarts.
+const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
+const MAX_PORT_ATTEMPTS: usize = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a process does.
@@ -91,7 +95,12 @@ impl Role {
     pub async fn serve(self) -> Result<()> {
         match self {
             Self::Shard(options) => {
-                options.serve_object(|node| Ok(ShardRef::new(node, DiskShard::open(&options.directory)?))).await
+                options
+                    .serve_object(|node| {
+                        record_shard();
+                        Ok(ShardRef::new(node, DiskShard::open(&options.directory)?))
+                    })
+                    .await
             }
             Self::Worker { options, slots } => {
                 let directory = options.directory.join("tercet-jobs");
@@ -137,7 +146,6 @@ impl NodeOptions {
         // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
         _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
         node.shutdown().await;
-        finish_history().await;
         Ok(())
     }
 
@@ -145,25 +153,36 @@ impl NodeOptions {
     async fn start_node(&self) -> Result<Node> {
         let key_path = self.directory.join(KEY_FILE);
         let key = NodeKey::load_or_generate(&key_path).with_context(|| format!("cannot load {key_path:?}"))?;
-        let mut address = self.listen;
-        if let (0, Ok(uri)) = (address.port(), Uri::load(self.directory.join(URI_FILE))) {
-            address.set_port(match uri.addresses() {
-                [Address::Ip(address), ..] => address.port(),
-                [Address::Name { port, .. }, ..] => *port,
-                _ => 0,
-            });
+        let mut builder = self.advertise.iter().cloned().fold(Node::builder().key(key.clone()), NodeBuilder::advertise);
+        if let Some(name) = self.directory.file_name() {
+            builder = builder.name(name.to_string_lossy());
         }
-        let mut builder = Node::builder().listen(address);
         if let Some(directory) = &self.history_directory {
             builder = builder.interceptor(start_history(directory, key.id())?);
         }
-        Ok(self
-            .advertise
-            .iter()
-            .cloned()
-            .fold(builder.key(key), |builder, address| builder.advertise(address))
-            .start()
-            .await?)
+        let start_on_port = |port| builder.clone().listen(SocketAddr::new(self.listen.ip(), port)).start();
+        if let Some(port) = self.find_port() {
+            return Ok(start_on_port(port).await?);
+        }
+        for _ in 0..MAX_PORT_ATTEMPTS {
+            match start_on_port(rand::random_range(DEFAULT_PORTS)).await {
+                Err(StartError::Bind { cause, .. }) if cause.kind() == io::ErrorKind::AddrInUse => {}
+                result => return Ok(result?),
+            }
+        }
+        anyhow::bail!("cannot find a free port in {DEFAULT_PORTS:?}; set one with --listen")
+    }
+
+    /// Returns the port of `--listen`, or else that of the previous start.
+    fn find_port(&self) -> Option<u16> {
+        if self.listen.port() != 0 {
+            return Some(self.listen.port());
+        }
+        match Uri::load(self.directory.join(URI_FILE)).ok()?.addresses() {
+            [Address::Ip(address), ..] => Some(address.port()),
+            [Address::Name { port, .. }, ..] => Some(*port),
+            _ => None,
+        }
     }
 }
 

@@ -85,7 +85,7 @@ impl<'a> Builder<'a> {
 
     async fn compile_file(&self, file: (&str, &'static [u8]), headers: &[Entry]) -> Result<Entry> {
         let inputs = [headers, &[self.upload_file(file).await?]].concat();
-        self.run_compiler(&format!("-O2 -c {}", file.0), inputs, &format!("{}.o", file.0)).await
+        self.run_compiler(&format!("-O1 -c {}", file.0), inputs, &format!("{}.o", file.0)).await
     }
 
     /// Runs `cc` with `arguments` on a worker, and returns its output file.
