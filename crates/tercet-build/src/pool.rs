@@ -55,6 +55,7 @@ pub async fn abandon_if_suspect<T, E: Into<BuildError>>(
     call: impl Future<Output = Result<Result<T>, E>>,
 ) -> Result<T> {
     tokio::select! {
+        biased;
         result = call => result.map_err(Into::into)?,
         _ = reference.wait_for_state(|state| *state == ReferenceState::Suspect) => {
             Err(BuildError::Unavailable("a node stopped answering".into()))

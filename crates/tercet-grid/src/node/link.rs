@@ -61,11 +61,11 @@ impl Link {
         let mut receiver = self.connection.clone();
         loop {
             let recovery = receiver.borrow_and_update().clone().map(async |connection| {
-                connection.peer.service.wait_for_state(is_healthy).await;
-                connection
+                let state = connection.peer.service.wait_for_state(is_healthy).await;
+                is_healthy(&state).then_some(connection)
             });
             tokio::select! {
-                Some(connection) = OptionFuture::from(recovery) => return connection,
+                Some(Some(connection)) = OptionFuture::from(recovery) => return connection,
                 Ok(()) = receiver.changed() => {}
                 else => std::future::pending().await,
             }
@@ -85,20 +85,19 @@ pub fn create_service_uri(driver: &Driver, node: NodeIndex) -> Uri {
     Uri::new(&driver.plan().get_key(node), SERVICE_NAME, [driver.get_address(node).into()])
 }
 
-/// Opens the objects of `service`, which is idempotent, until that succeeds.
+/// Opens the objects of `service`, which is idempotent, until that succeeds or `service` breaks.
 async fn publish_connection(
     driver: &'static Driver,
     service: ServiceRef,
     object_indexes: Vec<u32>,
     sender: watch::Sender<Option<Arc<Connection>>>,
 ) {
-    loop {
+    while is_healthy(&service.wait_for_state(is_healthy).await) {
         match open_connection(driver, service.clone(), &object_indexes).await {
             Ok(connection) => return drop(sender.send_replace(Some(Arc::new(connection)))),
             Err(error) => driver.log(format_args!("cannot open the objects of a node: {error}")),
         }
         tokio::time::sleep(OPEN_RETRY_DELAY).await;
-        service.wait_for_state(is_healthy).await;
     }
 }
 
