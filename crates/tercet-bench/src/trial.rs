@@ -14,6 +14,8 @@ use crate::{
 
 /// Generator processes for each core of the host, where the machine has that many cores.
 const GENERATORS_PER_HOST_CORE: usize = 8;
+const SETTLING_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_SETTLING_TIME: Duration = Duration::from_secs(20);
 const BACKGROUND_LEAD_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,7 +100,8 @@ impl Trial {
         };
         let background_cores = free_cores.by_ref().take(self.background.iter().len()).collect();
         let mut generators = start_generators(&self.load, &target, free_cores.take(generator_count).collect(), false)?;
-        let _background = self.background.map(|background| background.start(&target, background_cores)).transpose()?;
+        let _background =
+            self.background.map(|background| background.start(&host, &target, background_cores)).transpose()?;
 
         let initial_memory_bytes = host.read_resident_bytes()?;
         let (start_time, start_cpu_time) = (Instant::now(), host.read_cpu_time()?);
@@ -115,12 +118,20 @@ impl Trial {
 }
 
 impl Background {
-    fn start(self, target: &Target, cores: Vec<usize>) -> Result<Vec<Child>> {
+    fn start(self, host: &Child, target: &Target, cores: Vec<usize>) -> Result<Vec<Child>> {
         let mut generators = start_generators(&self.load, target, cores, true)?;
         generators.iter_mut().try_for_each(|generator| generator.send(&()))?;
         std::thread::sleep(BACKGROUND_LEAD_TIME);
         if self.is_paused {
             generators.iter().try_for_each(Child::pause)?;
+        }
+        // The host first fills the buffers of these peers, which is not the steady state.
+        for _ in 0..MAX_SETTLING_TIME.div_duration_f64(SETTLING_INTERVAL) as u32 {
+            let cpu_time = host.read_cpu_time()?;
+            std::thread::sleep(SETTLING_INTERVAL);
+            if host.read_cpu_time()? - cpu_time < SETTLING_INTERVAL / 2 {
+                break;
+            }
         }
         Ok(generators)
     }

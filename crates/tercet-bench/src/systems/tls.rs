@@ -32,6 +32,7 @@ pub struct TlsTarget {
 pub struct Dialer {
     address: SocketAddr,
     connector: TlsConnector,
+    must_resume: bool,
 }
 
 /// A certificate and its private key, in DER.
@@ -74,19 +75,22 @@ impl TlsTarget {
             .with_root_certificates(build_roots(&self.authority)?)
             .with_client_auth_cert(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.into()))?;
         config.resumption = Resumption::in_memory_sessions(16);
-        Ok(Dialer { address: self.address, connector: Arc::new(config).into() })
+        Ok(Dialer { address: self.address, connector: Arc::new(config).into(), must_resume: false })
     }
 }
 
 impl Dialer {
     pub async fn connect(&self) -> Result<client::TlsStream<TcpStream>> {
-        Ok(self.connector.connect(SERVER_NAME.try_into()?, connect_tcp(self.address).await?).await?)
+        let stream = self.connector.connect(SERVER_NAME.try_into()?, connect_tcp(self.address).await?).await?;
+        let is_resumed = stream.get_ref().1.handshake_kind() == Some(rustls::HandshakeKind::Resumed);
+        anyhow::ensure!(is_resumed || !self.must_resume, "the TLS session was not resumed");
+        Ok(stream)
     }
 }
 
 impl super::Ticket for Dialer {
     async fn renew(&self) -> Result<Self> {
-        Ok(self.clone())
+        Ok(Self { must_resume: true, ..self.clone() })
     }
 }
 

@@ -57,6 +57,7 @@ fn start_server(network: Network, service: Service) -> Result<TlsTarget> {
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
+        .http2_max_pending_accept_reset_streams(Some(usize::MAX))
         .add_service(generated::bench_server::BenchServer::new(service));
     tokio::spawn(router.serve_with_incoming(connections));
     serve_tls(network, move |stream| std::future::ready(sender.unbounded_send(Ok(stream)).map_err(Into::into)))
