@@ -13,12 +13,14 @@ pub enum ReferenceError {
     Session(#[source] SessionError),
     /// The host neither confirmed nor refused the reference in time.
     #[error(
-        "the host did not confirm the reference within handoff_timeout = {timeout:?}: \
-         it is unreachable, another node has its address, or the giver's earlier calls are missing"
+        "{peer} did not confirm the reference within handoff_timeout = {timeout:?}: \
+         it has stopped or is unreachable, or its `advertise` address is wrong"
     )]
     HandoffTimeout {
         /// The holder's `handoff_timeout`.
         timeout: Duration,
+        /// The host, or the giver if it had not named the host yet.
+        peer: Box<PeerDescription>,
     },
     /// Calls that the giver made before the gift did not reach the host.
     #[error("the giver's earlier calls did not reach the host")]
@@ -94,7 +96,7 @@ pub enum ReferenceError {
 
 wire_error!(ReferenceError {
     0 => Session(error),
-    1 => HandoffTimeout { timeout },
+    1 => HandoffTimeout { timeout, peer },
     2 => FenceNotReached,
     3 => InvalidCertificate,
     4 => WrongRecipient,
@@ -117,14 +119,11 @@ wire_error!(ReferenceError {
 
 impl ReferenceError {
     #[doc(hidden)]
-    pub fn handoff_timeout(timeout: Duration, _peer: PeerDescription) -> Self {
-        Self::HandoffTimeout { timeout }
+    pub fn handoff_timeout(timeout: Duration, peer: PeerDescription) -> Self {
+        Self::HandoffTimeout { timeout, peer: peer.into() }
     }
-}
 
-impl ReferenceError {
     /// Estimates the memory that the error owns beyond its own size.
-    #[allow(dead_code)]
     pub(crate) fn heap_bytes(&self) -> usize {
         crate::wire::Wire::encode_to_vec(self).len()
     }

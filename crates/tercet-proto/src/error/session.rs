@@ -8,17 +8,19 @@ use super::{Escaped, LimitError, PeerDescription, wire_error};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum SessionError {
-    /// The host has no address that resolves and that the dialling policy allows.
-    #[error("the host has no address that resolves and is within allowed_networks")]
+    /// The host advertises no address.
+    #[error("the host has no address, because it was started without `listen`")]
     NoUsableAddress,
     /// The handshake got no answer.
     #[error(
-        "the host did not answer within handoff_timeout = {timeout:?}: \
-         it is unreachable, or another node has its address"
+        "{peer} did not answer within handoff_timeout = {timeout:?}: \
+         it has stopped or is unreachable, its `advertise` address is wrong, or a node with another key has it"
     )]
     HandshakeTimeout {
         /// The initiator's `handoff_timeout`.
         timeout: Duration,
+        /// The host.
+        peer: Box<PeerDescription>,
     },
     /// The peers speak different protocol versions.
     #[error("protocol version mismatch: this node speaks version {local}, the peer version {remote}")]
@@ -32,10 +34,12 @@ pub enum SessionError {
     #[error("the peer reset the session: it restarted, or ended the session earlier")]
     Reset,
     /// The peer was silent, or acknowledged nothing, for the lease.
-    #[error("the peer did not respond within lease_duration = {lease_duration:?}")]
+    #[error("{peer} did not respond within lease_duration = {lease_duration:?}")]
     LeaseExpired {
         /// The session's lease.
         lease_duration: Duration,
+        /// The silent peer.
+        peer: Box<PeerDescription>,
     },
     /// The session had no references and no calls.
     #[error("the session was closed as idle")]
@@ -77,10 +81,10 @@ pub enum SessionError {
 
 wire_error!(SessionError {
     0 => NoUsableAddress,
-    1 => HandshakeTimeout { timeout },
+    1 => HandshakeTimeout { timeout, peer },
     2 => VersionMismatch { local, remote },
     3 => Reset,
-    4 => LeaseExpired { lease_duration },
+    4 => LeaseExpired { lease_duration, peer },
     5 => Idle,
     6 => Shutdown,
     7 => Evicted,
@@ -94,13 +98,12 @@ wire_error!(SessionError {
     15 => PeerNotAllowed(peer),
 });
 
-#[allow(dead_code)]
 impl SessionError {
-    pub(crate) fn handshake_timeout(timeout: Duration, _peer: PeerDescription) -> Self {
-        Self::HandshakeTimeout { timeout }
+    pub(crate) fn handshake_timeout(timeout: Duration, peer: PeerDescription) -> Self {
+        Self::HandshakeTimeout { timeout, peer: peer.into() }
     }
 
-    pub(crate) fn lease_expired(lease_duration: Duration, _peer: PeerDescription) -> Self {
-        Self::LeaseExpired { lease_duration }
+    pub(crate) fn lease_expired(lease_duration: Duration, peer: PeerDescription) -> Self {
+        Self::LeaseExpired { lease_duration, peer: peer.into() }
     }
 }
