@@ -28,7 +28,9 @@ pub(crate) struct Shared {
     pub settings: Arc<Settings>,
     pub runtime: Executor,
     pub reply_pressure: ReplyPressure,
+    /// The gate of connections.
     pub bulk_gate: Arc<BulkGate>,
+    /// The gate of outgoing streams.
     pub source_gate: Arc<BulkGate>,
     /// Notified when the connection pool has room again.
     pub accept_ready: tokio::sync::Notify,
@@ -69,7 +71,7 @@ impl Shared {
     /// Creates a partition for each of `endpoints`.
     pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
         let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
-        let bulk_gate = Arc::new(BulkGate::new(runtime.thread_count()));
+        let [bulk_gate, source_gate] = [(); 2].map(|()| Arc::new(BulkGate::new(runtime.thread_count())));
         let create_partition = |(mailbox, endpoint)| {
             let state = State {
                 endpoint,
@@ -87,7 +89,7 @@ impl Shared {
                 runtime: runtime.clone(),
                 reply_pressure: ReplyPressure::default(),
                 bulk_gate: bulk_gate.clone(),
-                source_gate: bulk_gate.clone(),
+                source_gate: source_gate.clone(),
                 accept_ready: tokio::sync::Notify::new(),
                 stopped: stopped.clone(),
             })
