@@ -5,6 +5,7 @@
 
 mod holder;
 mod host;
+mod mechanisms;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

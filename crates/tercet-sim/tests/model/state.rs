@@ -55,6 +55,7 @@ pub enum Invariant {
     SingleUse,
     NamedRecipient,
     Revocation,
+    DefiniteHandoffError,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]

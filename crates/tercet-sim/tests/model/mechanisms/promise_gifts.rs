@@ -1,0 +1,95 @@
+//! The recipient of a promise sends a call to its callee, which may turn out not to host the result.
+
+use super::{Mechanism, Transition, check_mechanism, set_once};
+use crate::state::{Invariant, require_condition};
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct PromiseGift {
+    /// Whether the callee has resolved the promise in place, once its call has returned.
+    is_resolved_in_place: Option<bool>,
+    has_run_at_callee: bool,
+    /// What the recipient has received.
+    has_refusal: bool,
+    resolution: Option<Resolution>,
+    is_resent: bool,
+    has_resent_call_run: bool,
+    is_reported_not_executed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+enum Resolution {
+    ThirdHost,
+    /// Any giver can issue a further certificate for the callee, so it proves nothing.
+    SameHost,
+    /// The giver's call can time out while the callee still runs it.
+    Broken,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Defect {
+    CalleeRunsUnresolvedCall,
+    ResendWithoutRefusal,
+    FailWithoutRefusal,
+}
+
+impl PromiseGift {
+    fn resolve(&mut self, resolution: Resolution) -> Option<()> {
+        require_condition(self.resolution.replace(resolution).is_none())
+    }
+}
+
+impl Mechanism for PromiseGift {
+    type Defect = Defect;
+
+    const TRANSITIONS: &[Transition<Self>] = &[
+        ("callee resolves the promise", |state, _| {
+            require_condition(state.is_resolved_in_place.replace(true).is_none())
+        }),
+        ("callee discards the promise", |state, _| {
+            require_condition(state.is_resolved_in_place.replace(false).is_none())
+        }),
+        ("callee runs the call", |state, defect| {
+            let may_run = state.is_resolved_in_place? || defect == Some(Defect::CalleeRunsUnresolvedCall);
+            set_once(&mut state.has_run_at_callee, may_run && !state.has_refusal)
+        }),
+        ("callee refuses the gift", |state, _| set_once(&mut state.has_refusal, !state.has_run_at_callee)),
+        ("giver names a third host", |state, _| {
+            require_condition(!state.is_resolved_in_place?).and(state.resolve(Resolution::ThirdHost))
+        }),
+        ("giver names the callee again", |state, _| state.resolve(Resolution::SameHost)),
+        ("giver reports an error", |state, _| state.resolve(Resolution::Broken)),
+        ("recipient sends the call again", |state, defect| {
+            let may_resend = match state.resolution? {
+                Resolution::ThirdHost => true,
+                Resolution::SameHost => state.has_refusal || defect == Some(Defect::ResendWithoutRefusal),
+                Resolution::Broken => false,
+            };
+            set_once(&mut state.is_resent, may_resend)
+        }),
+        ("recipient reports that the call was not executed", |state, defect| {
+            let has_proof = state.has_refusal || defect == Some(Defect::FailWithoutRefusal);
+            set_once(&mut state.is_reported_not_executed, state.resolution? == Resolution::Broken && has_proof)
+        }),
+        ("host runs the second copy", |state, _| set_once(&mut state.has_resent_call_run, state.is_resent)),
+    ];
+
+    fn find_violation(&self) -> Option<Invariant> {
+        require_condition(self.has_run_at_callee)?;
+        let is_repeated = self.has_resent_call_run.then_some(Invariant::AtMostOnce);
+        is_repeated.or(self.is_reported_not_executed.then_some(Invariant::HonestOutcome))
+    }
+
+    /// The gift works although the recipient never hears from the callee.
+    fn is_goal(&self) -> bool {
+        self.has_resent_call_run && !self.has_refusal
+    }
+}
+
+#[test]
+fn call_through_the_gift_of_a_promise_runs_at_most_once() {
+    check_mechanism::<PromiseGift>(&[
+        (Defect::CalleeRunsUnresolvedCall, Invariant::AtMostOnce),
+        (Defect::ResendWithoutRefusal, Invariant::AtMostOnce),
+        (Defect::FailWithoutRefusal, Invariant::HonestOutcome),
+    ]);
+}
