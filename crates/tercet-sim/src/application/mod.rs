@@ -150,31 +150,36 @@ impl Application {
 
     pub fn handle_events(&mut self, world: &mut World) {
         loop {
-            while let Some(request) = self.endpoint.poll_request() {
+            if let Some(request) = self.endpoint.poll_request() {
+                // The history must show the calls that have ended before the gifts that the handler makes.
+                while let Some(event) = self.endpoint.poll_ready_event() {
+                    self.handle_event(world, event);
+                }
                 self.handle_request(world, request);
-            }
-            let Some(event) = self.endpoint.poll_event() else {
-                if self.endpoint.has_ready_request() {
-                    continue;
-                }
+            } else if let Some(event) = self.endpoint.poll_event() {
+                self.handle_event(world, event);
+            } else if !self.endpoint.has_ready_request() {
                 return;
-            };
-            match event {
-                Event::CallDropped { payload } => self.record_dropped_call(world, &payload),
-                Event::CallEnded { call, result, .. } => self.end_call(world, call, result),
-                Event::ReferenceChanged(reference) => {
-                    self.update_reference(world, reference);
-                    self.update_presentations(world);
-                    self.resume_flood(world, reference);
-                }
-                Event::ObjectReleased(key) => {
-                    let object = self.shared.borrow_mut().objects.remove(&key).expect("an object is released once");
-                    world.record_event(self.node, tercet_check::Event::Drop { object });
-                }
-                Event::StreamReady(stream) => self.poll_stream(world, stream),
-                Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
-                _ => world.timeline.count_variant("event", &event),
             }
+        }
+    }
+
+    fn handle_event(&mut self, world: &mut World, event: Event) {
+        match event {
+            Event::CallDropped { payload } => self.record_dropped_call(world, &payload),
+            Event::CallEnded { call, result, .. } => self.end_call(world, call, result),
+            Event::ReferenceChanged(reference) => {
+                self.update_reference(world, reference);
+                self.update_presentations(world);
+                self.resume_flood(world, reference);
+            }
+            Event::ObjectReleased(key) => {
+                let object = self.shared.borrow_mut().objects.remove(&key).expect("an object is released once");
+                world.record_event(self.node, tercet_check::Event::Drop { object });
+            }
+            Event::StreamReady(stream) => self.poll_stream(world, stream),
+            Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
+            _ => world.timeline.count_variant("event", &event),
         }
     }
 

@@ -32,6 +32,7 @@ pub async fn monitor_node(application: &Application) {
 }
 
 fn check_limits(Application { node, .. }: &Application) -> Result<(), String> {
+    node.audit()?;
     let config = node.config();
     check_gauge("buffered_bytes", node.statistics().buffered_bytes, config.max_buffered_bytes)?;
     // Calls and replies each have the limit.
