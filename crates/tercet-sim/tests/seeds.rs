@@ -8,6 +8,8 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
     assert!(report.failures.is_empty(), "reproduce with `tercet-sim trace SEED`: {:#?}", report.failures);
     for expected in [
         "call: Ok",
+        "call: Err NotExecuted Expired",
+        "handoff: Err CallDropped",
         "call: Err NotExecuted NotGranted",
         "call: Err NotExecuted Limit LimitError",
         "call: Err OutcomeUnknown BrokenReference Session Reset",
@@ -19,9 +21,14 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "handoff: Err PipelineFailed",
         "improper presentation: Err AlreadyRedeemed",
         "improper presentation: Err WrongRecipient",
+        "resumed sessions",
         "stream: Ok",
     ] {
-        assert!(report.coverage.contains_key(expected), "no seed reached {expected:?}: {:#?}", report.coverage);
+        assert!(
+            report.coverage.get(expected).is_some_and(|&count| count > 0),
+            "no seed reached {expected:?}: {:#?}",
+            report.coverage
+        );
     }
 }
 

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tercet::Config;
 use tercet::platform::{BoxFuture, Platform, Sockets, StreamSocket};
 use tercet_check::{Event, History, NodeName};
+use tercet_proto::Entropy;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -81,8 +82,8 @@ impl Platform for Process {
         Box::pin(std::future::ready(Err(io::ErrorKind::NotFound.into())))
     }
 
-    fn generate_seed(&self) -> [u8; 32] {
-        self.network.lock().random.draw_bytes()
+    fn create_entropy(&self) -> Entropy {
+        Entropy::from_seed(self.network.lock().random.draw_bytes())
     }
 
     fn descriptor_limit(&self) -> usize {

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
-use tercet::NodeKey;
+use tercet::{Config, NodeKey};
 
 use crate::random::Random;
 
@@ -82,6 +82,13 @@ pub struct Fault {
     pub node: usize,
     pub kind: FaultKind,
     pub period: Range<Duration>,
+}
+
+impl Fault {
+    pub fn ends_sessions(&self) -> bool {
+        matches!(self.kind, FaultKind::Kill | FaultKind::PowerLoss)
+            || self.period.end - self.period.start > Config::default().lease_duration
+    }
 }
 
 /// A step of the supervisor of a run.
@@ -227,7 +234,7 @@ impl NodePlan {
         Self {
             role,
             link,
-            partition_count: if scenario == Scenario::Overload { 1 } else { random.choose_item([1, 1, 1, 1, 1, 1]) },
+            partition_count: if scenario == Scenario::Overload { 1 } else { random.choose_item([1, 1, 1, 2, 3, 8]) },
             descriptor_limit: if has_few_descriptors { random.choose_item([64, 64, 1024]) } else { 1024 },
         }
     }

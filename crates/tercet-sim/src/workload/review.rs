@@ -74,8 +74,12 @@ impl Operation {
 
     fn is_affected(&self, plan: &Plan) -> bool {
         let Dependencies { nodes, since, .. } = &self.dependencies;
-        let mut faults = plan.faults.iter().filter(|fault| nodes.contains(&fault.node));
-        faults.any(|fault| fault.period.start <= self.period.end && *since <= fault.period.end + RECOVERY_DURATION)
+        // A session with a worker is idle between jobs, so only the next assignment finds that it has ended.
+        let is_stale = !self.has_role(plan, &[Role::Shard])
+            && self.error.as_ref().is_some_and(|error| error.contains("Session(Reset"));
+        let mut faults =
+            plan.faults.iter().filter(|fault| nodes.contains(&fault.node) && fault.period.start <= self.period.end);
+        faults.any(|fault| *since <= fault.period.end + RECOVERY_DURATION || (is_stale && fault.ends_sessions()))
             || self.has_role(plan, &[Role::HungWorker, Role::GreedyWorker, Role::HeavyClient])
     }
 

@@ -1,0 +1,41 @@
+//! A few seeds of each cluster scenario. `docs/testing.md` describes how to run more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_sim::{Plan, Scale, Scenario};
+
+fn generate_plan(scenario: Scenario, seed: u64, worker_count: usize, seconds: u64) -> Plan {
+    Plan::generate(scenario, seed, Scale { worker_count, duration: Duration::from_secs(seconds), rate_factor: 1 })
+}
+
+#[track_caller]
+fn assert_run_passes(plan: Plan, expected_counters: &[&str]) {
+    let coverage = tercet_sim::run_cluster(plan).unwrap_or_else(|failure| panic!("{failure}"));
+    for &name in expected_counters {
+        assert!(coverage.get(name).is_some_and(|&count| count > 0), "the run did not reach {name:?}: {coverage:#?}");
+    }
+}
+
+#[test]
+fn slow_hung_greedy_and_dead_workers_do_not_delay_healthy_ones() {
+    let plan = generate_plan(Scenario::Isolation, 1, 120, 6);
+    assert_run_passes(plan, &["connections evicted", "Transfer: must succeed", "calls unknown"]);
+}
+
+#[test]
+fn faults_affect_only_the_operations_of_their_nodes() {
+    let plan = generate_plan(Scenario::Faults, 0, 200, 10);
+    assert_run_passes(plan, &["fault: Kill", "fault: Pause", "gifts failed", "handshakes resumed", "order races"]);
+}
+
+#[test]
+fn overloaded_host_keeps_its_goodput() {
+    assert_run_passes(generate_plan(Scenario::Overload, 1, 20, 4), &["calls not executed", "Call: must succeed"]);
+}
+
+#[test]
+fn seed_reproduces_its_recording() {
+    let plan = Arc::new(generate_plan(Scenario::Faults, 1, 20, 10));
+    assert!(tercet_sim::simulate_plan(&plan) == tercet_sim::simulate_plan(&plan), "two recordings differ");
+}
