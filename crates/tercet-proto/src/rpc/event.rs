@@ -42,7 +42,8 @@ pub enum ReferenceState {
     Draining,
     /// The handoff failed, so the reference was never confirmed. No call starts through it from now on.
     Failed(ReferenceError),
-    /// The reference was confirmed, and broke later.
+    /// The reference broke after calls could start through it, and those may still run. It was confirmed, or is the
+    /// pipelined result of a call with an unknown outcome, or its own node shut down during the handoff.
     Broken(ReferenceError),
 }
 

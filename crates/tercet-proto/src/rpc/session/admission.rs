@@ -1,7 +1,7 @@
 //! Admits or refuses an incoming call.
 
 use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule};
-use super::context::{StreamOwner, create_stream_terms};
+use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::export::{Export, Source};
 use super::export_table::ExportTable;
 use super::imports::refuse_message;
@@ -102,6 +102,7 @@ fn open_call(
     let (payload, missing_payload) = match message.payload {
         Payload::Inline(bytes) => (bytes.to_vec(), None),
         Payload::Channel { length } => {
+            let terms = create_argument_terms(context.config(), terms, flags);
             let owner = StreamOwner::Arguments(CallName { reference, position });
             let stream =
                 context.with_streams(|streams, context| streams.receive_payload(context, length, terms, owner));

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::rpc::frame::encode_with_prefix;
+use crate::rpc::frame::{CallFlags, encode_with_prefix};
+use crate::rpc::holder::Calls;
 use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
 use crate::rpc::node::Issuer;
 use crate::rpc::partition::{SessionMessage, Tables};
@@ -107,6 +108,12 @@ impl Context<'_> {
     pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
         self.with_streams(|streams, context| streams.fail(context, id, error));
     }
+}
+
+/// A detached call's arguments outlast its timeout, as the call does.
+pub(super) fn create_argument_terms(config: &Config, terms: StreamTerms, flags: CallFlags) -> StreamTerms {
+    let retention = flags.contains(CallFlags::DETACHED).then(|| Calls::compute_retention(config, terms.timeout));
+    StreamTerms { timeout: retention.unwrap_or(terms.timeout), ..terms }
 }
 
 pub(super) fn create_stream_terms(number: ReferenceNumber, is_at_host: bool, timeout: Duration) -> StreamTerms {

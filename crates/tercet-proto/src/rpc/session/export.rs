@@ -651,7 +651,11 @@ impl Export {
 
     fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
         let Some(queued) = self.queue.remove_queued(position) else { return };
-        context.link.counters().calls_expired += 1;
+        let counters = context.link.counters();
+        match reason {
+            RejectReason::Expired { .. } => counters.calls_expired += 1,
+            _ => counters.calls_refused += 1,
+        }
         context.tables.report_dropped_call(&queued.message.payload);
         discard_call(context, queued);
         self.report_drop(context, position, reason);

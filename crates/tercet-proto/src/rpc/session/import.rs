@@ -1,10 +1,10 @@
 //! One reference that this node holds through a session.
 
-use super::context::{StreamOwner, create_stream_terms};
+use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::credit::{ImportCredit, SessionCredit};
 use super::{CertificateIssuer, Context};
 use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame, IssuedCertificates};
-use crate::rpc::holder::{Calls, Capability, Evidence, FencedGift, Transmission};
+use crate::rpc::holder::{Capability, Evidence, FencedGift, Transmission};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::stream::PayloadKind;
@@ -244,15 +244,13 @@ impl Import {
     }
 
     fn open_channels(&self, context: &mut Context<'_>, Transmission { id, content, flags, timeout, .. }: Transmission) {
-        let mut terms = create_stream_terms(self.number, false, timeout);
+        let terms = create_stream_terms(self.number, false, timeout);
         for stream in content.streams {
             context.with_streams(|streams, context| streams.open_send(context, stream, terms, StreamOwner::Call(id)));
             context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, false);
         }
         if matches!(Payload::new(&content.payload), Payload::Channel { .. }) {
-            if flags.contains(CallFlags::DETACHED) {
-                terms.timeout = Calls::compute_retention(context.config(), timeout);
-            }
+            let terms = create_argument_terms(context.config(), terms, flags);
             let stream = context.with_streams(|streams, context| {
                 streams.send_payload(
                     context,
