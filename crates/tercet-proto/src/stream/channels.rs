@@ -140,7 +140,7 @@ impl<T> Channels<T> {
     }
 
     pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId) -> Poll<usize> {
-        self.send.poll_capacity(context, channel, self.compute_room(context))
+        self.send.poll_capacity(context, channel, self.send_payloads.count_stream_bytes(context.link))
     }
 
     pub fn reserve(&mut self, channel: ChannelId, byte_count: usize) {
@@ -149,7 +149,7 @@ impl<T> Channels<T> {
 
     pub fn write(&mut self, context: &mut StreamContext, channel: ChannelId, chunk: &mut Bytes) -> Poll<()> {
         while let length @ 1.. = chunk.len() {
-            ready!(self.send.write(context, channel, chunk, self.compute_room(context)));
+            ready!(self.send.write(context, channel, chunk, self.send_payloads.count_stream_bytes(context.link)));
             self.timeouts.record_progress(Send(channel), context.link.now());
             // Thousands of other streams may check the node's free memory before the next batch.
             context.account.add(Category::SendStreams, length - chunk.len());
@@ -362,10 +362,6 @@ impl<T> Channels<T> {
 
     fn is_at_host(&self, key: ChannelKey) -> bool {
         self.timeouts.terms(key).is_some_and(StreamTerms::is_at_host)
-    }
-
-    fn compute_room(&self, context: &StreamContext) -> usize {
-        self.send.compute_room(context, self.send_payloads.count_stream_bytes(context.link))
     }
 
     fn count_send_bytes(&self, context: &StreamContext) -> usize {

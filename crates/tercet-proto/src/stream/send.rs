@@ -9,7 +9,7 @@ use super::StreamId;
 use super::context::HeldBytes;
 use super::{
     INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext,
-    StreamFrame, compare_counts,
+    StreamFrame,
 };
 use crate::config::KIB;
 use crate::transport::ChannelId;
@@ -22,21 +22,22 @@ pub(super) struct SendStreams {
     streams: BTreeMap<ChannelId, SendStream>,
     /// Streams that have credit and wait for the link to send or free bytes. It can name closed streams.
     waiters: VecDeque<ChannelId>,
+    usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Usage {
     /// The bytes of the streams that have only their initial credit.
-    initial_bytes: usize,
-    reserved_bytes: usize,
+    initial: usize,
+    claimed: usize,
+    reserved: usize,
 }
 
 struct SendStream {
     id: StreamId,
     offset: u64,
     credit: Credit,
-    /// The capacity that the writer was last told. It stays valid, since the source may already have produced it.
-    offered_bytes: usize,
-    /// The buffer of a read that the source has in progress.
-    reserved_bytes: usize,
-    is_waiter: bool,
-    is_finished: bool,
+    writer: Writer,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,24 +50,32 @@ enum Credit {
     },
 }
 
+/// A `capacity` stays valid until the next poll, since the source may already have produced that much.
+#[derive(Clone, Copy, PartialEq)]
+enum Writer {
+    Idle,
+    /// It is in `waiters`.
+    Queued,
+    /// It is about to write, so the other streams count its capacity as used.
+    Claimed {
+        capacity: usize,
+    },
+    /// It waits for its source, which holds `reserved` bytes meanwhile.
+    Reading {
+        capacity: usize,
+        reserved: usize,
+    },
+    Finished,
+}
+
 impl SendStreams {
     pub fn insert(&mut self, channel: ChannelId, id: StreamId) {
-        let stream = SendStream {
-            id,
-            offset: 0,
-            credit: Credit::Initial,
-            offered_bytes: 0,
-            reserved_bytes: 0,
-            is_waiter: false,
-            is_finished: false,
-        };
-        self.streams.insert(channel, stream);
+        self.streams.insert(channel, SendStream { id, offset: 0, credit: Credit::Initial, writer: Writer::Idle });
     }
 
     pub fn remove(&mut self, channel: ChannelId) {
         let Some(stream) = self.streams.remove(&channel) else { return };
-        self.initial_bytes -= stream.count_initial_bytes();
-        self.reserved_bytes -= stream.reserved_bytes;
+        self.usage.replace(stream.compute_usage(), Usage::default());
         if self.waiters.len() > 2 * self.streams.len() {
             self.waiters.retain(|channel| self.streams.contains_key(channel));
         }
@@ -77,46 +86,53 @@ impl SendStreams {
     }
 
     pub fn is_unfinished(&self, channel: ChannelId) -> bool {
-        self.streams.get(&channel).is_some_and(|stream| !stream.is_finished)
+        self.streams.get(&channel).is_some_and(|stream| stream.writer != Writer::Finished)
     }
 
     /// Returns the memory of the streams, apart from what the link holds.
     pub fn count_bytes(&self) -> usize {
-        self.reserved_bytes + self.streams.len() * STREAM_OVERHEAD_BYTES
+        self.usage.reserved + self.streams.len() * STREAM_OVERHEAD_BYTES
     }
 
-    /// Returns how many bytes the streams may pass to a link that has `held` of theirs.
-    pub fn compute_room(&self, context: &StreamContext, held: HeldBytes) -> usize {
-        let read_ahead = if context.link.slot_limit().is_some() { MIN_WINDOW_BYTES } else { READ_AHEAD_BYTES };
-        if held.unsent + self.reserved_bytes >= read_ahead || context.link.is_suspect() {
-            return 0;
+    /// `held` is what the link holds for all of the streams.
+    pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, held: HeldBytes) -> Poll<usize> {
+        let (id, previous, writer) = self.update(channel, |stream, others| {
+            let (credit, previous) = (stream.count_credit(others), stream.writer);
+            let capacity = match previous {
+                Writer::Finished => return (stream.id, previous, previous),
+                Writer::Queued => 0,
+                Writer::Idle => credit.min(others.compute_room(context, held)),
+                Writer::Claimed { .. } => {
+                    credit.min(compute_free_share(context, held.unacknowledged + others.reserved))
+                }
+                Writer::Reading { reserved, .. } => credit.min(others.compute_room(context, held)).max(reserved),
+            };
+            stream.writer = match (capacity, credit) {
+                (1.., _) => Writer::Claimed { capacity },
+                (0, 0) if previous != Writer::Queued => Writer::Idle,
+                (0, _) => Writer::Queued,
+            };
+            if credit == 0 && stream.credit == Credit::Initial {
+                stream.credit = Credit::Requested;
+                context.send_frame(StreamFrame::Blocked { channel, offset: stream.offset });
+            }
+            (stream.id, previous, stream.writer)
+        });
+        match writer {
+            Writer::Claimed { capacity } => return Poll::Ready(capacity),
+            Writer::Queued if previous != Writer::Queued => self.waiters.push_back(channel),
+            _ => {}
         }
-        // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
-        compute_share(context).saturating_sub(held.unacknowledged + self.reserved_bytes).min(read_ahead)
+        context.table.suspend(id)
     }
 
-    pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, room: usize) -> Poll<usize> {
-        let stream = find_stream(&mut self.streams, channel);
-        let credit = stream.count_credit(self.initial_bytes);
-        stream.offered_bytes = credit.min(room).max(stream.reserved_bytes);
-        if stream.offered_bytes > 0 {
-            return Poll::Ready(stream.offered_bytes);
-        }
-        if credit == 0 && stream.credit == Credit::Initial {
-            stream.credit = Credit::Requested;
-            context.send_frame(StreamFrame::Blocked { channel, offset: stream.offset });
-        } else if credit > 0 && !std::mem::replace(&mut stream.is_waiter, true) {
-            self.waiters.push_back(channel);
-        }
-        context.table.suspend(stream.id)
-    }
-
-    /// Counts up to `byte_count` bytes of the offered capacity as held, until the stream's next write.
+    /// Lets other streams write while this one's source is pending, and charges the source's buffer of `byte_count`.
     pub fn reserve(&mut self, channel: ChannelId, byte_count: usize) {
-        let stream = find_stream(&mut self.streams, channel);
-        self.reserved_bytes -= stream.reserved_bytes;
-        stream.reserved_bytes = byte_count.min(stream.offered_bytes);
-        self.reserved_bytes += stream.reserved_bytes;
+        self.update(channel, |stream, _| {
+            if let Writer::Claimed { capacity } = stream.writer {
+                stream.writer = Writer::Reading { capacity, reserved: byte_count.min(capacity) };
+            }
+        });
     }
 
     /// Sends a non-empty prefix of `chunk`.
@@ -125,76 +141,107 @@ impl SendStreams {
         context: &mut StreamContext,
         channel: ChannelId,
         chunk: &mut Bytes,
-        room: usize,
+        held: HeldBytes,
     ) -> Poll<()> {
-        if self.streams[&channel].offered_bytes == 0 {
-            ready!(self.poll_capacity(context, channel, room));
-        }
-        let stream = find_stream(&mut self.streams, channel);
-        let length = std::mem::take(&mut stream.offered_bytes).min(chunk.len());
-        self.reserved_bytes -= std::mem::take(&mut stream.reserved_bytes);
-        self.initial_bytes -= stream.count_initial_bytes();
-        stream.offset += length as u64;
-        self.initial_bytes += stream.count_initial_bytes();
+        let length = chunk.len().min(match self.streams[&channel].writer {
+            Writer::Claimed { capacity } | Writer::Reading { capacity, .. } => capacity,
+            _ => ready!(self.poll_capacity(context, channel, held)),
+        });
+        self.update(channel, |stream, _| {
+            (stream.offset, stream.writer) = (stream.offset + length as u64, Writer::Idle)
+        });
         context.link.write_channel(channel, chunk.split_to(length));
         Poll::Ready(())
     }
 
     pub fn finish(&mut self, context: &mut StreamContext, channel: ChannelId) {
-        let stream = find_stream(&mut self.streams, channel);
-        self.reserved_bytes -= std::mem::take(&mut stream.reserved_bytes);
-        if !std::mem::replace(&mut stream.is_finished, true) {
-            context.send_frame(StreamFrame::End { channel, length: stream.offset });
-            context.link.finish_channel(channel);
-        }
+        self.update(channel, |stream, _| {
+            if std::mem::replace(&mut stream.writer, Writer::Finished) != Writer::Finished {
+                context.send_frame(StreamFrame::End { channel, length: stream.offset });
+                context.link.finish_channel(channel);
+            }
+        });
     }
 
     pub fn handle_credit(&mut self, channel: ChannelId, limit: u64) {
         let Some(stream) = self.streams.get_mut(&channel) else { return };
-        self.initial_bytes -= stream.count_initial_bytes();
-        stream.credit = Credit::Granted { limit };
-        if stream.offered_bytes == 0 && !stream.is_finished && !std::mem::replace(&mut stream.is_waiter, true) {
+        if stream.writer == Writer::Idle {
+            stream.writer = Writer::Queued;
             self.waiters.push_back(channel);
         }
+        self.update(channel, |stream, _| stream.credit = Credit::Granted { limit });
     }
 
-    /// Wakes, in order, only as many waiting streams as the session has room for.
+    /// Gives the session's room to the waiting streams, in order.
     pub fn advance(&mut self, context: &mut StreamContext, held: HeldBytes) {
         // A small share would otherwise be sent only once in each acknowledgement delay.
-        if held.unacknowledged > MIN_WINDOW_BYTES / 2 && held.unacknowledged > compute_share(context) / 2 {
+        if held.unacknowledged > MIN_WINDOW_BYTES / 2 && compute_free_share(context, 2 * held.unacknowledged) == 0 {
             context.link.request_ack();
         }
-        let mut room = self.compute_room(context, held);
-        while room > 0
-            && let Some(channel) = self.waiters.pop_front()
+        while let Some(&channel) = self.waiters.front()
+            && let room @ 1.. = self.usage.compute_room(context, held)
         {
-            let Some(stream) = self.streams.get_mut(&channel) else { continue };
-            stream.is_waiter = false;
-            if context.table.wake(stream.id) {
-                room = room.saturating_sub(stream.count_credit(self.initial_bytes));
+            self.waiters.pop_front();
+            if self.streams.get(&channel).is_some_and(|stream| stream.writer == Writer::Queued) {
+                self.update(channel, |stream, others| {
+                    let capacity = room.min(stream.count_credit(others));
+                    stream.writer =
+                        if context.table.wake(stream.id) { Writer::Claimed { capacity } } else { Writer::Idle };
+                });
             }
         }
     }
 
     pub fn audit(&self) -> Result<(), String> {
-        let streams = || self.streams.values();
-        compare_counts("initial_bytes", self.initial_bytes, streams().map(SendStream::count_initial_bytes).sum())?;
-        compare_counts("reserved_bytes", self.reserved_bytes, streams().map(|stream| stream.reserved_bytes).sum())
+        let mut usage = Usage::default();
+        self.streams.values().for_each(|stream| usage.replace(Usage::default(), stream.compute_usage()));
+        if usage == self.usage { Ok(()) } else { Err(format!("counted {:?}, but found {usage:?}", self.usage)) }
+    }
+
+    /// Passes an open stream and the usage of the others to `change`, and keeps the total consistent.
+    fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut SendStream, Usage) -> T) -> T {
+        let stream = self.streams.get_mut(&channel).expect("the application's open handle names a stream");
+        self.usage.replace(stream.compute_usage(), Usage::default());
+        let output = change(stream, self.usage);
+        self.usage.replace(Usage::default(), stream.compute_usage());
+        output
+    }
+}
+
+impl Usage {
+    /// Updates a total after one of its parts changed from `before` to `after`.
+    fn replace(&mut self, before: Self, after: Self) {
+        self.initial = self.initial + after.initial - before.initial;
+        self.claimed = self.claimed + after.claimed - before.claimed;
+        self.reserved = self.reserved + after.reserved - before.reserved;
+    }
+
+    /// Returns how many bytes one more stream may write.
+    fn compute_room(self, context: &StreamContext, held: HeldBytes) -> usize {
+        let expected_bytes = self.claimed + self.reserved;
+        if held.unsent + expected_bytes >= compute_read_ahead(context) {
+            return 0;
+        }
+        // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
+        compute_free_share(context, held.unacknowledged + expected_bytes)
     }
 }
 
 impl SendStream {
-    fn count_initial_bytes(&self) -> usize {
-        if matches!(self.credit, Credit::Granted { .. }) { 0 } else { self.offset as usize }
+    fn compute_usage(&self) -> Usage {
+        let initial = if matches!(self.credit, Credit::Granted { .. }) { 0 } else { self.offset as usize };
+        match self.writer {
+            // Two streams can claim at once, so that one reads while the other's bytes are sent.
+            Writer::Claimed { capacity } => Usage { initial, claimed: capacity.min(READ_AHEAD_BYTES / 2), reserved: 0 },
+            Writer::Reading { reserved, .. } => Usage { initial, claimed: 0, reserved },
+            _ => Usage { initial, ..Usage::default() },
+        }
     }
 
-    /// `initial_bytes` is the session's total. A stream takes at most half of what the others have left.
-    fn count_credit(&self, initial_bytes: usize) -> usize {
+    /// A stream takes at most half of the initial credit that the `others` have left.
+    fn count_credit(&self, others: Usage) -> usize {
         let limit = match self.credit {
-            Credit::Initial => {
-                let unused = SESSION_INITIAL_CREDIT_BYTES.saturating_sub(initial_bytes - self.count_initial_bytes());
-                (unused / 2).min(INITIAL_CREDIT_BYTES) as u64
-            }
+            Credit::Initial => (SESSION_INITIAL_CREDIT_BYTES.saturating_sub(others.initial) / 2) as u64,
             Credit::Requested => 0,
             Credit::Granted { limit } => limit,
         };
@@ -202,11 +249,15 @@ impl SendStream {
     }
 }
 
-/// Returns how many unacknowledged bytes the session's streams may have.
-fn compute_share(context: &StreamContext) -> usize {
-    context.compute_stream_share().max(MIN_WINDOW_BYTES)
+fn compute_read_ahead(context: &StreamContext) -> usize {
+    match context.link.slot_limit() {
+        _ if context.link.is_suspect() => 0,
+        Some(_) => MIN_WINDOW_BYTES,
+        None => READ_AHEAD_BYTES,
+    }
 }
 
-fn find_stream(streams: &mut BTreeMap<ChannelId, SendStream>, channel: ChannelId) -> &mut SendStream {
-    streams.get_mut(&channel).expect("the application's open handle names a stream")
+/// Returns how much one write may add to the `byte_count` bytes that the session's streams hold.
+fn compute_free_share(context: &StreamContext, byte_count: usize) -> usize {
+    context.compute_stream_share().max(MIN_WINDOW_BYTES).saturating_sub(byte_count).min(compute_read_ahead(context))
 }

@@ -91,13 +91,13 @@ impl<T> Streams<T> {
         }
     }
 
-    /// Returns how many bytes the next write accepts.
+    /// Returns how many bytes the next write accepts. Other streams wait for that write, or for [`Self::reserve`].
     pub fn poll_capacity(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<usize, StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.poll_capacity(id) };
         channels.poll_capacity(context, channel).map(Ok)
     }
 
-    /// Charges the buffer into which the stream's source reads, until the next write.
+    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
     pub fn reserve(&mut self, context: &mut StreamContext, id: StreamId, byte_count: usize) {
         if let Some((channels, Send(channel))) = self.find(context, id) {
             channels.reserve(channel, byte_count);

@@ -1,6 +1,7 @@
 //! The task that copies a source into an outgoing stream.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
@@ -12,6 +13,7 @@ use tokio::task::coop;
 use super::Source;
 use super::release::ChunkReleaser;
 use crate::StreamError;
+use crate::driver::{Budget, QUANTUM_BYTES};
 use crate::shared::Shared;
 
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
@@ -24,9 +26,10 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         Source::File(_) => Handle::try_current().is_ok(),
         _ => false,
     };
-    let is_finished = can_poll_here && Pin::new(&mut sender).poll(&mut Context::from_waker(Waker::noop())).is_ready();
-    if !is_finished {
-        shared.spawn(async move { _ = sender.await });
+    let (context, budget) =
+        (&mut Context::from_waker(Waker::noop()), &mut shared.source_gate.create_budget(usize::MAX));
+    if !can_poll_here || sender.poll_send(context, budget).is_pending() {
+        shared.spawn(sender.run());
     }
 }
 
@@ -39,34 +42,52 @@ struct Sender {
     releaser: ChunkReleaser,
 }
 
-impl Future for Sender {
-    type Output = Result<(), StreamError>;
+impl Sender {
+    async fn run(mut self) {
+        let shared = self.shared.clone();
+        let mut budget = shared.source_gate.create_budget(QUANTUM_BYTES / 2);
+        while poll_fn(|context| self.poll_send(context, &mut budget)).await == Ok(ControlFlow::Continue(())) {
+            budget.acquire().await;
+        }
+    }
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { shared, id, source, unsent, releaser } = self.get_mut();
+    /// Sends until the stream has ended, or until `budget` is exhausted.
+    fn poll_send(
+        &mut self,
+        context: &mut Context<'_>,
+        budget: &mut Budget<'_>,
+    ) -> Poll<Result<ControlFlow<()>, StreamError>> {
+        let Self { shared, id, source, unsent, releaser } = self;
         let id = *id;
         loop {
-            let budget = ready!(coop::poll_proceed(context));
+            let progress = ready!(coop::poll_proceed(context));
             let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
                 if !unsent.is_empty() {
                     ready!(endpoint.write_stream(id, unsent))?;
                 }
-                let capacity = if source.is_exhausted() { 0 } else { ready!(endpoint.poll_stream_capacity(id))? };
-                // Only a file's read keeps its buffer while it is pending.
-                if matches!(source, Source::File(_)) {
-                    endpoint.reserve_stream_capacity(id, capacity);
-                }
-                Poll::Ready(Ok(capacity))
+                if source.is_exhausted() { Poll::Ready(Ok(0)) } else { endpoint.poll_stream_capacity(id) }
             }))?;
-            match ready!(source.poll_chunk(context, capacity)) {
-                Ok(Some(chunk)) => *unsent = releaser.wrap_chunk(shared, chunk),
+            if budget.is_exhausted() && capacity > 0 {
+                return Poll::Ready(Ok(ControlFlow::Continue(())));
+            }
+            let Poll::Ready(chunk) = source.poll_chunk(context, capacity) else {
+                // Only a file's read keeps its buffer while it is pending.
+                let held_bytes = if matches!(source, Source::File(_)) { capacity } else { 0 };
+                shared.update(|state| state.endpoint.reserve_stream_capacity(id, held_bytes));
+                return Poll::Pending;
+            };
+            match chunk {
+                Ok(Some(chunk)) => {
+                    budget.record_operation(chunk.len());
+                    *unsent = releaser.wrap_chunk(shared, chunk);
+                }
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());
                     shared.update(|state| state.endpoint.finish_stream(id, result));
-                    return Poll::Ready(Ok(()));
+                    return Poll::Ready(Ok(ControlFlow::Break(())));
                 }
             }
-            budget.made_progress();
+            progress.made_progress();
         }
     }
 }

@@ -53,7 +53,23 @@ fn grow_a_window_with_use_and_take_it_back_when_unused() {
         pair.advance_time(5 * SECOND);
         assert!(pair.receiver.quota.count_committed_bytes() <= MIN_WINDOW_BYTES);
     }
-    assert_eq!(pair.sender.write(stream.0, MIB), MIN_WINDOW_BYTES);
+    assert_eq!(pair.sender.poll_capacity(stream.0), Ready(MIN_WINDOW_BYTES));
+}
+
+#[test]
+fn let_two_writers_claim_capacity_and_the_next_once_a_source_is_pending() {
+    let mut pair = Pair::new(&Config::default());
+    let writers = [(); 3].map(|()| pair.open_stream(TIMEOUT).0);
+    for index in 1..=3 {
+        let frame = StreamFrame::Credit { channel: ChannelId(index), limit: u64::MAX, is_progress: true };
+        pair.sender.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
+    }
+    pair.exchange_frames();
+    assert_eq!(writers.map(|writer| pair.sender.poll_capacity(writer).is_ready()), [true, true, false]);
+    pair.sender.apply(|streams, context| streams.reserve(context, writers[0], 1000));
+    pair.exchange_frames();
+    assert_eq!(pair.sender.table.pop_ready(), Some(writers[2]));
+    assert_eq!(pair.sender.account.total(), 1000 + 3 * STREAM_OVERHEAD_BYTES);
 }
 
 #[test]

@@ -120,6 +120,10 @@ impl End {
         )
     }
 
+    pub fn poll_capacity(&mut self, id: StreamId) -> Poll<usize> {
+        self.apply(|streams, context| streams.poll_capacity(context, id)).map(Result::unwrap)
+    }
+
     /// Returns how many of `length` bytes the stream accepted.
     pub fn write(&mut self, id: StreamId, length: usize) -> usize {
         let mut chunk = Bytes::from_static(&ZEROS[..length]);
