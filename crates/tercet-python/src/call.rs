@@ -1,20 +1,29 @@
 //! Outgoing calls.
 
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
 use futures_util::FutureExt;
-use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple};
-use tercet::Value;
+use tercet::{Remote, Value};
 
-use crate::error::{Error, parse_seconds};
+use crate::error::{Error, parse_timeout};
+use crate::fork::Slot;
 use crate::operation::Operation;
-use crate::reference::Reference;
+use crate::reference::{Metadata, Reference};
 use crate::value::{ReceivedValue, to_value};
+
+static INTERCEPTS_CALLS: AtomicBool = AtomicBool::new(false);
+
+/// Makes every later call pass through `tercet._interceptors.intercept_call`.
+#[pyfunction]
+pub fn enable_call_interception() {
+    INTERCEPTS_CALLS.store(true, Ordering::Relaxed);
+}
 
 /// A method of a remote object, as in `shard.reserve`. Its arguments are passed by keyword.
 #[pyclass(module = "tercet", frozen)]
@@ -27,7 +36,7 @@ pub struct RemoteMethod {
 impl RemoteMethod {
     #[pyo3(signature = (*positional, **arguments))]
     fn __call__(&self, positional: &Bound<'_, PyTuple>, arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Py<Call>> {
-        let target = self.target.get().get_inner()?;
+        let target = self.prepare_target(positional.py())?;
         Call::create(positional.py(), target.call_dynamic(&self.name, self.convert_arguments(positional, arguments)?))
     }
 
@@ -38,13 +47,24 @@ impl RemoteMethod {
         positional: &Bound<'_, PyTuple>,
         arguments: Option<&Bound<'_, PyDict>>,
     ) -> PyResult<(Py<Call>, Reference)> {
-        let target = self.target.get().get_inner()?;
+        let target = self.prepare_target(positional.py())?;
         let (call, result) = target.call_dynamic_pipelined(&self.name, self.convert_arguments(positional, arguments)?);
         Ok((Call::create(positional.py(), call)?, result.into()))
     }
 }
 
 impl RemoteMethod {
+    /// Returns the reference, with the metadata of a new call.
+    fn prepare_target(&self, py: Python<'_>) -> PyResult<tercet::Reference> {
+        static INTERCEPT_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let (target, mut metadata) = (self.target.get().get_inner()?, self.target.get().metadata.clone());
+        if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
+            let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
+            metadata = intercept_call.call1((&self.name, metadata))?.extract::<Metadata>()?;
+        }
+        Ok(metadata.into_iter().fold(target, |target, (key, value)| target.with_metadata(key, value)))
+    }
+
     fn convert_arguments(
         &self,
         positional: &Bound<'_, PyTuple>,
@@ -66,14 +86,14 @@ impl RemoteMethod {
 #[pyclass(module = "tercet", frozen, extends = Operation)]
 pub struct Call {
     /// `None` after `detach`.
-    inner: Arc<Mutex<Option<tercet::Call<Value>>>>,
+    inner: Slot<tercet::Call<Value>>,
 }
 
 impl Call {
     fn create(py: Python<'_>, call: tercet::Call<Value>) -> PyResult<Py<Self>> {
-        let inner = Arc::new(Mutex::new(Some(call)));
+        let inner = Slot::new(call);
         let this = Self { inner: inner.clone() };
-        let operation = Operation::new(poll_fn(move |context| match &mut *inner.lock() {
+        let operation = Operation::new(poll_fn(move |context| match &mut *inner.lock()? {
             Some(call) => call.poll_unpin(context).map_ok(ReceivedValue).map_err(Error::Call),
             None => Poll::Ready(Err(Error::Usage("the call was detached, so its outcome is not available"))),
         }));
@@ -83,10 +103,10 @@ impl Call {
 
 #[pymethods]
 impl Call {
-    /// Replaces the node's `call_timeout` for this call, and returns the call.
+    /// Replaces the node's `call_timeout` for this call, and returns the call. `math.inf` means no timeout.
     fn timeout(this: Bound<'_, Self>, seconds: f64) -> PyResult<Bound<'_, Self>> {
-        let timeout = parse_seconds("seconds", seconds)?;
-        let mut inner = this.get().inner.lock();
+        let timeout = parse_timeout("seconds", seconds)?;
+        let mut inner = this.get().inner.lock()?;
         *inner = inner.take().map(|call| call.timeout(timeout));
         drop(inner);
         Ok(this)
@@ -94,12 +114,12 @@ impl Call {
 
     /// Lets the call proceed and discards its outcome. Raises `NotExecutedError` if it was refused at once.
     fn detach(&self) -> Result<(), Error> {
-        self.inner.lock().take().map_or(Ok(()), tercet::Call::detach).map_err(Error::Call)
+        self.inner.lock()?.take().map_or(Ok(()), tercet::Call::detach).map_err(Error::Call)
     }
 
     /// Signals the handler through its `Context`. Unless the call has ended, its outcome becomes unknown.
     fn cancel(&self) {
-        if let Some(call) = &*self.inner.lock() {
+        if let Ok(Some(call)) = self.inner.lock().as_deref() {
             call.cancel();
         }
     }

@@ -10,6 +10,7 @@ use pyo3::{PyErr, PyResult, import_exception};
 use tercet::{CallError, ReferenceError};
 
 import_exception!(tercet, BrokenReferenceError);
+import_exception!(tercet, ForkedProcessError);
 import_exception!(tercet, NotExecutedError);
 import_exception!(tercet, OutcomeUnknownError);
 import_exception!(tercet, StreamError);
@@ -23,6 +24,8 @@ pub enum Error {
     Stream(String),
     File(io::ErrorKind, String),
     Usage(&'static str),
+    /// The object was created before a fork, and this process is the child.
+    Inherited,
     EndOfIteration,
 }
 
@@ -45,6 +48,9 @@ impl From<Error> for PyErr {
             Error::Stream(message) => StreamError::new_err(message),
             Error::File(kind, message) => io::Error::new(kind, message).into(),
             Error::Usage(message) => to_value_error(message),
+            Error::Inherited => ForkedProcessError::new_err(
+                "the object belongs to the parent process; a forked child must start its own Node",
+            ),
             Error::EndOfIteration => PyStopAsyncIteration::new_err(()),
         }
     }
@@ -57,4 +63,9 @@ pub fn to_value_error(error: impl Display) -> PyErr {
 pub fn parse_seconds(parameter: &str, seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds)
         .map_err(|_| to_value_error(format!("{parameter} must be a finite, non-negative number, got {seconds}")))
+}
+
+/// Infinity means no timeout.
+pub fn parse_timeout(parameter: &str, seconds: f64) -> PyResult<Duration> {
+    if seconds == f64::INFINITY { Ok(Duration::MAX) } else { parse_seconds(parameter, seconds) }
 }

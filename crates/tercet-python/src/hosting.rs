@@ -11,6 +11,8 @@ use tercet::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDe
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::error::Error;
+use crate::fork::ProcessLocal;
 use crate::node::NativeNode;
 use crate::operation::{NONE, Operation};
 use crate::reference::Reference;
@@ -21,7 +23,9 @@ const MAX_EVENTS_PER_BATCH: usize = 256;
 
 /// Carries the requests and releases of one dispatcher's objects. The node's own limits bound its length.
 #[pyclass(module = "tercet._native", frozen)]
-pub struct RequestQueue {
+pub struct RequestQueue(ProcessLocal<EventChannel>);
+
+struct EventChannel {
     node: tercet::Node,
     node_stopped: CancellationToken,
     sender: mpsc::UnboundedSender<Event>,
@@ -38,31 +42,33 @@ enum Event {
 #[pymethods]
 impl RequestQueue {
     #[new]
-    fn new(node: &NativeNode) -> Self {
+    fn new(node: &NativeNode) -> Result<Self, Error> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let receiver = Arc::new(Mutex::new(receiver));
-        Self { node: node.inner.clone(), node_stopped: node.stopped.clone(), sender, receiver }
+        let (node, node_stopped) = (node.inner.get()?.clone(), node.stopped.get()?.clone());
+        Ok(Self(ProcessLocal::new(EventChannel { node, node_stopped, sender, receiver: Arc::new(receiver.into()) })))
     }
 
-    fn create_object(&self, object_key: u64, description: &Description) -> Reference {
-        let object = ObjectProxy { object_key, description: description.0.clone(), events: self.sender.clone() };
-        tercet::Reference::new_dynamic(&self.node, object).into()
+    fn create_object(&self, object_key: u64, description: &Description) -> Result<Reference, Error> {
+        let EventChannel { node, sender, .. } = self.0.get()?;
+        let object = ObjectProxy { object_key, description: description.0.clone(), events: sender.clone() };
+        Ok(tercet::Reference::new_dynamic(node, object).into())
     }
 
     /// Waits for a batch of events. It is empty once the node has stopped.
-    fn receive_events(&self) -> Operation {
-        let (receiver, node_stopped) = (self.receiver.clone(), self.node_stopped.clone());
-        Operation::new(async move {
+    fn receive_events(&self) -> Result<Operation, Error> {
+        let (receiver, node_stopped) = (self.0.get()?.receiver.clone(), self.0.get()?.node_stopped.clone());
+        Ok(Operation::new(async move {
             let mut events = Vec::new();
             let receive = poll_fn(|context| receiver.lock().poll_recv_many(context, &mut events, MAX_EVENTS_PER_BATCH));
             node_stopped.run_until_cancelled(receive).await;
             Ok(events)
-        })
+        }))
     }
 
     /// Fails the queued requests and all later ones.
     fn close(&self) {
-        let mut receiver = self.receiver.lock();
+        let Ok(channel) = self.0.get() else { return };
+        let mut receiver = channel.receiver.lock();
         receiver.close();
         while receiver.try_recv().is_ok() {}
     }
@@ -89,9 +95,9 @@ impl DynamicObject for ObjectProxy {
         let _ = self.events.send(Event::Request(Request {
             object_key: self.object_key,
             method: method.to_owned(),
-            context,
-            arguments: Mutex::new(arguments),
-            reply: Mutex::new(Some(sender)),
+            context: ProcessLocal::new(context),
+            arguments: ProcessLocal::new(arguments.into()),
+            reply: ProcessLocal::new(Some(sender).into()),
         }));
         receiver.await.unwrap_or_else(|_| Err(RequestError::HandlerPanicked("the Python dispatcher stopped".into())))
     }
@@ -111,14 +117,16 @@ pub struct Request {
     object_key: u64,
     #[pyo3(get)]
     method: String,
-    context: tercet::Context,
-    arguments: Mutex<Value>,
-    reply: Mutex<Option<oneshot::Sender<Result<Value, RequestError>>>>,
+    context: ProcessLocal<tercet::Context>,
+    arguments: ProcessLocal<Mutex<Value>>,
+    reply: ProcessLocal<Mutex<Option<ReplySender>>>,
 }
+
+type ReplySender = oneshot::Sender<Result<Value, RequestError>>;
 
 impl Request {
     fn send_reply(&self, reply: Result<Value, RequestError>) {
-        if let Some(sender) = self.reply.lock().take() {
+        if let Ok(Some(sender)) = self.reply.get().map(|sender| sender.lock().take()) {
             // The receiver is gone if the node has stopped.
             let _ = sender.send(reply);
         }
@@ -128,12 +136,12 @@ impl Request {
 #[pymethods]
 impl Request {
     #[getter]
-    fn context(&self) -> Context {
-        Context(self.context.clone())
+    fn context(&self) -> Result<Context, Error> {
+        Ok(Context(ProcessLocal::new(self.context.get()?.clone())))
     }
 
-    fn take_arguments(&self) -> ReceivedValue {
-        ReceivedValue(std::mem::take(&mut self.arguments.lock()))
+    fn take_arguments(&self) -> Result<ReceivedValue, Error> {
+        Ok(ReceivedValue(std::mem::take(&mut self.arguments.get()?.lock())))
     }
 
     fn send_result(&self, result: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -147,42 +155,52 @@ impl Request {
         self.send_reply(Err(RequestError::InvalidArguments(message)));
     }
 
+    fn refuse(&self, message: String) {
+        self.send_reply(Err(RequestError::Refused(message)));
+    }
+
     fn send_failure(&self, message: String) {
         self.send_reply(Err(RequestError::HandlerPanicked(message)));
     }
 }
 
-/// The caller, deadline and cancellation state of a call.
+/// The caller, metadata, deadline and cancellation state of a call.
 #[pyclass(module = "tercet", frozen)]
-pub struct Context(tercet::Context);
+pub struct Context(pub ProcessLocal<tercet::Context>);
 
 #[pymethods]
 impl Context {
     /// The authenticated ID of the calling node.
     #[getter]
-    fn caller(&self) -> String {
-        self.0.caller().to_string()
+    fn caller(&self) -> Result<String, Error> {
+        Ok(self.0.get()?.caller().to_string())
+    }
+
+    /// A copy of the metadata that the caller has set.
+    #[getter]
+    fn metadata(&self) -> Result<BTreeMap<&str, &str>, Error> {
+        Ok(self.0.get()?.metadata().iter().collect())
     }
 
     /// The seconds until the caller stops waiting, or None if that is unknown. The handler is not aborted then.
     #[getter]
-    fn time_remaining(&self) -> Option<f64> {
-        Some(self.0.deadline()?.saturating_duration_since(Instant::now()).as_secs_f64())
+    fn time_remaining(&self) -> Result<Option<f64>, Error> {
+        Ok(self.0.get()?.deadline().map(|deadline| (deadline - Instant::now()).as_secs_f64()))
     }
 
     /// Whether the caller has stopped waiting for the result.
     #[getter]
-    fn is_cancelled(&self) -> bool {
-        self.0.is_cancelled()
+    fn is_cancelled(&self) -> Result<bool, Error> {
+        Ok(self.0.get()?.is_cancelled())
     }
 
     /// Waits until `is_cancelled` is true.
-    fn cancelled(&self) -> Operation {
-        let context = self.0.clone();
-        Operation::new(async move {
+    fn cancelled(&self) -> Result<Operation, Error> {
+        let context = self.0.get()?.clone();
+        Ok(Operation::new(async move {
             context.cancelled().await;
             Ok(NONE)
-        })
+        }))
     }
 }
 
@@ -208,6 +226,6 @@ impl Description {
             let parameters = parameters.into_iter().map(|(name, type_name)| ParameterDescription { name, type_name });
             MethodDescription { name, documentation, parameters: parameters.collect(), return_type, is_concurrent }
         });
-        Self(Arc::new(InterfaceDescription { name, documentation, methods: methods.collect() }))
+        Self(Arc::new(InterfaceDescription { name, documentation, methods: methods.collect(), ..Default::default() }))
     }
 }

@@ -5,9 +5,11 @@
 
 mod call;
 mod error;
+mod fork;
 mod hosting;
 mod node;
 mod operation;
+mod reconnecting;
 mod reference;
 mod runtime;
 mod stream;
@@ -22,10 +24,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
-        call::{Call, RemoteMethod},
+        call::{Call, RemoteMethod, enable_call_interception},
+        fork::{finish_fork_in_child, finish_fork_in_parent, prepare_fork},
         hosting::{Context, Description, Request, RequestQueue},
-        node::{NativeNode, NodeKey},
+        node::{NativeNode, NodeKey, load_uri, save_uri},
         operation::{Notifier, Operation, Waiter},
+        reconnecting::Reconnecting,
         reference::{Reference, Revoker},
         stream::{ByteStream, ByteWriter},
     };

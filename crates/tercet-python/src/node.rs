@@ -1,15 +1,20 @@
 //! Nodes and their keys.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use tercet::{Address, Config, ConfigError, Node, StartError, Uri};
+use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
+use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
+use crate::reconnecting::Reconnecting;
 use crate::reference::Reference;
 use crate::runtime::get_runtime;
 use crate::value::{ReceivedValue, to_value};
@@ -17,21 +22,35 @@ use crate::value::{ReceivedValue, to_value};
 /// The part of `tercet.Node` that does not involve hosted Python objects.
 #[pyclass(module = "tercet._native", frozen)]
 pub struct NativeNode {
-    pub inner: Node,
-    pub stopped: CancellationToken,
+    #[pyo3(get)]
+    id: String,
+    #[pyo3(get)]
+    addresses: Vec<String>,
+    pub inner: ProcessLocal<Node>,
+    pub stopped: ProcessLocal<CancellationToken>,
+    /// The peer filter runs on Rust threads, so it consults a set instead of a Python function.
+    allowed_peers: Option<Arc<RwLock<HashSet<NodeId>>>>,
 }
 
 #[pymethods]
 impl NativeNode {
     #[new]
     fn new(
-        py: Python<'_>,
         listen: Option<&str>,
         advertise: Vec<String>,
         key: Option<&NodeKey>,
         config: Option<&Bound<'_, PyAny>>,
+        name: Option<String>,
+        allowed_peers: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Self> {
         let mut builder = Node::builder();
+        if let Some(name) = name {
+            builder = builder.name(name);
+        }
+        let allowed_peers = allowed_peers.map(parse_node_ids).transpose()?.map(|ids| Arc::new(RwLock::new(ids)));
+        if let Some(ids) = allowed_peers.clone() {
+            builder = builder.peer_filter(move |id| ids.read().contains(&id));
+        }
         if let Some(listen) = listen {
             let address =
                 listen.parse().map_err(|_| to_value_error(format!("listen must be IP:PORT, got {listen:?}")))?;
@@ -46,56 +65,93 @@ impl NativeNode {
         if let Some(config) = config {
             builder = builder.config(load_config(config)?);
         }
-        let runtime = get_runtime()?;
-        let inner = py.detach(|| runtime.block_on(builder.start())).map_err(to_start_error)?;
-        Ok(Self { inner, stopped: CancellationToken::new() })
+        // Keeping the GIL excludes a fork between the creation of a socket and its registration.
+        let node = get_runtime()?.block_on(builder.start()).map_err(to_start_error)?;
+        Ok(Self {
+            id: node.id().to_string(),
+            addresses: node.addresses().iter().map(Address::to_string).collect(),
+            inner: ProcessLocal::new(node),
+            stopped: ProcessLocal::new(CancellationToken::new()),
+            allowed_peers,
+        })
     }
 
-    #[getter]
-    fn id(&self) -> String {
-        self.inner.id().to_string()
-    }
-
-    #[getter]
-    fn addresses(&self) -> Vec<String> {
-        self.inner.addresses().iter().map(Address::to_string).collect()
+    fn set_allowed_peers(&self, node_ids: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.inner.get()?;
+        let allowed_peers =
+            self.allowed_peers.as_ref().ok_or(Error::Usage("the node was started without allowed_peers"))?;
+        *allowed_peers.write() = parse_node_ids(node_ids)?;
+        Ok(())
     }
 
     fn publish(&self, name: &str, reference: &Reference) -> PyResult<String> {
-        Ok(self.inner.publish(name, &reference.get_inner()?).map_err(to_value_error)?.expose())
+        Ok(self.inner.get()?.publish(name, &reference.get_inner()?).map_err(to_value_error)?.expose())
     }
 
     fn publish_administration(&self, name: &str) -> PyResult<String> {
-        Ok(self.inner.publish_administration(name).map_err(to_value_error)?.expose())
+        Ok(self.inner.get()?.publish_administration(name).map_err(to_value_error)?.expose())
     }
 
-    fn unpublish(&self, name: &str) -> bool {
-        self.inner.unpublish(name)
+    fn unpublish(&self, name: &str) -> Result<bool, Error> {
+        Ok(self.inner.get()?.unpublish(name))
     }
 
     fn connect(&self, uri: &str) -> PyResult<Operation> {
-        let (node, uri) = (self.inner.clone(), uri.parse::<Uri>().map_err(to_value_error)?);
+        let (node, uri) = (self.inner.get()?.clone(), uri.parse::<Uri>().map_err(to_value_error)?);
         Ok(Operation::spawn(async move {
             node.connect::<tercet::Reference>(&uri).await.map(Reference::from).map_err(Error::Reference)
         })?)
     }
 
+    fn keep_connected(&self, uri: &str) -> PyResult<Reconnecting> {
+        let _guard = get_runtime()?.enter();
+        let handle = tercet::Reconnecting::new(self.inner.get()?, uri.parse().map_err(to_value_error)?);
+        Ok(Reconnecting(ProcessLocal::new(handle)))
+    }
+
     fn redeem(&self, certificate: &str) -> PyResult<Reference> {
-        Ok(self.inner.redeem::<tercet::Reference>(certificate.parse().map_err(to_value_error)?).into())
+        Ok(self.inner.get()?.redeem::<tercet::Reference>(certificate.parse().map_err(to_value_error)?).into())
     }
 
-    fn get_statistics(&self) -> ReceivedValue {
-        ReceivedValue::from_data(&self.inner.statistics())
+    fn get_statistics(&self) -> Result<ReceivedValue, Error> {
+        Ok(ReceivedValue::from_data(&self.inner.get()?.statistics()))
     }
 
-    fn shutdown(&self) -> io::Result<Operation> {
-        let (node, stopped) = (self.inner.clone(), self.stopped.clone());
-        Operation::spawn(async move {
+    fn drain(&self) -> PyResult<Operation> {
+        let node = self.inner.get()?.clone();
+        Ok(Operation::spawn(async move {
+            node.drain().await;
+            Ok(NONE)
+        })?)
+    }
+
+    fn shutdown(&self) -> PyResult<Operation> {
+        if self.inner.is_inherited() {
+            return Ok(Operation::completed());
+        }
+        let (node, stopped) = (self.inner.get()?.clone(), self.stopped.get()?.clone());
+        Ok(Operation::spawn(async move {
             node.shutdown().await;
             stopped.cancel();
             Ok(NONE)
-        })
+        })?)
     }
+}
+
+fn parse_node_ids(texts: &Bound<'_, PyAny>) -> PyResult<HashSet<NodeId>> {
+    texts.try_iter()?.map(|text| text?.extract::<&str>()?.parse().map_err(to_value_error)).collect()
+}
+
+/// Atomically writes a URI to a file with mode 0600. It replaces a file at `path`.
+#[pyfunction]
+pub fn save_uri(uri: &str, path: PathBuf) -> PyResult<()> {
+    Ok(uri.parse::<Uri>().map_err(to_value_error)?.save(&path).map_err(|error| Error::from_file(&path, error))?)
+}
+
+/// Reads a URI from a file.
+#[pyfunction]
+pub fn load_uri(path: PathBuf) -> Result<String, Error> {
+    Ok(Uri::load(&path).map_err(|error| Error::from_file(&path, error))?.expose())
 }
 
 /// Reads a configuration from a dictionary or from the path of a TOML file.
@@ -139,6 +195,12 @@ impl NodeKey {
     #[staticmethod]
     fn load(path: PathBuf) -> Result<Self, Error> {
         tercet::NodeKey::load(&path).map(Self).map_err(|error| Error::from_file(&path, error))
+    }
+
+    /// Reads a key file, after creating it with a new key if it does not exist.
+    #[staticmethod]
+    fn load_or_generate(path: PathBuf) -> Result<Self, Error> {
+        tercet::NodeKey::load_or_generate(&path).map(Self).map_err(|error| Error::from_file(&path, error))
     }
 
     /// Creates a key file with mode 0600. Raises `FileExistsError` if `path` exists.

@@ -15,19 +15,21 @@ use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
 
 use crate::error::Error;
+use crate::fork::ProcessLocal;
 use crate::runtime::get_runtime;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Work that completes later. Await it, or call `wait` to block the thread.
+/// Work that completes later. Await it, pass it to `asyncio.create_task`, or call `wait` to block the thread.
 ///
 /// Cancelling a task that awaits an operation ends only that wait: the operation can be awaited again.
 #[pyclass(module = "tercet", frozen, generic, subclass)]
 pub struct Operation {
-    future: SharedFuture,
+    future: ProcessLocal<SharedFuture>,
 }
 
 type SharedFuture = Shared<BoxFuture<'static, Result<Arc<Output>, Error>>>;
@@ -38,7 +40,14 @@ impl Operation {
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        Self { future: future.map(|result| result.map(Output::new)).boxed().shared() }
+        Self { future: ProcessLocal::new(future.map(|result| result.map(Output::new)).boxed().shared()) }
+    }
+
+    /// Returns an operation whose result, None, is available without an event loop.
+    pub fn completed() -> Self {
+        let operation = Self::new(async { Ok(NONE) });
+        _ = operation.future.get().map(|future| future.clone().now_or_never());
+        operation
     }
 
     /// Runs a future on the runtime, whether or not Python waits for it.
@@ -56,13 +65,14 @@ impl Operation {
 impl Operation {
     /// Blocks the thread until the operation completes, and returns its result. Other threads run meanwhile.
     pub fn wait(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        if let Some(result) = self.future.peek() {
+        if let Some(result) = self.future.get()?.peek() {
             return result.clone()?.to_python(py);
         }
-        let mut future = self.future.clone();
+        let mut future = ProcessLocal::new(self.future.get()?.clone());
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         loop {
-            if let Poll::Ready(result) = future.poll_unpin(&mut Context::from_waker(&waker)) {
+            // A signal handler may have forked.
+            if let Poll::Ready(result) = future.get_mut()?.poll_unpin(&mut Context::from_waker(&waker)) {
                 return result?.to_python(py);
             }
             py.detach(|| thread::park_timeout(SIGNAL_CHECK_INTERVAL));
@@ -70,10 +80,34 @@ impl Operation {
         }
     }
 
+    fn _has_result(&self) -> Result<bool, Error> {
+        Ok(self.future.get()?.peek().is_some())
+    }
+
     fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         static AWAIT_OPERATION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         AWAIT_OPERATION.import(this.py(), "tercet._event_loop", "await_operation")?.call1((this,))
     }
+
+    /// Part of the coroutine protocol, for asyncio tasks.
+    #[pyo3(signature = (_value, /))]
+    fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        resume_task(this, &PyTuple::empty(this.py()))
+    }
+
+    /// Part of the coroutine protocol, for asyncio tasks.
+    #[pyo3(signature = (*exception))]
+    fn throw<'py>(this: &Bound<'py, Self>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
+        resume_task(this, exception)
+    }
+
+    /// Part of the coroutine protocol. It does not affect the operation.
+    fn close(&self) {}
+}
+
+fn resume_task<'py>(operation: &Bound<'py, Operation>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
+    static RESUME_TASK: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    RESUME_TASK.import(operation.py(), "tercet._event_loop", "resume_task")?.call1((operation, exception))
 }
 
 /// The result of an operation that returns Python's `None`; PyO3 would convert `()` to an empty tuple.
@@ -112,7 +146,7 @@ impl Wake for ThreadWaker {
 
 /// Tells an event loop which waiters to poll. Its socket is readable while the list of tokens is not empty.
 #[pyclass(module = "tercet._native", frozen)]
-pub struct Notifier(Arc<TokenQueue>);
+pub struct Notifier(ProcessLocal<Arc<TokenQueue>>);
 
 struct TokenQueue {
     tokens: Mutex<Vec<u64>>,
@@ -126,22 +160,24 @@ impl Notifier {
     fn new() -> io::Result<Self> {
         let (reader, writer) = UnixStream::pair()?;
         reader.set_nonblocking(true)?;
-        Ok(Self(Arc::new(TokenQueue { tokens: Mutex::default(), reader, writer })))
+        Ok(Self(ProcessLocal::new(Arc::new(TokenQueue { tokens: Mutex::default(), reader, writer }))))
     }
 
-    fn fileno(&self) -> RawFd {
-        self.0.reader.as_raw_fd()
+    fn fileno(&self) -> Result<RawFd, Error> {
+        Ok(self.0.get()?.reader.as_raw_fd())
     }
 
     /// Call this once each time that the socket is readable.
     fn take_tokens(&self) -> io::Result<Vec<u64>> {
-        (&self.0.reader).read_exact(&mut [0])?;
-        Ok(std::mem::take(&mut self.0.tokens.lock()))
+        // A forked child that runs its parent's event loop must leave the byte to the parent.
+        let Ok(queue) = self.0.get() else { return Ok(Vec::new()) };
+        (&queue.reader).read_exact(&mut [0])?;
+        Ok(std::mem::take(&mut queue.tokens.lock()))
     }
 
-    fn create_waiter(&self, operation: &Operation, token: u64) -> Waiter {
-        let waker = Waker::from(Arc::new(TokenWaker { queue: self.0.clone(), token }));
-        Waiter { future: operation.future.clone(), waker }
+    fn create_waiter(&self, operation: &Operation, token: u64) -> Result<Waiter, Error> {
+        let waker = Waker::from(Arc::new(TokenWaker { queue: self.0.get()?.clone(), token }));
+        Ok(Waiter { future: ProcessLocal::new(operation.future.get()?.clone()), waker })
     }
 }
 
@@ -165,14 +201,14 @@ impl Wake for TokenWaker {
 /// One task's wait for an operation.
 #[pyclass(module = "tercet._native")]
 pub struct Waiter {
-    future: SharedFuture,
+    future: ProcessLocal<SharedFuture>,
     waker: Waker,
 }
 
 #[pymethods]
 impl Waiter {
     /// Returns whether the operation is complete. If not, the notifier later reports this waiter's token.
-    fn poll(&mut self) -> bool {
-        self.future.poll_unpin(&mut Context::from_waker(&self.waker)).is_ready()
+    fn poll(&mut self) -> Result<bool, Error> {
+        Ok(self.future.get_mut()?.poll_unpin(&mut Context::from_waker(&self.waker)).is_ready())
     }
 }

@@ -1,16 +1,23 @@
 //! References, grants and revocation.
 
+use std::collections::BTreeMap;
+
 use futures_util::TryFutureExt;
-use parking_lot::Mutex;
 use pyo3::exceptions::PyAttributeError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use tercet::{Grant, Remote};
+use tercet::{Grant, ReferenceState, Remote};
 
 use crate::call::RemoteMethod;
-use crate::error::{Error, parse_seconds, to_value_error};
+use crate::error::{Error, parse_seconds, parse_timeout, to_value_error};
+use crate::fork::{ProcessLocal, Slot};
+use crate::hosting::Context;
 use crate::operation::{NONE, Operation};
 use crate::value::ReceivedValue;
+
+const STATE_NAMES: [&str; 6] = ["pending", "healthy", "suspect", "draining", "failed", "broken"];
+
+pub type Metadata = BTreeMap<String, String>;
 
 /// A reference to an object on any node. Passing it in a call is a handoff.
 ///
@@ -18,18 +25,36 @@ use crate::value::ReceivedValue;
 /// The reference is released when it is garbage collected, by `release`, or at the end of a `with` statement.
 #[pyclass(module = "tercet", frozen, mapping)]
 pub struct Reference {
-    inner: Mutex<Option<tercet::Reference>>,
+    inner: Slot<tercet::Reference>,
+    /// Kept outside `inner`, so that interceptors can read and change it.
+    pub metadata: Metadata,
 }
 
 impl From<tercet::Reference> for Reference {
     fn from(reference: tercet::Reference) -> Self {
-        Self { inner: Mutex::new(Some(reference)) }
+        Self { inner: Slot::new(reference), metadata: Metadata::new() }
     }
 }
 
 impl Reference {
     pub fn get_inner(&self) -> Result<tercet::Reference, Error> {
-        self.inner.lock().clone().ok_or(Error::Usage("the reference was released"))
+        self.inner.lock()?.clone().ok_or(Error::Usage("the reference was released"))
+    }
+
+    fn wrap_clone(&self, clone: tercet::Reference) -> Self {
+        Self { inner: Slot::new(clone), metadata: self.metadata.clone() }
+    }
+}
+
+fn to_state_name(state: &ReferenceState) -> &'static str {
+    let [pending, healthy, suspect, draining, failed, broken] = STATE_NAMES;
+    match state {
+        ReferenceState::Healthy => healthy,
+        ReferenceState::Suspect => suspect,
+        ReferenceState::Draining => draining,
+        ReferenceState::Failed(_) => failed,
+        ReferenceState::Broken(_) => broken,
+        _ => pending,
     }
 }
 
@@ -39,6 +64,47 @@ impl Reference {
     #[getter]
     fn object_id(&self) -> Option<String> {
         Some(self.get_inner().ok()?.object_id()?.to_string())
+    }
+
+    /// "pending", "healthy", "suspect", "draining", "failed" (it never worked) or "broken". It sends nothing.
+    #[getter]
+    fn reference_state(&self) -> Result<&'static str, Error> {
+        Ok(to_state_name(&self.get_inner()?.state()))
+    }
+
+    /// Waits until `reference_state` is one of `states`, "failed" or "broken", and returns it.
+    #[pyo3(signature = (*states))]
+    fn wait_for_reference_state(&self, states: Vec<String>) -> PyResult<Operation> {
+        if let Some(state) = states.iter().find(|state| !STATE_NAMES.contains(&state.as_str())) {
+            return Err(to_value_error(format!("state must be one of {STATE_NAMES:?}, got {state:?}")));
+        }
+        let inner = self.get_inner()?;
+        let is_expected = move |state: &ReferenceState| states.iter().any(|name| name == to_state_name(state));
+        Ok(Operation::new(async move { Ok(to_state_name(&inner.wait_for_state(is_expected).await)) }))
+    }
+
+    /// Returns a reference that shares this one's order, and has further options.
+    ///
+    /// Its calls have `timeout` seconds (`math.inf` for none), `metadata`, and the deadline and cancellation of a
+    /// handler's `context`. With `lazy`, recipients redeem its gifts on first use.
+    #[pyo3(signature = (*, timeout = None, metadata = None, context = None, lazy = false))]
+    fn with_options(
+        &self,
+        timeout: Option<f64>,
+        metadata: Option<Metadata>,
+        context: Option<&Context>,
+        lazy: bool,
+    ) -> PyResult<Self> {
+        let mut inner = self.get_inner()?;
+        if let Some(timeout) = timeout {
+            inner = inner.with_timeout(parse_timeout("timeout", timeout)?);
+        }
+        if let Some(context) = context {
+            inner = inner.with_context(context.0.get()?);
+        }
+        let mut reference = self.wrap_clone(if lazy { inner.lazy() } else { inner });
+        reference.metadata.extend(metadata.unwrap_or_default());
+        Ok(reference)
     }
 
     /// Waits until the host has confirmed the reference. From then on it does not depend on its giver.
@@ -88,18 +154,18 @@ impl Reference {
         if let Some(lifetime) = lifetime {
             grant = grant.lifetime(parse_seconds("lifetime", lifetime)?);
         }
-        Ok(self.get_inner()?.restrict(grant).into())
+        Ok(self.wrap_clone(self.get_inner()?.restrict(grant)))
     }
 
     /// Returns a reference that shares this one's order, and a handle that revokes every gift made through it.
     fn revocable(&self) -> PyResult<(Self, Revoker)> {
         let (reference, revoker) = self.get_inner()?.revocable();
-        Ok((reference.into(), Revoker(revoker)))
+        Ok((self.wrap_clone(reference), Revoker(ProcessLocal::new(revoker))))
     }
 
     /// Releases the reference. Calls that were already made still run.
     fn release(&self) {
-        self.inner.lock().take();
+        self.inner.clear();
     }
 
     fn __getitem__(this: Py<Self>, name: String) -> RemoteMethod {
@@ -130,12 +196,12 @@ impl Reference {
 
 /// Revokes the gifts that were made through the reference that `Reference.revocable` returned.
 #[pyclass(module = "tercet", frozen)]
-pub struct Revoker(tercet::Revoker);
+pub struct Revoker(ProcessLocal<tercet::Revoker>);
 
 #[pymethods]
 impl Revoker {
     /// Sends the revocation. Once the operation succeeds, no call starts through the gifts or their descendants.
-    fn revoke(&self) -> Operation {
-        Operation::new(self.0.revoke().map_ok(|()| NONE).map_err(Error::Reference))
+    fn revoke(&self) -> Result<Operation, Error> {
+        Ok(Operation::new(self.0.get()?.revoke().map_ok(|()| NONE).map_err(Error::Reference)))
     }
 }

@@ -17,6 +17,7 @@ pub fn get_runtime() -> io::Result<&'static Runtime> {
     {
         return Ok(runtime);
     }
+    tercet::platform::observe_sockets(crate::fork::record_socket);
     let runtime =
         Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).thread_name("tercet").enable_all().build()?;
     Ok(current.insert((process::id(), Box::leak(Box::new(runtime)))).1)

@@ -5,18 +5,17 @@ use std::future::poll_fn;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 use crate::error::Error;
+use crate::fork::Slot;
 use crate::operation::{NONE, Operation};
 use crate::runtime::get_runtime;
 
@@ -27,7 +26,7 @@ const CONSUMED: Error = Error::Usage("the ByteStream was already sent, saved or 
 /// Iterate over it, with `for` or `async for`, to get its chunks. A truncated stream raises `StreamError`.
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteStream {
-    inner: Arc<Mutex<Option<tercet::ByteStream>>>,
+    inner: Slot<tercet::ByteStream>,
     is_received: bool,
 }
 
@@ -40,15 +39,15 @@ impl ByteStream {
         if self.is_received {
             return Err(Error::Usage("a received ByteStream cannot be passed on; pass a reference to its source"));
         }
-        self.inner.lock().as_ref().map(drop).ok_or(CONSUMED)
+        self.inner.lock()?.as_ref().map(drop).ok_or(CONSUMED)
     }
 
     pub fn take_inner(&self) -> Result<tercet::ByteStream, Error> {
-        self.inner.lock().take().ok_or(CONSUMED)
+        self.inner.lock()?.take().ok_or(CONSUMED)
     }
 
     fn from_local(stream: tercet::ByteStream) -> Self {
-        Self { inner: Arc::new(Mutex::new(Some(stream))), is_received: false }
+        Self { inner: Slot::new(stream), is_received: false }
     }
 
     fn read_next(&self) -> io::Result<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
@@ -57,7 +56,7 @@ impl ByteStream {
         let runtime = if self.is_received { None } else { Some(get_runtime()?) };
         Ok(poll_fn(move |context| {
             let _guard = runtime.map(|runtime| runtime.enter());
-            match &mut *inner.lock() {
+            match &mut *inner.lock()? {
                 Some(stream) => stream.poll_next_unpin(context).map(Option::transpose).map_err(Error::from_stream),
                 None => Poll::Ready(Err(CONSUMED)),
             }
@@ -80,14 +79,14 @@ impl ByteStream {
             file => Ok(file),
         };
         let file = py.detach(open_file).map_err(|error| Error::from_file(&path, error))?;
-        Ok(Self::from_local(tercet::ByteStream::from_reader(tokio::fs::File::from_std(file))))
+        Ok(Self::from_local(tercet::ByteStream::from_file(file)))
     }
 
     /// Returns a writer, and a stream of the bytes that are written to it.
     #[staticmethod]
     fn pipe() -> (ByteWriter, Self) {
         let (writer, stream) = tercet::ByteStream::pipe();
-        (ByteWriter { inner: Arc::new(Mutex::new(Some(writer))) }, Self::from_local(stream))
+        (ByteWriter { inner: Slot::new(writer) }, Self::from_local(stream))
     }
 
     /// Reads the next chunk, or None after the last one.
@@ -117,7 +116,7 @@ impl ByteStream {
 
     /// Discards the rest of the stream, which stops its sender.
     fn close(&self) {
-        self.inner.lock().take();
+        self.inner.clear();
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {
@@ -163,12 +162,12 @@ fn save_stream(mut stream: tercet::ByteStream, path: &Path, sync: bool) -> Resul
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteWriter {
     /// A write holds the writer until it completes, so no later write or `finish` can pass it.
-    inner: Arc<Mutex<Option<tercet::ByteWriter>>>,
+    inner: Slot<tercet::ByteWriter>,
 }
 
 impl ByteWriter {
     fn take_inner(&self) -> Result<tercet::ByteWriter, Error> {
-        self.inner.lock().take().ok_or(Error::Usage("the ByteWriter has ended, or its previous write was not awaited"))
+        self.inner.lock()?.take().ok_or(Error::Usage("the ByteWriter has ended, or its previous write was not awaited"))
     }
 }
 
@@ -179,7 +178,7 @@ impl ByteWriter {
         let (mut writer, inner, chunk) = (self.take_inner()?, self.inner.clone(), Bytes::copy_from_slice(data));
         Ok(Operation::new(async move {
             writer.write_chunk(chunk).await.map_err(Error::from_stream)?;
-            *inner.lock() = Some(writer);
+            *inner.lock()? = Some(writer);
             Ok(NONE)
         }))
     }
@@ -192,6 +191,6 @@ impl ByteWriter {
 
     /// Ends the stream with an error.
     fn abort(&self) {
-        self.inner.lock().take();
+        self.inner.clear();
     }
 }

@@ -1,8 +1,5 @@
 """Use without an event loop, and from several threads and processes."""
 
-import subprocess
-import sys
-import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,6 +7,7 @@ import pytest
 
 import tercet
 from objects import Service
+from scripts import run_script
 
 
 class BlockingService:
@@ -51,20 +49,6 @@ def test_async_methods_need_an_event_loop():
         node.host(Service())
 
 
-def run_script(body):
-    prelude = """
-        import os, signal, tercet
-        class Echo:
-            @tercet.method
-            def echo(self, value):
-                return value
-        host = tercet.Node("127.0.0.1:0")
-        uri = host.publish("echo", host.host(Echo()))
-    """
-    script = textwrap.dedent(prelude) + textwrap.dedent(body)
-    return subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=30)
-
-
 def test_interpreter_exits_cleanly_with_calls_in_progress():
     process = run_script("""
         echo = tercet.Node().connect(uri).wait()
@@ -82,16 +66,6 @@ def test_signal_interrupts_a_blocking_wait():
         echo.closed().wait()
     """)
     assert "KeyboardInterrupt" in process.stderr
-
-
-def test_forked_child_can_start_its_own_node():
-    process = run_script("""
-        if os.fork() == 0:
-            print(tercet.Node().connect(uri).wait().echo(value="child").wait(), flush=True)
-            os._exit(0)
-        os.wait()
-    """)
-    assert process.stdout == "child\n"
 
 
 def test_call_that_arrives_during_interpreter_exit_fails_cleanly():

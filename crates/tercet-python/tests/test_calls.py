@@ -114,3 +114,22 @@ def test_unwrap_result():
     assert raised.value.value == {"Full": 3}
     with pytest.raises(TypeError):
         tercet.unwrap_result({"Ok": 1, "Err": 2})
+
+
+async def test_several_tasks_run_one_call_and_are_cancelled_separately(service: tercet.Reference) -> None:
+    call = service.append(entry="once", delay_s=0.05)
+    unstarted, started, *others = [asyncio.create_task(call) for _ in range(4)]
+    unstarted.cancel()
+    await asyncio.sleep(0)
+    started.cancel()
+    assert "pending" in repr(others[0])
+    assert await asyncio.gather(*others, call) == 3 * [["once"]]
+    assert unstarted.cancelled() and started.cancelled()
+
+
+async def test_task_has_the_outcome_of_its_call(service: tercet.Reference) -> None:
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(service.echo(value=(1, 2)))
+    assert task.result() == [1, 2]
+    with pytest.raises(tercet.NotExecutedError):
+        await asyncio.create_task(service.absent())

@@ -62,3 +62,31 @@ def test_documented_example_uploads_its_source():
     output = subprocess.check_output([sys.executable, example], text=True)
     assert output == f"job 7: uploaded {hashlib.sha256(example.read_bytes()).hexdigest()}\n"
     assert example.read_text() in (PACKAGE_DIRECTORY / "../../docs/python.md").read_text()
+
+
+async def test_allowed_peers_can_change(client: tercet.Node) -> None:
+    async with tercet.Node("127.0.0.1:0", allowed_peers=[]) as host:
+        uri = host.publish("service", host.host(Service()))
+        with pytest.raises(tercet.BrokenReferenceError, match="peer_filter"):
+            await client.connect(uri)
+        host.set_allowed_peers({client.id})
+        assert await (await client.connect(uri)).echo(value=1) == 1
+    with pytest.raises(ValueError, match="without allowed_peers"):
+        client.set_allowed_peers([])
+
+
+async def test_handle_follows_a_host_that_drains_and_restarts(tmp_path: Path, client: tercet.Node) -> None:
+    key_path, uri_path = tmp_path / "node.key", tmp_path / "service.uri"
+    async with tercet.Node("127.0.0.1:0", key=tercet.NodeKey.load_or_generate(key_path)) as first:
+        tercet.save_uri(first.publish("service", first.host(Service())), uri_path)
+        handle = client.keep_connected(tercet.load_uri(uri_path))
+        service = await handle.ready()
+        assert (service.reference_state, uri_path.stat().st_mode & 0o777) == ("healthy", 0o600)
+        await first.drain()
+        assert await service.wait_for_reference_state("draining") == "draining"
+        assert (handle.current, await service.append(entry="old")) == (None, ["old"])
+    assert await service.wait_for_reference_state("healthy") == "broken"
+
+    async with tercet.Node(first.addresses[0], key=tercet.NodeKey.load_or_generate(key_path)) as second:
+        second.publish("service", second.host(Service()))
+        assert await (await handle.ready()).append(entry="new") == ["new"]

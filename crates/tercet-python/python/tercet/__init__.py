@@ -13,12 +13,15 @@ from tercet._errors import (
     ApplicationError,
     BrokenReferenceError,
     CallError,
+    ForkedProcessError,
     NotExecutedError,
     OutcomeUnknownError,
     StreamError,
     TercetError,
     unwrap_result,
 )
+from tercet._fork import register_fork_hooks as _register_fork_hooks
+from tercet._interceptors import Interceptor, set_interceptors
 from tercet._interface import method
 from tercet._native import (
     ByteStream,
@@ -27,9 +30,12 @@ from tercet._native import (
     Context,
     NodeKey,
     Operation,
+    Reconnecting,
     Reference,
     RemoteMethod,
     Revoker,
+    load_uri,
+    save_uri,
 )
 from tercet._node import Node
 
@@ -41,16 +47,24 @@ __all__ = [
     "Call",
     "CallError",
     "Context",
+    "ForkedProcessError",
+    "Interceptor",
     "Node",
     "NodeKey",
     "NotExecutedError",
     "Operation",
     "OutcomeUnknownError",
+    "Reconnecting",
     "Reference",
     "RemoteMethod",
     "Revoker",
     "StreamError",
     "TercetError",
+    "load_uri",
     "method",
+    "save_uri",
+    "set_interceptors",
     "unwrap_result",
 ]
+
+_register_fork_hooks()

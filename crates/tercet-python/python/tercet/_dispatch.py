@@ -9,9 +9,12 @@ import logging
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import AbstractContextManager
+from contextvars import copy_context
 from functools import partial
 from typing import Any
 
+from tercet._interceptors import intercept_handler, trace_headers
 from tercet._interface import Interface, get_interface
 from tercet._native import NativeNode, Reference, Request, RequestQueue
 
@@ -48,6 +51,7 @@ class Dispatcher:
         self._objects.clear()
 
     async def _serve_in_loop(self) -> None:
+        trace_headers.set(None)  # A traced handler may have created this dispatcher.
         try:
             while self._handle_events(await self._queue.receive_events()):
                 await asyncio.sleep(0)  # Lets the handlers run even if the queue is never empty.
@@ -75,29 +79,47 @@ class Dispatcher:
             request.reject_arguments(str(error))
             return
         handler = partial(getattr(target, request.method), **keywords)
+        interface_name = type(target).__name__
         if self._loop is None:
             try:
-                self._executor.submit(_run_blocking_handler, request, handler)
+                self._executor.submit(_run_blocking_handler, interface_name, request, handler)
             except RuntimeError as error:  # The interpreter is exiting, or the process has too many threads.
                 request.send_failure(f"cannot start a handler thread: {error}")
             return
         if not method.is_async:
-            handler = partial(self._loop.run_in_executor, self._executor, handler)
-        task = self._loop.create_task(_run_async_handler(request, handler))
+            handler = partial(_run_in_thread, self._executor, handler)
+        task = self._loop.create_task(_run_async_handler(interface_name, request, handler))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
 
-def _run_blocking_handler(request: Request, handler: Callable[[], Any]) -> None:
+def _run_in_thread(executor: Executor, handler: Callable[[], Any]) -> asyncio.Future[Any]:
+    return asyncio.get_running_loop().run_in_executor(executor, copy_context().run, handler)
+
+
+def _enter_interceptors(interface_name: str, request: Request) -> AbstractContextManager[object] | None:
+    """Returns None if an interceptor has refused the request."""
     try:
-        request.send_result(handler())
+        return intercept_handler(interface_name, request.method, request.context)
+    except Exception as error:
+        request.refuse(f"{type(error).__name__}: {error}")
+        return None
+
+
+def _run_blocking_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
+    try:
+        if interceptors := _enter_interceptors(interface_name, request):
+            with interceptors:
+                request.send_result(handler())
     except Exception as error:
         _report_exception(request, error)
 
 
-async def _run_async_handler(request: Request, handler: Callable[[], Any]) -> None:
+async def _run_async_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
     try:
-        request.send_result(await handler())
+        if interceptors := _enter_interceptors(interface_name, request):
+            with interceptors:
+                request.send_result(await handler())
     except Exception as error:
         _report_exception(request, error)
     except asyncio.CancelledError:

@@ -27,6 +27,10 @@ class StreamError(TercetError, OSError):
     """A byte stream failed before its end."""
 
 
+class ForkedProcessError(TercetError, RuntimeError):
+    """A forked child used a node, reference, call or stream of its parent."""
+
+
 class ApplicationError(TercetError):
     """A method ran exactly once and returned `Err(value)`. Raised by `unwrap_result`."""
 

@@ -22,6 +22,7 @@ class _Driver:
         self.notifier = Notifier()
         self.tokens = itertools.count()
         self.wakeups: dict[int, asyncio.Future[None]] = {}
+        self.task_waits: dict[asyncio.Task[Any] | None, Generator[Any, None, Any]] = {}
         loop.add_reader(self.notifier.fileno(), self._wake_tasks)
 
     def _wake_tasks(self) -> None:
@@ -34,12 +35,19 @@ class _Driver:
 _drivers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Driver] = weakref.WeakKeyDictionary()
 
 
-def await_operation(operation: Operation[T]) -> Generator[Any, None, T]:
-    """Implements `Operation.__await__`."""
-    loop = asyncio.get_running_loop()
+def _get_driver(loop: asyncio.AbstractEventLoop) -> _Driver:
     driver = _drivers.get(loop)
     if driver is None:
         driver = _drivers[loop] = _Driver(loop)
+    return driver
+
+
+def await_operation(operation: Operation[T]) -> Generator[Any, None, T]:
+    """Implements `Operation.__await__`."""
+    if operation._has_result():
+        return operation.wait()
+    loop = asyncio.get_running_loop()
+    driver = _get_driver(loop)
     token = next(driver.tokens)
     waiter = driver.notifier.create_waiter(operation, token)
     try:
@@ -49,3 +57,12 @@ def await_operation(operation: Operation[T]) -> Generator[Any, None, T]:
     finally:
         driver.wakeups.pop(token, None)
     return operation.wait()
+
+
+def resume_task(operation: Operation[Any], exception: tuple[Any, ...]) -> Any:
+    """Implements `Operation.send` and `throw`. Several tasks can run one operation, so each has its own wait."""
+    waits, task = _get_driver(asyncio.get_running_loop()).task_waits, asyncio.current_task()
+    wait = waits.pop(task, None) or await_operation(operation)
+    wakeup = wait.throw(*exception) if exception else next(wait)
+    waits[task] = wait
+    return wakeup

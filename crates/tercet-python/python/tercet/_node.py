@@ -3,12 +3,12 @@
 import asyncio
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
-from tercet._native import NativeNode, NodeKey, Operation, Reference
+from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
 
 
 class Node:
@@ -20,6 +20,8 @@ class Node:
         key: The node's identity. Default: a new key, so URIs do not survive a restart.
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
         max_handler_threads: Number of `def` methods that can run at the same time.
+        name: The node's name in `tercet top`.
+        allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
     """
 
     def __init__(
@@ -30,9 +32,11 @@ class Node:
         key: NodeKey | None = None,
         config: str | os.PathLike[str] | dict[str, Any] | None = None,
         max_handler_threads: int = 64,
+        name: str | None = None,
+        allowed_peers: Iterable[str] | None = None,
     ) -> None:
         self._executor = ThreadPoolExecutor(max_handler_threads, thread_name_prefix="tercet-handler")
-        self._node = NativeNode(listen, advertise, key, config)
+        self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
         self._dispatchers: dict[asyncio.AbstractEventLoop | None, Dispatcher] = {}
         self._dispatchers_lock = threading.Lock()
 
@@ -73,6 +77,10 @@ class Node:
         """Obtains a reference to a published object. The operation fails with `BrokenReferenceError`."""
         return self._node.connect(uri)
 
+    def keep_connected(self, uri: str) -> Reconnecting:
+        """Returns a handle that connects to `uri` in the background, and again whenever its reference is unhealthy."""
+        return self._node.keep_connected(uri)
+
     def redeem(self, certificate: str) -> Reference:
         """Presents a certificate that names this node. The reference is usable at once; `ready` reports the outcome."""
         return self._node.redeem(certificate)
@@ -80,6 +88,14 @@ class Node:
     def get_statistics(self) -> dict[str, Any]:
         """Returns the node's counters and gauges."""
         return self._node.get_statistics()
+
+    def set_allowed_peers(self, node_ids: Iterable[str]) -> None:
+        """Replaces the `allowed_peers` with which the node was started. Existing sessions continue."""
+        self._node.set_allowed_peers(node_ids)
+
+    def drain(self) -> Operation[None]:
+        """Refuses the node's URIs and shows holders "draining". Waits until no gift or call is left."""
+        return self._node.drain()
 
     def shutdown(self) -> Operation[None]:
         """Refuses new calls, waits for those in progress, and releases every reference and object."""

@@ -1,0 +1,59 @@
+"""Hooks around calls and handlers, and the propagation of trace headers."""
+
+from collections.abc import Iterable
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from contextvars import ContextVar
+
+from tercet._native import Context, enable_call_interception
+
+_TRACE_KEYS = ("traceparent", "tracestate")
+
+# The trace headers of the call that the current handler serves.
+trace_headers: ContextVar[dict[str, str] | None] = ContextVar("tercet_trace_headers", default=None)
+
+
+class Interceptor:
+    """Hooks around every call and handler of the process. Override either method, and see `set_interceptors`."""
+
+    def before_call(self, method: str, metadata: dict[str, str]) -> None:
+        """Runs in the calling task, and can change `metadata`. An exception reaches the caller; nothing is sent."""
+
+    def around_handler(self, interface: str, method: str, context: Context) -> AbstractContextManager[object]:
+        """Returns a context manager in which the handler runs.
+
+        An exception before the handler starts refuses the call: the caller gets `NotExecutedError` with its message.
+        """
+        return nullcontext()
+
+
+_interceptors: tuple[Interceptor, ...] = ()
+
+
+def set_interceptors(interceptors: Iterable[Interceptor]) -> None:
+    """Replaces the interceptors of all nodes in this process. The first one runs first, and is outermost."""
+    global _interceptors
+    _interceptors = tuple(interceptors)
+    enable_call_interception()
+
+
+def intercept_call(method: str, metadata: dict[str, str]) -> dict[str, str]:
+    """Returns the final metadata of an outgoing call."""
+    if "traceparent" not in metadata:
+        metadata.update(trace_headers.get() or {})
+    for interceptor in _interceptors:
+        interceptor.before_call(method, metadata)
+    return metadata
+
+
+def intercept_handler(interface: str, method: str, context: Context) -> AbstractContextManager[object]:
+    """Enters the interceptors, and returns a context manager that exits them."""
+    metadata = context.metadata
+    if not _interceptors and "traceparent" not in metadata:
+        return nullcontext()
+    with ExitStack() as stack:
+        enable_call_interception()
+        token = trace_headers.set({key: metadata[key] for key in _TRACE_KEYS if key in metadata})
+        stack.callback(trace_headers.reset, token)
+        for interceptor in _interceptors:
+            stack.enter_context(interceptor.around_handler(interface, method, context))
+        return stack.pop_all()

@@ -1,0 +1,28 @@
+"""Traces in OpenTelemetry. This module needs the `opentelemetry-api` package.
+
+tercet.set_interceptors([OpenTelemetryInterceptor()])
+"""
+
+from contextlib import AbstractContextManager
+
+from opentelemetry import propagate, trace
+
+from tercet import Context, Interceptor
+
+
+class OpenTelemetryInterceptor(Interceptor):
+    """Sends the current span's context with each call, and runs each handler in a child span of its caller's."""
+
+    def __init__(self, tracer_provider: trace.TracerProvider | None = None) -> None:
+        self._tracer = trace.get_tracer("tercet", tracer_provider=tracer_provider)
+
+    def before_call(self, method: str, metadata: dict[str, str]) -> None:
+        propagate.inject(metadata)
+
+    def around_handler(self, interface: str, method: str, context: Context) -> AbstractContextManager[object]:
+        return self._tracer.start_as_current_span(
+            f"{interface}/{method}",
+            propagate.extract(context.metadata),
+            trace.SpanKind.SERVER,
+            {"rpc.system": "tercet", "rpc.service": interface, "rpc.method": method},
+        )

@@ -1,0 +1,100 @@
+"""Children of `os.fork`."""
+
+from scripts import run_script
+
+
+def list_output_lines(body: str) -> list[str]:
+    process = run_script(body)
+    assert (process.returncode, process.stderr) == (0, "")
+    return process.stdout.splitlines()
+
+
+def test_child_can_start_its_own_node() -> None:
+    lines = list_output_lines("""
+        if os.fork() == 0:
+            print(tercet.Node().connect(uri).wait().echo(value="child").wait())
+            sys.exit()
+        os.wait()
+    """)
+    assert lines == ["child"]
+
+
+def test_children_generate_different_keys_and_incarnations() -> None:
+    lines = list_output_lines("""
+        key = tercet.NodeKey.generate()
+        for _ in range(3):
+            if os.fork() == 0:
+                reference = tercet.Node(key=key).host(Echo())
+                reference.ready().wait()
+                print(tercet.NodeKey.generate().id, tercet.Node().id, reference.object_id, sep="\\n", flush=True)
+                os._exit(0)
+            os.wait()
+    """)
+    assert len(set(lines)) == 9
+
+
+def test_inherited_objects_raise_and_keep_working_in_the_parent() -> None:
+    lines = list_output_lines("""
+        echo = tercet.Node().connect(uri).wait()
+        call, revoker = echo.echo(value="parent"), echo.revocable()[1]
+        if os.fork() == 0:
+            for use_object in (
+                lambda: echo.echo(value=1).timeout(1).wait(),
+                lambda: tercet.Node().host(Echo()).echo(value=echo),
+                lambda: host.connect(uri),
+                lambda: host.host(Echo()),
+                call.wait,
+                revoker.revoke,
+            ):
+                try:
+                    use_object()
+                except tercet.TercetError as error:
+                    print(type(error).__name__)
+            sys.exit()
+        os.wait()
+        print(echo.echo(value=call.wait()).wait())
+    """)
+    assert lines == [*6 * ["ForkedProcessError"], "parent"]
+
+
+def test_children_exit_through_with_statements_while_the_parent_is_busy() -> None:
+    lines = list_output_lines("""
+        with host, tercet.Node() as client, client.connect(uri).wait() as echo:
+            for _ in range(10):
+                calls = [echo.echo(value=index) for index in range(200)]
+                if os.fork() == 0:
+                    sys.exit(7)
+                print(os.waitstatus_to_exitcode(os.wait()[1]), calls[-1].wait(), flush=True)
+    """)
+    assert lines == 10 * ["7 199"]
+
+
+def test_child_exits_through_an_async_with_statement() -> None:
+    lines = list_output_lines("""
+        async def main():
+            async with tercet.Node() as client:
+                echo = client.host(Echo())
+                await echo.echo(value=1)
+                if os.fork() == 0:
+                    sys.exit(7)
+                print(os.waitstatus_to_exitcode(os.wait()[1]), await (await client.connect(uri)).echo(value=2))
+        asyncio.run(main())
+    """)
+    assert lines == ["7 2"]
+
+
+def test_running_child_does_not_keep_the_parents_port() -> None:
+    lines = list_output_lines("""
+        reader, writer = os.pipe()
+        child_id = os.fork()
+        if child_id == 0:
+            os.write(writer, b"started")
+            signal.pause()
+        try:
+            os.read(reader, 7)
+            host.shutdown().wait()
+            print(tercet.Node(host.addresses[0]).addresses == host.addresses)
+        finally:
+            os.kill(child_id, signal.SIGKILL)
+    """)
+    assert lines == ["True"]
