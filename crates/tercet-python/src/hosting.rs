@@ -33,6 +33,7 @@ struct EventChannel {
 }
 
 #[derive(IntoPyObject)]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 enum Event {
     Request(Request),
     /// The key of an object whose last reference was released.

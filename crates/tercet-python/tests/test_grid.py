@@ -1,11 +1,14 @@
-"""A Python worker in the Rust build grid."""
+"""A Python worker in a Rust build cluster."""
 
 import asyncio
+import hashlib
 import itertools
 import json
+import os
 import random
 import subprocess
 import sys
+from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -17,55 +20,54 @@ PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
 
 @pytest.fixture(scope="session")
-def grid_executable():
-    command = ["cargo", "build", "--package", "tercet-grid", "--message-format", "json-render-diagnostics"]
+def build_executable() -> str:
+    command = ["cargo", "build", "--package", "tercet-build", "--message-format", "json-render-diagnostics"]
     messages = map(json.loads, subprocess.check_output(command, cwd=PACKAGE_DIRECTORY.parents[1]).splitlines())
     return next(message["executable"] for message in messages if message.get("executable"))
 
 
 @pytest.fixture
-def grid_uris(grid_executable, tmp_path):
+def cluster_uris(build_executable: str, tmp_path: Path) -> Iterator[list[str]]:
     """Starts two Rust shards, the Python worker and a Rust scheduler. Yields the scheduler's and the shards' URIs."""
-    identities = itertools.count(1)
     with ExitStack() as stack:
 
-        def start_process(command, service=None):
-            name = {"identity": next(identities), "incarnation": 0}
-            process = stack.enter_context(
-                subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            )
+        def start_process(*command: str | Path) -> None:
+            process = stack.enter_context(subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True))
             stack.callback(process.kill)
-            print(json.dumps({"name": name, "service": service}), file=process.stdin, flush=True)
-            return {"name": name, "uri": process.stdout.readline()}
+            assert process.stdout.readline().startswith("serving")
 
-        rust_node = [grid_executable, "demo-node", tmp_path]
-        shards = [start_process(rust_node, "Shard") for _ in range(2)]
-        worker = start_process([sys.executable, PACKAGE_DIRECTORY / "examples/grid_worker.py"])
-        scheduler = start_process(rust_node, {"Scheduler": {"shards": shards, "workers": [worker]}})
-        yield [contact["uri"] for contact in [scheduler, *shards]]
+        shard_files = ["shard0/node.uri", "shard1/node.uri"]
+        for file in shard_files:
+            start_process(build_executable, "shard", Path(file).parent)
+        start_process(sys.executable, PACKAGE_DIRECTORY / "examples/grid_worker.py", "worker.uri")
+        start_process(build_executable, "scheduler", "scheduler", "--workers", "worker.uri", "--shards", *shard_files)
+        yield [tercet.load_uri(tmp_path / file) for file in ["scheduler/node.uri", *shard_files]]
 
 
-async def test_python_worker_runs_the_jobs_of_a_rust_scheduler(grid_uris, client):
-    scheduler, *shards = [await client.connect(uri) for uri in grid_uris]
-    call_ids = ({"reference": 0, "position": position} for position in itertools.count())
-    sources = [random.Random(length).randbytes(length) for length in (100, 2_000_000)]
-    artifacts = []
-    for shard_index, (shard, source) in enumerate(zip(shards, sources, strict=True)):
-        shard.reserve(call_id=next(call_ids), name="source").detach()
-        result = await shard.put(call_id=next(call_ids), name="source", data=tercet.ByteStream(source))
-        artifacts.append({"shard_index": shard_index, "digest": tercet.unwrap_result(result)})
+async def test_python_worker_runs_the_jobs_of_a_rust_scheduler(cluster_uris: list[str], client: tercet.Node) -> None:
+    scheduler, *shards = [await client.connect(uri) for uri in cluster_uris]
+    sources = {f"source{length}": random.Random(length).randbytes(length) for length in (100, 2_000_000)}
+    inputs, shards_by_id = [], {}
+    for shard, (path, source) in zip(shards, sources.items(), strict=True):
+        digest = {"function": "sha256", "hash": hashlib.sha256(source).digest(), "size": len(source)}
+        blob = tercet.unwrap_result(await shard.put(digest=digest, data=tercet.ByteStream(source)))
+        inputs.append({"path": path, "kind": {"File": {"blob": blob, "is_executable": False}}})
+        shards_by_id[blob["shard"]] = shard
 
-    async def check_job(input_indexes):
+    async def check_job(job_id: int, paths: tuple[str, ...]) -> None:
         job = {
-            "inputs": [artifacts[index] for index in input_indexes],
-            "output_shard_index": 0,
-            "output_name": str(input_indexes),
-            "build_time": {"secs": 0, "nanos": 1_000_000},
+            "arguments": ["sh", "-c", f"cat {' '.join(paths)} > out/joined"],
+            "environment": [("PATH", os.defpath)],
+            "working_directory": "",
+            "inputs": inputs,
+            "output_paths": ["out/joined"],
+            "hash_function": "sha256",
             "timeout": {"secs": 30, "nanos": 0},
         }
-        build = tercet.unwrap_result(await scheduler.build(job=job))
-        output = tercet.unwrap_result(await shards[0].get(call_id=next(call_ids), digest=build["output"]))
-        assert await output.read_all() == b"".join(sources[index] for index in input_indexes)
-        assert build["attempt_count"] == 1
+        execution = tercet.unwrap_result(await scheduler.execute(job_id=job_id, job=job))
+        blob = execution["result"]["outputs"][0]["kind"]["File"]["blob"]
+        output = tercet.unwrap_result(await shards_by_id[blob["shard"]].get(digest=blob["digest"]))
+        assert await output.read_all() == b"".join(sources[path] for path in paths)
+        assert execution["attempt_count"] == 1
 
-    await asyncio.gather(*map(check_job, itertools.product(range(2), repeat=2)))
+    await asyncio.gather(*itertools.starmap(check_job, enumerate(itertools.product(sources, repeat=2))))
