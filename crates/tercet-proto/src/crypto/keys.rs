@@ -9,7 +9,7 @@ use std::time::Duration;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN};
 use zeroize::Zeroizing;
 
-use super::{BoxedSecret, Secret, TAG_BYTES, create_aead_key, create_nonce, derive_secret};
+use super::{BoxedSecret, Secret, TAG_BYTES, create_aead_key, create_nonce, derive_secret, run_and_erase_stack};
 use crate::Time;
 use crate::wire::Wire;
 
@@ -30,9 +30,11 @@ pub(crate) struct PacketKey {
 impl PacketKey {
     fn new(secret: &Secret, label: &str, number: u64) -> Self {
         let epoch = number >> EPOCH_BITS;
-        let secret = Zeroizing::new(derive_secret(secret, label, &epoch.to_be_bytes()));
-        let (key, iv) = secret.split_at(AES_128_GCM.key_len());
-        Self { epoch, key: create_aead_key(&AES_128_GCM, key), iv: std::array::from_fn(|index| iv[index]) }
+        run_and_erase_stack(|| {
+            let secret = Zeroizing::new(derive_secret(secret, label, &epoch.to_be_bytes()));
+            let (key, iv) = secret.split_at(AES_128_GCM.key_len());
+            Self { epoch, key: create_aead_key(&AES_128_GCM, key), iv: std::array::from_fn(|index| iv[index]) }
+        })
     }
 
     pub fn covers(&self, number: u64) -> bool {
