@@ -31,7 +31,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::agreement::{Agreement, Role, SessionInfo};
 pub use self::job::{HandshakeJob, HandshakeOutput};
-pub(crate) use self::packet::{Credential, Fingerprint, select_partition};
+pub(crate) use self::packet::{Credential, Fingerprint};
 pub use self::peer_filter::PeerFilter;
 pub(crate) use self::responder::{Authorization, Initiation};
 

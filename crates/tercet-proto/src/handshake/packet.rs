@@ -44,19 +44,6 @@ wire_enum!(Header<'a> {
     7 => TicketRejected { session },
 });
 
-/// Returns the partition that handles a handshake packet, or `None` for any other packet.
-pub(crate) fn select_partition(mut packet: &[u8], partition_count: usize) -> Option<usize> {
-    let first_byte = match Header::decode(&mut packet).ok()? {
-        // Copies of a first message meet, since the initiator's node ID selects the partition.
-        Header::Initiation { .. } => *packet.first()?,
-        Header::Response { session, .. }
-        | Header::Retry(Retry { session, .. })
-        | Header::VersionMismatch { session, .. }
-        | Header::TicketRejected { session } => session.0.to_be_bytes()[0],
-    };
-    Some(usize::from(first_byte) % partition_count)
-}
-
 /// Proof, cheap to check, that the initiator holds a certificate or a URI of the host.
 #[derive(Clone)]
 pub(crate) struct Credential {

@@ -80,8 +80,6 @@ fn require_a_full_handshake_after_the_lower_ticket_lifetime() {
 fn resume_from_another_partition_and_steer_the_response_to_it() {
     let [mut host, mut initiator] = create_nodes_with_ticket();
     initiator.handshakes = initiator.handshakes.create_partition(5);
-    let first_message = initiator.create_first_message(&host);
-    assert_eq!(select_partition(&first_message, 8), Some(usize::from(initiator.node_id().as_bytes()[0] % 8)));
-    assert_eq!(select_partition(&host.answer_packet(&first_message), 8), Some(5));
+    assert_eq!(host.answer_packet(&initiator.create_first_message(&host))[1], 5);
     assert_eq!(host.counters().handshakes_resumed, 1);
 }
