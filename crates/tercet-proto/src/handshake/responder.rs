@@ -64,7 +64,7 @@ pub(super) struct Responder {
 
 enum Progress {
     /// Queued or running. Holds the latest connection that carried a copy.
-    Pending(Option<Source>),
+    Pending(Option<Box<Source>>),
     Established(SessionId),
 }
 
@@ -125,7 +125,7 @@ impl Responder {
                 return context.emit(HandshakeAction::Duplicate { session, source, length: attempt.message.len() });
             }
             Some(Progress::Pending(connection)) => {
-                *connection = source.connection.map(|_| source).or(*connection);
+                *connection = source.connection.map(|_| Box::new(source)).or(connection.take());
                 true
             }
             None if attempt.message.mode == Mode::Resumed => {
@@ -267,7 +267,7 @@ impl Responder {
             self.progress.insert(attempt.fingerprint, Progress::Established(id))
             && copy.connection != source.connection
         {
-            context.emit(HandshakeAction::Duplicate { session: id, source: copy, length });
+            context.emit(HandshakeAction::Duplicate { session: id, source: *copy, length });
         }
     }
 

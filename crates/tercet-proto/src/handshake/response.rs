@@ -120,10 +120,13 @@ impl ResponseJob {
         let refusal = self.find_refusal(&remote);
         let answer =
             refusal.map_or_else(|| Answer::Accepted(self.node.create_parameters(self.now, self.id)), Answer::Refused);
-        let payload = answer.encode_to_vec();
-        let mut noise_message = Vec::with_capacity(payload.len() + noise::OVERHEAD_BYTES);
-        noise.write_message(&ephemeral, agreement.as_ref(), &payload, &mut noise_message);
-        let response = Header::Response { session, mode, noise_message: &noise_message }.encode_to_vec().into();
+        let mut buffer = Vec::with_capacity(256);
+        answer.encode(&mut buffer);
+        let mut noise_message = Vec::with_capacity(buffer.len() + noise::OVERHEAD_BYTES);
+        noise.write_message(&ephemeral, agreement.as_ref(), &buffer, &mut noise_message);
+        buffer.clear();
+        Header::Response { session, mode, noise_message: &noise_message }.encode(&mut buffer);
+        let response = Bytes::copy_from_slice(&buffer);
         Some(match refusal {
             Some(refusal) => ResponseOutcome::Refused(refusal, response),
             None => {
