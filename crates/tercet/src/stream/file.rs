@@ -8,67 +8,72 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use rustix::buffer::spare_capacity;
+use bytes::Bytes;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::ByteStream;
-use super::source::MAX_READ_BYTES;
+use super::buffer::{BufferAllocator, ReadBuffer};
 
-/// Each job of the blocking pool costs two switches of threads, so it moves up to about this much.
+/// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 pub(crate) struct FileReader {
     file: Arc<File>,
-    read: Option<JoinHandle<io::Result<Vec<u8>>>>,
+    allocator: BufferAllocator,
+    read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
     /// Cleared if the file system cannot read without blocking.
     supports_cached_reads: bool,
 }
 
 impl FileReader {
     pub(super) fn new(file: File) -> Self {
-        Self { file: Arc::new(file), read: None, supports_cached_reads: true }
+        Self { file: Arc::new(file), allocator: BufferAllocator::default(), read: None, supports_cached_reads: true }
     }
 
-    /// Returns an empty buffer at the end of the file.
-    pub(super) fn poll_read(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Vec<u8>>> {
-        if self.read.is_none() && self.supports_cached_reads {
-            match read_cached_bytes(&self.file, max_length.min(MAX_READ_BYTES)) {
-                // Linux 5.9 and 5.10 can return no bytes before the end of the file.
-                Ok(buffer) if buffer.is_empty() && !is_at_end(&self.file).unwrap_or(false) => {}
-                Ok(buffer) => return Poll::Ready(Ok(buffer)),
-                Err(error) => self.supports_cached_reads = error.kind() == io::ErrorKind::WouldBlock,
+    /// Returns an empty chunk at the end of the file.
+    pub(super) fn poll_read(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
+        let read = match &mut self.read {
+            Some(read) => read,
+            None => {
+                let mut buffer = self.allocator.allocate_buffer(max_length);
+                if let Some(length) = self.try_read(buffer.as_mut()) {
+                    return Poll::Ready(Ok(self.allocator.create_chunk(buffer, length)));
+                }
+                let file = self.file.clone();
+                self.read.insert(spawn_blocking(move || {
+                    let length = rustix::io::retry_on_intr(|| rustix::io::read(&file, buffer.as_mut()))?;
+                    Ok((buffer, length))
+                }))
             }
-        }
-        let read = self.read.get_or_insert_with(|| {
-            let (file, mut buffer) = (self.file.clone(), Vec::with_capacity(max_length.min(MAX_BATCH_BYTES)));
-            spawn_blocking(move || {
-                rustix::io::retry_on_intr(|| rustix::io::read(&file, spare_capacity(&mut buffer)))?;
-                Ok(buffer)
-            })
-        });
+        };
         let result = ready!(Pin::new(read).poll(context));
         self.read = None;
-        Poll::Ready(result?)
+        Poll::Ready(result?.map(|(buffer, length)| self.allocator.create_chunk(buffer, length)))
     }
-}
 
-fn is_at_end(mut file: &File) -> io::Result<bool> {
-    Ok(file.stream_position()? == file.metadata()?.len())
+    fn try_read(&mut self, buffer: &mut [u8]) -> Option<usize> {
+        match self.supports_cached_reads.then(|| read_cached_bytes(&self.file, buffer))? {
+            // Linux 5.9 and 5.10 can return no bytes before the end of the file.
+            Ok(0) => (self.file.stream_position().ok()? == self.file.metadata().ok()?.len()).then_some(0),
+            Ok(length) => Some(length),
+            Err(error) => {
+                self.supports_cached_reads = error.kind() == io::ErrorKind::WouldBlock;
+                None
+            }
+        }
+    }
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
 #[cfg(target_os = "linux")]
-fn read_cached_bytes(file: &File, max_length: usize) -> io::Result<Vec<u8>> {
+fn read_cached_bytes(file: &File, buffer: &mut [u8]) -> io::Result<usize> {
     use rustix::io::{ReadWriteFlags, preadv2};
     const CURRENT_POSITION: u64 = u64::MAX;
-    let mut buffer = vec![0; max_length];
-    let length = preadv2(file, &mut [io::IoSliceMut::new(&mut buffer)], CURRENT_POSITION, ReadWriteFlags::NOWAIT)?;
-    buffer.truncate(length);
-    Ok(buffer)
+    Ok(preadv2(file, &mut [io::IoSliceMut::new(buffer)], CURRENT_POSITION, ReadWriteFlags::NOWAIT)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_cached_bytes(_: &File, _: usize) -> io::Result<Vec<u8>> {
+fn read_cached_bytes(_: &File, _: &mut [u8]) -> io::Result<usize> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

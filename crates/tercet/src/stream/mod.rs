@@ -1,5 +1,6 @@
 //! Byte streams as arguments and results.
 
+mod buffer;
 mod file;
 mod release;
 mod sender;
@@ -105,7 +106,7 @@ impl ByteStream {
 
     /// Creates a stream of the bytes of `file`, from its current position.
     pub fn from_file(file: File) -> Self {
-        Self::new(Origin::Local(Source::File(file::FileReader::new(file))))
+        Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }
 
     /// Creates a stream from chunks, without copying them. Chunk boundaries are not preserved.

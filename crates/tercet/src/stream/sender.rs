@@ -79,7 +79,7 @@ impl Sender {
             match chunk {
                 Ok(Some(chunk)) => {
                     budget.record_operation(chunk.len());
-                    *unsent = releaser.wrap_chunk(shared, chunk);
+                    *unsent = if source.has_foreign_chunks() { releaser.wrap_chunk(shared, chunk) } else { chunk };
                 }
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());

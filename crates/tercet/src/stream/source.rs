@@ -6,24 +6,20 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_core::Stream;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::task::coop;
-use tokio_util::io::poll_read_buf;
 
+use super::buffer::BufferAllocator;
 use super::file::FileReader;
-
-/// Reads start small and grow while the reader fills them, since a reader may keep a buffer of the same size.
-const MIN_READ_BYTES: usize = 16 * 1024;
-pub(super) const MAX_READ_BYTES: usize = 256 * 1024;
 
 pub(crate) enum Source {
     /// Empty at the end of any source.
     Bytes(Bytes),
     Reader {
         reader: Pin<Box<dyn AsyncRead + Send>>,
-        read_size: usize,
+        allocator: BufferAllocator,
     },
-    File(FileReader),
+    File(Box<FileReader>),
     Stream(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>),
     /// Keeps a failed source from reporting end-of-file on the next read.
     Failed(io::ErrorKind),
@@ -31,7 +27,12 @@ pub(crate) enum Source {
 
 impl Source {
     pub(super) fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
-        Self::Reader { reader: Box::pin(reader), read_size: MIN_READ_BYTES }
+        Self::Reader { reader: Box::pin(reader), allocator: BufferAllocator::default() }
+    }
+
+    /// Whether its chunks come from the application.
+    pub(super) fn has_foreign_chunks(&self) -> bool {
+        matches!(self, Self::Bytes(_) | Self::Stream(_))
     }
 
     /// Whether the end is known without another read.
@@ -58,13 +59,14 @@ impl Source {
     fn poll_bytes(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
         Poll::Ready(Ok(match self {
             Self::Bytes(bytes) => std::mem::take(bytes),
-            Self::Reader { reader, read_size } => {
-                let mut buffer = Vec::with_capacity(max_length.min(*read_size));
-                let length = ready!(poll_read_buf(reader.as_mut(), context, &mut buffer))?;
-                *read_size = (length * 4).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
-                freeze_buffer(buffer)
+            Self::Reader { reader, allocator } => {
+                let mut buffer = allocator.allocate_buffer(max_length);
+                let mut output = ReadBuf::new(buffer.as_mut());
+                ready!(reader.as_mut().poll_read(context, &mut output))?;
+                let length = output.filled().len();
+                allocator.create_chunk(buffer, length)
             }
-            Self::File(reader) => freeze_buffer(ready!(reader.poll_read(context, max_length))?),
+            Self::File(reader) => ready!(reader.poll_read(context, max_length))?,
             Self::Stream(stream) => loop {
                 let budget = ready!(coop::poll_proceed(context));
                 match ready!(stream.as_mut().poll_next(context)).transpose()? {
@@ -75,9 +77,4 @@ impl Source {
             Self::Failed(kind) => return Poll::Ready(Err(io::Error::other(format!("an earlier read failed: {kind}")))),
         }))
     }
-}
-
-/// Only a chunk's length is charged, so a short read must not keep its buffer.
-fn freeze_buffer(buffer: Vec<u8>) -> Bytes {
-    if 4 * buffer.len() < 3 * buffer.capacity() { Bytes::copy_from_slice(&buffer) } else { buffer.into() }
 }
