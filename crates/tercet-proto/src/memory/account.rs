@@ -2,7 +2,7 @@
 //!
 //! `max_buffered_bytes` has three levels:
 //!
-//! - Up to a half, streams may grow their windows and read ahead. They work with less, so they yield first.
+//! - Up to three quarters, streams may grow their windows and read ahead. They work with less, so they yield first.
 //! - Up to seven eighths, a session may grow while more is free than it holds, so the largest holder waits first.
 //! - The rest is reserved for sessions within their guaranteed share, which are never refused.
 
@@ -97,7 +97,7 @@ impl MemoryAccount {
 
     /// Returns how many bytes the session's streams of one direction may hold or be promised.
     pub fn compute_stream_share(&self) -> usize {
-        let pool_bytes = self.maximum() / 2;
+        let pool_bytes = self.maximum() / 4 * 3;
         let free_bytes = pool_bytes.saturating_sub(self.quota.count_committed_bytes());
         let fair_share = self.quota.divide_fairly(pool_bytes).min(free_bytes / STREAM_DIVISOR);
         // While half of the pool is free, a session may use what the other holders do not need.
@@ -201,7 +201,7 @@ mod tests {
         for account in &mut accounts {
             account.set_promised_bytes(account.compute_stream_share().min(2 * MIB));
         }
-        assert!(root.count_committed_bytes() < 640 * MIB, "committed = {}", root.count_committed_bytes());
+        assert!(root.count_committed_bytes() < 896 * MIB, "committed = {}", root.count_committed_bytes());
         assert_eq!(accounts[0].check(512 * MIB), Ok(()));
     }
 

@@ -329,10 +329,7 @@ impl RecvStream {
     /// A stream that got no window asks again once its reader waits.
     fn needs_credit(&self) -> bool {
         let (Some(reader), Some(_), None) = (&self.reader, self.initial_end, self.length) else { return false };
-        match reader.window.size() {
-            Some(0) => reader.is_waiting,
-            size => self.limit.saturating_sub(self.consumed) <= size.unwrap_or(0) as u64 / 2,
-        }
+        reader.window.needs_credit(self.limit.saturating_sub(self.consumed), reader.is_waiting)
     }
 
     fn compute_report_time(&self, interval: Duration) -> Time {
@@ -356,13 +353,15 @@ impl RecvStream {
         });
         // A stream leaves half of the free budget to the session's other streams.
         let allowed = (budget.free_bytes / budget.stream_count.min(2)).min(config.max_stream_window_bytes);
+        // A remainder would cost the sender a read and a packet of its own.
+        let allowed = allowed - allowed % (2 * MIN_WINDOW_BYTES);
         let min_size = (context.stream_limit() / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES);
-        let size = match (allowed >= 2 * MIN_WINDOW_BYTES, reader.is_waiting) {
+        let size = match (allowed > 0, reader.is_waiting) {
             (true, _) => demand.max(min_demand).clamp(min_size, allowed),
             (false, true) => min_size,
             (false, false) => 0,
         };
-        reader.window.resize(now, size);
+        reader.window.resize(now, size, demand);
         self.consumed + size as u64
     }
 

@@ -259,5 +259,7 @@ fn compute_read_ahead(context: &StreamContext) -> usize {
 
 /// Returns how much one write may add to the `byte_count` bytes that the session's streams hold.
 fn compute_free_share(context: &StreamContext, byte_count: usize) -> usize {
-    context.compute_stream_share().max(MIN_WINDOW_BYTES).saturating_sub(byte_count).min(compute_read_ahead(context))
+    // Unlike a window, these bytes exist.
+    let share = (context.account.compute_stream_share() / 2).min(context.stream_limit());
+    share.max(MIN_WINDOW_BYTES).saturating_sub(byte_count).min(compute_read_ahead(context))
 }

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use super::MIN_WINDOW_BYTES;
 use crate::Time;
-use crate::config::MIB;
+use crate::config::{KIB, MIB};
 
 /// A window is at most this many times what the stream has sent so far, or the minimum window.
 const GROWTH_FACTOR: u64 = 16;
+/// What a connection carries in one packet.
+const RECORD_BYTES: usize = 256 * KIB;
 /// Enough for full records on a short path. A window grows further only while round trips limit it.
 const BULK_WINDOW_BYTES: usize = 2 * MIB;
 
@@ -15,6 +17,8 @@ const BULK_WINDOW_BYTES: usize = 2 * MIB;
 pub(super) struct Window {
     /// `None` until the first credit.
     size: Option<usize>,
+    /// The memory does not suffice for two records in transfer.
+    is_constrained: bool,
     resized_at: Time,
     /// The bytes that were read since `resized_at`.
     read_bytes: u64,
@@ -35,8 +39,14 @@ impl Window {
         Self { resized_at: now, ..Self::default() }
     }
 
-    pub fn size(&self) -> Option<usize> {
-        self.size
+    /// Whether to grant more credit while `remaining_bytes` are unread. A constrained window is granted whole, which
+    /// halves its frames.
+    pub fn needs_credit(&self, remaining_bytes: u64, is_reader_waiting: bool) -> bool {
+        match self.size {
+            Some(0) => is_reader_waiting,
+            Some(size) if !self.is_constrained => remaining_bytes <= size as u64 / 2,
+            _ => remaining_bytes == 0,
+        }
     }
 
     pub fn resized_at(&self) -> Time {
@@ -70,7 +80,7 @@ impl Window {
         demand.min(usable.unwrap_or(usize::MAX))
     }
 
-    pub fn resize(&mut self, now: Time, size: usize) {
-        *self = Self { size: Some(size), ..Self::new(now) };
+    pub fn resize(&mut self, now: Time, size: usize, demand: usize) {
+        *self = Self { size: Some(size), is_constrained: size < demand.min(2 * RECORD_BYTES), ..Self::new(now) };
     }
 }
