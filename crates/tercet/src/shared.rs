@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::driver::{
-    BulkGate, ConnectionState, Executor, Handlers, Mailbox, ObjectTable, ReplyPressure, deliver_final_events,
+    ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, ReplyPressure, deliver_final_events,
 };
 use crate::node::WeakNode;
 use crate::telemetry::Telemetry;
@@ -28,10 +28,7 @@ pub(crate) struct Shared {
     pub settings: Arc<Settings>,
     pub runtime: Executor,
     pub reply_pressure: ReplyPressure,
-    /// The gate of connections.
-    pub bulk_gate: Arc<BulkGate>,
-    /// The gate of outgoing streams.
-    pub source_gate: Arc<BulkGate>,
+    pub gates: Arc<Gates>,
     /// Notified when the connection pool has room again.
     pub accept_ready: tokio::sync::Notify,
     /// Cancelled when the node has closed its sockets.
@@ -71,7 +68,7 @@ impl Shared {
     /// Creates a partition for each of `endpoints`.
     pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
         let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
-        let [bulk_gate, source_gate] = [(); 2].map(|()| Arc::new(BulkGate::new(runtime.thread_count())));
+        let gates = Arc::new(Gates::new(runtime.thread_count()));
         let create_partition = |(mailbox, endpoint)| {
             let state = State {
                 endpoint,
@@ -88,8 +85,7 @@ impl Shared {
                 settings: settings.clone(),
                 runtime: runtime.clone(),
                 reply_pressure: ReplyPressure::default(),
-                bulk_gate: bulk_gate.clone(),
-                source_gate: source_gate.clone(),
+                gates: gates.clone(),
                 accept_ready: tokio::sync::Notify::new(),
                 stopped: stopped.clone(),
             })

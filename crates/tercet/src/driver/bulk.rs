@@ -6,8 +6,9 @@
 //! Outgoing streams wait before they read their source, at a gate of their own. A chunk is then encrypted and written
 //! while it is in the CPU's cache, and a stream that waits holds no memory.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tokio::sync::Semaphore;
 
@@ -16,15 +17,58 @@ pub(crate) const QUANTUM_BYTES: usize = 256 * 1024;
 /// The bytes that take as long as the system calls and the bookkeeping of one read or write.
 const OPERATION_COST_BYTES: usize = 16 * 1024;
 
+/// While handshakes wait, each gate admits one quantum for this many iterations of the driver.
+const MAX_YIELDS_TO_HANDSHAKES: usize = 32;
+
+/// The gates of a node. They are separate so that no kind of work waits behind all of another.
+pub(crate) struct Gates {
+    pub connections: BulkGate,
+    pub sources: BulkGate,
+    /// For the first read of a source, which often is all of it.
+    pub new_sources: BulkGate,
+    pub accepts: BulkGate,
+    has_handshakes: Arc<AtomicBool>,
+}
+
+impl Gates {
+    pub(crate) fn new(thread_count: usize) -> Self {
+        let has_handshakes = Arc::<AtomicBool>::default();
+        let create_gate = || BulkGate {
+            has_handshakes: has_handshakes.clone(),
+            permits: Semaphore::new(2 * thread_count - 1),
+            byte_count: AtomicUsize::new(0),
+        };
+        Self {
+            connections: create_gate(),
+            sources: create_gate(),
+            new_sources: create_gate(),
+            accepts: create_gate(),
+            has_handshakes,
+        }
+    }
+
+    /// Records whether a driver has found handshakes to run.
+    #[inline]
+    pub(super) fn report_handshakes(&self, has_handshakes: bool) {
+        if self.has_handshakes.load(Relaxed) != has_handshakes {
+            self.has_handshakes.store(has_handshakes, Relaxed);
+        }
+    }
+}
+
 pub(crate) struct BulkGate {
+    has_handshakes: Arc<AtomicBool>,
     permits: Semaphore,
     /// The bytes that all connections have moved since one of them last yielded.
     byte_count: AtomicUsize,
 }
 
 impl BulkGate {
-    pub(crate) fn new(thread_count: usize) -> Self {
-        Self { permits: Semaphore::new(2 * thread_count - 1), byte_count: AtomicUsize::new(0) }
+    /// Waits for one whole quantum.
+    pub(crate) async fn pass(&self) {
+        let mut budget = self.create_budget(0);
+        budget.acquire().await;
+        budget.record_operation(QUANTUM_BYTES);
     }
 
     pub(crate) fn create_budget(&self, byte_count: usize) -> Budget<'_> {
@@ -53,7 +97,12 @@ impl Budget<'_> {
         let _permit = self.gate.permits.acquire().await;
         if self.gate.byte_count.load(Relaxed) >= QUANTUM_BYTES {
             self.gate.byte_count.store(0, Relaxed);
-            tokio::task::yield_now().await;
+            for _ in 0..MAX_YIELDS_TO_HANDSHAKES {
+                tokio::task::yield_now().await;
+                if !self.gate.has_handshakes.load(Relaxed) {
+                    break;
+                }
+            }
         }
         (self.remaining_bytes, self.has_passed) = (QUANTUM_BYTES, true);
     }

@@ -88,7 +88,7 @@ impl Connection {
     }
 
     async fn read_records(&self, socket: &dyn StreamSocket, mut reader: RecordReader) -> io::Result<()> {
-        let mut budget = self.shared.bulk_gate.create_budget(0);
+        let mut budget = self.shared.gates.connections.create_budget(0);
         loop {
             poll_fn(|context| socket.poll_readable(context)).await?;
             budget.acquire().await;
@@ -112,7 +112,7 @@ impl Connection {
     }
 
     async fn write_records(&self, socket: &dyn StreamSocket) -> io::Result<()> {
-        let mut budget = self.shared.bulk_gate.create_budget(UNGATED_WRITE_BYTES);
+        let mut budget = self.shared.gates.connections.create_budget(UNGATED_WRITE_BYTES);
         while let Some(record) = self.wait_for_record(&mut budget).await {
             let mut buffer = RECORD_BUFFER.take();
             let mut bytes = record.seal(&mut buffer);

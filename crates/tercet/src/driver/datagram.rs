@@ -58,6 +58,10 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
+    pub fn new(transmits: Vec<Transmit>, contents: Vec<u8>) -> Self {
+        Self { transmits, contents }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.transmits.is_empty()
     }

@@ -30,8 +30,7 @@ pub(super) async fn accept_connections(supervisor: Arc<Supervisor>, listener: Bo
     let routing_permits = Arc::new(Semaphore::new(MAX_UNROUTED_CONNECTIONS));
     let mut is_failing = false;
     loop {
-        // The bulk gate would admit a few connections in each round of all busy ones, so dials would time out.
-        tokio::task::yield_now().await;
+        shared.gates.accepts.pass().await;
         match poll_fn(|context| listener.poll_accept(context)).await {
             Ok((socket, source)) => {
                 is_failing = false;

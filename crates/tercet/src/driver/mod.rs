@@ -36,9 +36,10 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use tercet_proto::{HandshakeJob, IoEvent, RecordReader, SessionId, Time};
+use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 
-pub(crate) use self::bulk::{Budget, BulkGate, QUANTUM_BYTES};
+pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
 use self::datagram::{SendQueue, receive_datagrams};
@@ -46,7 +47,7 @@ use self::dispatch::Dispatcher;
 pub(crate) use self::event::deliver_final_events;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::handlers::{Handlers, ReplyPressure};
-use self::handshake::HandshakePool;
+use self::handshake::HandshakeRunner;
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::objects::ObjectTable;
 use self::platform::{BoxFuture, DatagramSocket};
@@ -77,7 +78,7 @@ struct Driver {
     socket: Weak<dyn DatagramSocket>,
     heartbeat: Heartbeat,
     dispatcher: Dispatcher,
-    handshakes: HandshakePool,
+    handshakes: Arc<HandshakeRunner>,
     /// Datagrams remain here after an iteration only if the socket was full.
     unsent: SendQueue,
     /// When the next iteration is due without further input.
@@ -98,7 +99,12 @@ enum NextStep {
 }
 
 impl Driver {
-    fn new(node: WeakNode, socket: &Arc<dyn DatagramSocket>, handshakes: HandshakePool, heartbeat: Heartbeat) -> Self {
+    fn new(
+        node: WeakNode,
+        socket: &Arc<dyn DatagramSocket>,
+        thread_permits: Arc<Semaphore>,
+        heartbeat: Heartbeat,
+    ) -> Self {
         let shared = node.shared().clone();
         let max_spin =
             if shared.runtime.is_simulated() { Duration::ZERO } else { shared.settings.config.max_spin_duration };
@@ -106,7 +112,7 @@ impl Driver {
             socket: Arc::downgrade(socket),
             heartbeat,
             dispatcher: Dispatcher::new(node),
-            handshakes,
+            handshakes: HandshakeRunner::new(shared.clone(), Arc::downgrade(socket), thread_permits),
             unsent: SendQueue::default(),
             deadline: None,
             timer: Timer::new(),
@@ -136,7 +142,7 @@ impl Driver {
             let is_busy = has_datagrams || has_calls;
             match self.send_output(is_busy)? {
                 NextStep::RunHandshakes(jobs) => {
-                    self.handshakes.run_jobs(&self.shared, jobs, is_busy);
+                    self.handshakes.run_jobs(jobs, is_busy);
                     // The results leave before other tasks run.
                     has_calls = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat).await;
                     self.send_datagrams()?;
@@ -182,7 +188,8 @@ impl Driver {
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
-        let jobs = HandshakePool::take_jobs(&mut state.endpoint, is_busy);
+        let jobs = handshake::take_jobs(&mut state.endpoint, is_busy);
+        self.shared.gates.report_handshakes(!jobs.is_empty());
         if is_busy || !jobs.is_empty() {
             self.spare_keys = SpareKeySchedule::start(now);
         }

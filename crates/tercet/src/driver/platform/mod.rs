@@ -40,15 +40,8 @@ pub trait Platform: Debug + Send + Sync {
     /// Looks up the addresses of `host`.
     fn resolve(&self, host: &str) -> BoxFuture<io::Result<Vec<IpAddr>>>;
 
-    /// Returns the seed of the node's random values.
-    fn generate_seed(&self) -> [u8; 32] {
-        unreachable!("a platform implements `generate_seed` or `create_entropy`")
-    }
-
     /// Returns the source of the node's secrets and other random values.
-    fn create_entropy(&self) -> Entropy {
-        Entropy::from_seed(self.generate_seed())
-    }
+    fn create_entropy(&self) -> Entropy;
 
     /// Returns how many descriptors the process may open.
     fn descriptor_limit(&self) -> usize;
