@@ -27,7 +27,7 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         _ => false,
     };
     let (context, budget) =
-        (&mut Context::from_waker(Waker::noop()), &mut shared.source_gate.create_budget(usize::MAX));
+        (&mut Context::from_waker(Waker::noop()), &mut shared.gates.sources.create_budget(usize::MAX));
     if !can_poll_here || sender.poll_send(context, budget).is_pending() {
         shared.spawn(sender.run());
     }
@@ -45,7 +45,8 @@ struct Sender {
 impl Sender {
     async fn run(mut self) {
         let shared = self.shared.clone();
-        let mut budget = shared.source_gate.create_budget(QUANTUM_BYTES / 2);
+        shared.gates.new_sources.pass().await;
+        let mut budget = shared.gates.sources.create_budget(QUANTUM_BYTES / 2);
         while poll_fn(|context| self.poll_send(context, &mut budget)).await == Ok(ControlFlow::Continue(())) {
             budget.acquire().await;
         }
