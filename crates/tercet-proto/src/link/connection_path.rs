@@ -334,7 +334,7 @@ impl ConnectionPath {
             return;
         }
         self.release_slot(&mut context.pool);
-        match kind.map(|kind| context.pool.request_slot(kind, key)) {
+        match kind.map(|kind| context.pool.request_slot(context.now, kind, key)) {
             Some(Ok(slot)) => self.use_slot(context, key, slot, round_trip),
             Some(Err(ticket)) => self.state = State::Queued(ticket),
             None => {}

@@ -206,6 +206,11 @@ impl Link {
         }
     }
 
+    /// Whether the peer is known to have completed the handshake.
+    pub fn is_confirmed(&self) -> bool {
+        self.response.is_empty()
+    }
+
     pub fn last_arrival(&self) -> Time {
         self.liveness.last_arrival()
     }

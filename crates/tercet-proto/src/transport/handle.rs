@@ -177,6 +177,12 @@ impl LinkHandle<'_> {
         self.status().is_suspect
     }
 
+    /// Whether the peer is known to have completed the handshake. Until then, a responder's session may come from a replay,
+    /// or from an initiator that has given up.
+    pub fn is_confirmed(&self) -> bool {
+        self.key == SessionKey::LOOPBACK || self.link().is_some_and(Link::is_confirmed)
+    }
+
     pub fn has_connection(&self) -> bool {
         self.status().has_connection
     }

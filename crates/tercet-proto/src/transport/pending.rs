@@ -30,7 +30,7 @@ impl PendingLink {
     }
 
     pub fn add_dial(&mut self, context: &mut Context, key: SessionKey, address: SocketAddr) {
-        let request = context.pool.request_slot(SlotKind::FallbackDial, key);
+        let request = context.pool.request_slot(context.now, SlotKind::FallbackDial, key);
         self.dials.push((address, request.map_or_else(Dial::Queued, |slot| Dial::start(context, slot, key, address))));
     }
 

@@ -98,7 +98,8 @@ impl Connection {
 
     /// Returns a key that sorts the least productive connection first, or `None` during the connection's time slice.
     pub fn rank_for_eviction(&self, now: Time, time_slice: Duration) -> Option<(u64, Time)> {
-        let is_idle = self.is_session_idle && now - self.active_at >= self.round_trip + EVICTION_INTERVAL;
+        let max_silence = if self.is_session_idle { EVICTION_INTERVAL } else { time_slice / 4 + self.round_trip };
+        let is_idle = now - self.active_at >= max_silence + self.round_trip;
         let slice_end = match self.stage {
             Stage::Validated if is_idle => return Some((0, self.active_at)),
             Stage::Validated | Stage::Anonymous => self.stage_start + time_slice + 4 * self.round_trip,

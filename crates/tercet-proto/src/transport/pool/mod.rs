@@ -98,8 +98,8 @@ impl Pool {
     }
 
     /// Returns a slot at once, or a ticket for which [`PoolEvent::Granted`] follows.
-    pub fn request_slot(&mut self, kind: SlotKind, session: SessionKey) -> Result<Slot, Ticket> {
-        self.slots.request(kind, session)
+    pub fn request_slot(&mut self, now: Time, kind: SlotKind, session: SessionKey) -> Result<Slot, Ticket> {
+        self.slots.request(now, kind, session)
     }
 
     pub fn cancel_request(&mut self, ticket: Ticket) {
@@ -266,7 +266,7 @@ impl Pool {
             if self.next_eviction_at <= now {
                 self.make_room(now);
             }
-            if let Some((session, ticket, slot)) = self.slots.poll_grant() {
+            if let Some((session, ticket, slot)) = self.slots.poll_grant(now) {
                 return Some(PoolEvent::Granted(session, ticket, slot));
             }
             if self.is_accept_waiting && self.slots.can_accept() {

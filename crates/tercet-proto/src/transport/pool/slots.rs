@@ -1,13 +1,17 @@
 //! The division of `max_connections` into budgets, each with a queue of sessions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use super::TIME_SLICE;
+use crate::Time;
 use crate::transport::SessionKey;
 
 /// Each kind of slot is guaranteed this fraction of the limit, and at least one, so that no kind blocks another.
 const GUARANTEED_SHARE_DIVISOR: usize = 16;
 /// More dials for bulk data would only divide the node's bandwidth further.
 const MAX_BULK_DIALS: usize = 256;
+/// Grants wait while this many recent ones are unused, so that dials arrive no faster than a busy node accepts them.
+const MAX_RECENT_GRANTS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SlotKind {
@@ -55,11 +59,13 @@ pub(super) struct SlotAllocator {
     limit: usize,
     budgets: [Budget; 3],
     ticket_count: u64,
+    /// When each unused grant stops delaying others, since its peer may have failed.
+    recent_grants: VecDeque<Time>,
 }
 
 impl SlotAllocator {
     pub fn new(limit: usize) -> Self {
-        Self { limit, budgets: Default::default(), ticket_count: 0 }
+        Self { limit, budgets: Default::default(), ticket_count: 0, recent_grants: VecDeque::new() }
     }
 
     pub fn limit(&self) -> usize {
@@ -88,9 +94,9 @@ impl SlotAllocator {
     }
 
     /// Returns a slot at once, or a position at the end of the queue.
-    pub fn request(&mut self, kind: SlotKind, session: SessionKey) -> Result<Slot, Ticket> {
-        if self.queue_length(kind) == 0 && self.count_free(kind) > 0 {
-            return Ok(self.reserve(kind));
+    pub fn request(&mut self, now: Time, kind: SlotKind, session: SessionKey) -> Result<Slot, Ticket> {
+        if self.queue_length(kind) == 0 && self.can_reserve(now, kind) {
+            return Ok(self.reserve(now, kind));
         }
         self.ticket_count += 1;
         self.budgets[kind as usize].queue.insert(self.ticket_count, session);
@@ -102,14 +108,18 @@ impl SlotAllocator {
     }
 
     /// Gives a free slot to the first session in its queue.
-    pub fn poll_grant(&mut self) -> Option<(SessionKey, Ticket, Slot)> {
-        let kind = SlotKind::ALL.into_iter().find(|&kind| self.queue_length(kind) > 0 && self.count_free(kind) > 0)?;
+    pub fn poll_grant(&mut self, now: Time) -> Option<(SessionKey, Ticket, Slot)> {
+        let kind =
+            SlotKind::ALL.into_iter().find(|&kind| self.queue_length(kind) > 0 && self.can_reserve(now, kind))?;
         let (number, session) = self.budgets[kind as usize].queue.pop_first()?;
-        Some((session, Ticket(kind, number), self.reserve(kind)))
+        Some((session, Ticket(kind, number), self.reserve(now, kind)))
     }
 
     pub fn release(&mut self, Slot(kind): Slot) {
         self.budgets[kind as usize].reserved_count -= 1;
+        if kind == SlotKind::Accept {
+            self.recent_grants.pop_front();
+        }
     }
 
     /// An incoming connection is anonymous, so it may use a slot that is reserved for any session.
@@ -125,7 +135,19 @@ impl SlotAllocator {
         self.budgets[kind as usize].open_count -= 1;
     }
 
-    fn reserve(&mut self, kind: SlotKind) -> Slot {
+    fn can_reserve(&self, now: Time, kind: SlotKind) -> bool {
+        let is_paced =
+            kind == SlotKind::Accept && self.recent_grants.len() == MAX_RECENT_GRANTS && now < self.recent_grants[0];
+        self.count_free(kind) > 0 && !is_paced
+    }
+
+    fn reserve(&mut self, now: Time, kind: SlotKind) -> Slot {
+        if kind == SlotKind::Accept {
+            if self.recent_grants.len() == MAX_RECENT_GRANTS {
+                self.recent_grants.pop_front();
+            }
+            self.recent_grants.push_back(now + TIME_SLICE);
+        }
         self.budgets[kind as usize].reserved_count += 1;
         Slot(kind)
     }
@@ -140,12 +162,12 @@ mod tests {
     use super::*;
 
     fn take_slots(allocator: &mut SlotAllocator, kind: SlotKind) -> Vec<Slot> {
-        std::iter::from_fn(|| allocator.request(kind, SessionKey::LOOPBACK).ok()).collect()
+        std::iter::from_fn(|| allocator.request(Time::ZERO, kind, SessionKey::LOOPBACK).ok()).collect()
     }
 
     #[test]
     fn keep_a_share_for_each_kind() {
-        for (limit, expected) in [(1, [1, 1, 1]), (64, [56, 4, 4]), (16_384, [15_872, 256, 256])] {
+        for (limit, expected) in [(1, [1, 1, 1]), (64, [56, 4, 4]), (16_384, [15_872, MAX_RECENT_GRANTS, 256])] {
             let mut allocator = SlotAllocator::new(limit);
             let kinds = [SlotKind::FallbackDial, SlotKind::Accept, SlotKind::BulkDial];
             assert_eq!(kinds.map(|kind| take_slots(&mut allocator, kind).len()), expected);
@@ -156,13 +178,14 @@ mod tests {
     fn grant_released_slots_in_the_order_of_the_requests() {
         let mut allocator = SlotAllocator::new(4);
         let slots = take_slots(&mut allocator, SlotKind::Accept);
-        let cancelled = allocator.request(SlotKind::Accept, SessionKey::LOOPBACK).unwrap_err();
+        let cancelled = allocator.request(Time::ZERO, SlotKind::Accept, SessionKey::LOOPBACK).unwrap_err();
         allocator.cancel(cancelled);
         for slot in slots {
             allocator.release(slot);
-            allocator.request(SlotKind::Accept, SessionKey::LOOPBACK).unwrap_err();
+            allocator.request(Time::ZERO, SlotKind::Accept, SessionKey::LOOPBACK).unwrap_err();
         }
-        let granted: Vec<_> = std::iter::from_fn(|| allocator.poll_grant()).map(|(_, ticket, _)| ticket.1).collect();
+        let granted: Vec<_> =
+            std::iter::from_fn(|| allocator.poll_grant(Time::ZERO)).map(|(_, ticket, _)| ticket.1).collect();
         assert_eq!(granted, [1, 3]);
     }
 }

@@ -87,7 +87,7 @@ fn send_an_unvalidated_address_at_most_three_times_its_bytes() {
     network.run_for(60_000);
     let counters = network.statistics(HOST).counters;
     assert!((counters.bytes_received..=3 * counters.bytes_received).contains(&counters.bytes_sent), "{counters:?}");
-    assert_eq!(network.dial_count, 0);
+    assert_eq!((network.dial_count, network.link(HOST, CLIENT).is_confirmed()), (0, false));
 }
 
 #[test]

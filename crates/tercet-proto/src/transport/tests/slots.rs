@@ -141,3 +141,13 @@ fn queue_sessions_after_the_process_runs_out_of_descriptors() {
     network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES);
     assert!((60..70).contains(&network.statistics(HOST).connection_count));
 }
+
+#[test]
+fn pace_grants_without_waiting_for_failed_peers() {
+    let mut network = Network::create_star(&Config::default(), 200);
+    network.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
+    (1..=200).rev().for_each(|client| _ = network.start_stream(HOST, client, STREAM_BYTES));
+    network.run_for(200);
+    assert_eq!(network.statistics(HOST).queued_connection_count, 200 - 128);
+    assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES) < 60);
+}
