@@ -97,12 +97,14 @@ impl Connection {
     }
 
     /// Returns a key that sorts the least productive connection first, or `None` during the connection's time slice.
-    pub fn rank_for_eviction(&self, now: Time, time_slice: Duration) -> Option<(u64, Time)> {
-        let max_silence = if self.is_session_idle { EVICTION_INTERVAL } else { time_slice / 4 + self.round_trip };
+    /// Connections share the node's bandwidth, so the slice and the tolerated silence grow with the pool's `scale`.
+    pub fn rank_for_eviction(&self, now: Time, scale: u32) -> Option<(u64, Time)> {
+        let max_silence =
+            if self.is_session_idle { EVICTION_INTERVAL } else { TIME_SLICE * scale / 4 + self.round_trip };
         let is_idle = now - self.active_at >= max_silence + self.round_trip;
         let slice_end = match self.stage {
             Stage::Validated if is_idle => return Some((0, self.active_at)),
-            Stage::Validated | Stage::Anonymous => self.stage_start + time_slice + 4 * self.round_trip,
+            Stage::Validated | Stage::Anonymous => self.stage_start + TIME_SLICE * scale.min(4) + 4 * self.round_trip,
             Stage::Dialing | Stage::Unanswered | Stage::Authorized => self.step_deadline(),
             Stage::Draining => Time::MAX,
         };

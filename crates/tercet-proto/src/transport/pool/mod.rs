@@ -24,8 +24,7 @@ use super::SessionKey;
 use crate::time::TimerSet;
 use crate::{Config, ConnectionId, IoEvent, Time};
 
-/// Connections share the node's bandwidth, so the time slice grows up to fourfold with each multiple of this many.
-/// A shortage of descriptors reduces the limit to no less.
+/// The unit of a pool's scale. A shortage of descriptors reduces the limit to no less.
 const SMALL_POOL_SIZE: usize = 64;
 
 pub(crate) enum PoolEvent {
@@ -294,11 +293,11 @@ impl Pool {
         let scale = (self.connections.len() / SMALL_POOL_SIZE).max(1) as u32;
         self.next_eviction_at = now + EVICTION_INTERVAL * scale;
         for kind in SlotKind::ALL {
-            self.evict_connections(now, kind, TIME_SLICE * scale.min(4));
+            self.evict_connections(now, kind, scale);
         }
     }
 
-    fn evict_connections(&mut self, now: Time, kind: SlotKind, time_slice: Duration) {
+    fn evict_connections(&mut self, now: Time, kind: SlotKind, scale: u32) {
         let mut waiter_count = self.slots.queue_length(kind);
         if kind == SlotKind::Accept && self.is_accept_waiting {
             // The length of the kernel's queue is unknown.
@@ -311,9 +310,7 @@ impl Pool {
         let connections = self.connections.iter().filter(|(_, connection)| connection.kind == kind);
         let closing_count = connections.clone().filter(|(_, connection)| connection.is_closing_promptly(now)).count();
         let mut candidates: Vec<_> = connections
-            .filter_map(|(&id, connection)| {
-                Some((connection.rank_for_eviction(now, time_slice)?, id, connection.address))
-            })
+            .filter_map(|(&id, connection)| Some((connection.rank_for_eviction(now, scale)?, id, connection.address)))
             .collect();
         candidates.sort_unstable();
         for (_, id, address) in candidates.into_iter().take(waiter_count.saturating_sub(closing_count)) {

@@ -38,7 +38,7 @@ fn grant_slots_in_order_and_tell_both_ends_of_the_wait() {
 
 #[test]
 fn send_no_datagram_while_waiting_with_any_number_of_sessions() {
-    for client_count in [20, 300] {
+    for client_count in [60, 300] {
         let mut network = create_small_host(client_count);
         (1..=client_count).rev().for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
         network.run_for(10);
