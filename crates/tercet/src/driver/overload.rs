@@ -10,8 +10,10 @@ use tercet_proto::Time;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The number of consecutive intervals in which more calls must arrive than start.
 const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+/// An overload starts only once a call has waited this long, or for half of its timeout.
+const ONSET_DELAY: Duration = Duration::from_secs(2);
 /// The longest that a call waits during an overload, which bounds the time to recover from it.
-const MAX_OVERLOAD_DELAY: Duration = Duration::from_millis(400);
+const TARGET_DELAY: Duration = Duration::from_millis(400);
 /// A call needs this fraction of the time that it has waited, and at most `INTERVAL`, to run and to be answered.
 const SLACK_DIVISOR: u32 = 4;
 
@@ -22,8 +24,9 @@ pub(super) struct OverloadDetector {
     initial_call_count: usize,
     refused_call_count: usize,
     /// The consecutive intervals in which the partition was never idle and more calls arrived than started.
-    /// An overload also continues while calls are refused.
     excess_interval_count: u32,
+    /// True until the partition is idle, or an interval passes without a refusal or an excess.
+    is_overloaded: bool,
 }
 
 /// A call that may be refused, and has later calls of its session behind it.
@@ -37,33 +40,30 @@ impl OverloadDetector {
     /// Records that no call is ready to start.
     #[inline]
     pub fn record_idle(&mut self) {
-        self.excess_interval_count = 0;
+        (self.excess_interval_count, self.is_overloaded) = (0, false);
     }
 
     /// Returns how long `call` has waited if it must be refused.
     #[inline]
     pub fn admit_call(&mut self, call: WaitingCall, queued_call_count: usize, now: Time) -> Result<(), Duration> {
         if now >= self.interval_end {
-            let has_excess = queued_call_count + self.refused_call_count > self.initial_call_count
-                || (self.is_overloaded() && self.refused_call_count > 0);
+            let has_excess = queued_call_count + self.refused_call_count > self.initial_call_count;
             *self = Self {
                 interval_end: now + INTERVAL,
                 initial_call_count: queued_call_count,
                 refused_call_count: 0,
                 excess_interval_count: if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 },
+                is_overloaded: self.is_overloaded && (has_excess || self.refused_call_count > 0),
             };
         }
         let delay = now - call.arrived_at;
         let slack = call.deadline.map_or(Duration::MAX, |deadline| deadline - now);
-        if (self.is_overloaded() && delay > MAX_OVERLOAD_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
+        self.is_overloaded |= self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT && delay >= slack.min(ONSET_DELAY);
+        if (self.is_overloaded && delay > TARGET_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
             self.refused_call_count += 1;
             return Err(delay);
         }
         Ok(())
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT
     }
 }
 
@@ -95,9 +95,11 @@ mod tests {
     }
 
     #[test]
-    fn batches_and_deep_pipelines_are_not_refused() {
+    fn batches_deep_pipelines_and_short_peaks_are_not_refused() {
         assert_eq!(simulate_queue(30, |millisecond, _| if millisecond < 1000 { 10 } else { 0 }), (10_000, 0, 0));
         assert_eq!(simulate_queue(30, |_, length| 5000 - length), (10_000, 0, 4999));
+        // Twice the capacity for three seconds.
+        assert_eq!(simulate_queue(15, |millisecond, _| if millisecond < 3000 { 2 } else { 0 }), (6000, 0, 0));
     }
 
     #[test]
