@@ -100,6 +100,7 @@ impl Shared {
     }
 
     /// Locks the state, advances the endpoint's clock and returns the time.
+    #[inline]
     pub(crate) fn lock_and_set_time(&self) -> (MutexGuard<'_, State>, Time) {
         let mut state = self.lock();
         let now = self.now();

@@ -40,10 +40,10 @@ enum Role {
     Helper,
 }
 
-enum Work {
-    Start(Request, Arc<HostedObject>),
-    Refuse(Request, Duration),
-    Drop(Arc<HostedObject>),
+/// What to do with a request.
+enum Admission {
+    Start(Arc<HostedObject>),
+    Refuse(Duration),
 }
 
 impl Dispatcher {
@@ -89,16 +89,21 @@ impl Dispatcher {
                 shared.mailbox.receive_messages(&mut state.endpoint);
             }
             // Destructors come last, but one starts each slice, so that none starves.
-            let prefers_destructor = slice_end.is_none();
+            let is_slice_start = slice_end.is_none();
             let has_time = now < *slice_end.get_or_insert_with(|| now + TIME_SLICE) && is_current;
-            let mut work = None;
-            // Only the end of a batch does the bookkeeping of sessions.
-            for poll_event in [Endpoint::poll_ready_event, Endpoint::poll_event] {
-                self.collect_events(&mut state, poll_event);
-                work = if has_time { take_work(&mut state, now, prefers_destructor) } else { None };
-                if work.is_some() {
-                    break;
-                }
+            self.collect_events(&mut state, Endpoint::poll_ready_event);
+            let takes_request = has_time && (!is_slice_start || state.handlers.released_objects.is_empty());
+            let mut request = if takes_request { state.endpoint.poll_request() } else { None };
+            let mut released_object = None;
+            if request.is_none() {
+                // Only the end of a batch does the bookkeeping of sessions.
+                self.collect_events(&mut state, Endpoint::poll_event);
+                request = if takes_request { state.endpoint.poll_request() } else { None };
+                released_object = state.handlers.released_objects.pop_front_if(|_| has_time && request.is_none());
+            }
+            let admission = request.as_ref().and_then(|request| admit_request(&mut state, request, now));
+            if takes_request && request.is_none() {
+                state.handlers.overload.record_idle();
             }
             let has_more_work = state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty();
             shared.reply_pressure.update(&state.endpoint);
@@ -109,27 +114,31 @@ impl Dispatcher {
             if let (Some((name, start)), Some(node)) = (running.take(), &node) {
                 self.finish_first_poll(node, name, now - start, continuation);
             }
-            let Some(work) = work else { return has_more_work };
+            if admission.is_none() && released_object.is_none() {
+                return has_more_work;
+            }
             if (has_more_work && self.try_start_helper()) || has_woken_tasks {
                 shared.runtime.share_woken_task();
             }
             let node = node.get_or_insert_with(|| self.node.upgrade());
-            match work {
-                Work::Start(request, object) => {
+            match (request, admission) {
+                (Some(request), Some(Admission::Start(object))) => {
                     if !request.message.references.is_empty() {
                         self.yield_count = REFERENCE_YIELD_COUNT;
                     }
                     let (name, _) = running.insert((HandlerName { object, method: request.method.clone() }, now));
                     outcome = Some(request::start_request(node, request, &name.object));
                 }
-                Work::Refuse(request, delay) => outcome = Some(request::refuse_request(node, request, delay)),
-                Work::Drop(object) => run_destructor(node, object, now),
+                (Some(request), Some(Admission::Refuse(delay))) => {
+                    outcome = Some(request::refuse_request(node, request, delay))
+                }
+                _ => released_object.into_iter().for_each(|object| run_destructor(node, object, now)),
             }
         }
     }
 
     #[inline]
-    fn collect_events(&mut self, state: &mut State, poll_event: fn(&mut Endpoint) -> Option<Event>) {
+    fn collect_events(&mut self, state: &mut State, poll_event: impl Fn(&mut Endpoint) -> Option<Event>) {
         while let Some(event) = poll_event(&mut state.endpoint) {
             self.yield_count = count_yields(&event).max(self.yield_count);
             self.notifications.extend(convert_event(state, event));
@@ -178,26 +187,19 @@ impl Dispatcher {
 }
 
 #[inline]
-fn take_work(state: &mut State, now: Time, prefers_destructor: bool) -> Option<Work> {
+fn admit_request(state: &mut State, request: &Request, now: Time) -> Option<Admission> {
     let State { endpoint, handlers, objects, .. } = state;
-    if prefers_destructor && let Some(object) = handlers.released_objects.pop_front() {
-        return Some(Work::Drop(object));
-    }
-    let Some(request) = endpoint.poll_request() else {
-        handlers.overload.record_idle();
-        return handlers.released_objects.pop_front().map(Work::Drop);
-    };
-    if let Request { is_refusable: true, later_call_count: 1.., deadline, arrived_at, .. } = request
+    if let Request { is_refusable: true, later_call_count: 1.., deadline, arrived_at, .. } = *request
         && request.message.streams.is_empty()
         && let Err(delay) =
             handlers.overload.admit_call(WaitingCall { arrived_at, deadline }, endpoint.queued_call_count(), now)
     {
-        return Some(Work::Refuse(request, delay));
+        return Some(Admission::Refuse(delay));
     }
     // Only a stopped node lacks the object.
     let object = objects.find(request.object)?;
-    handlers.start(&request);
-    Some(Work::Start(request, object))
+    handlers.start(request);
+    Some(Admission::Start(object))
 }
 
 fn run_destructor(node: &Node, object: Arc<HostedObject>, start: Time) {

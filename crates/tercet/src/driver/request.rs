@@ -166,12 +166,14 @@ pub(super) fn log_blocking(node: &Node, interface: &str, method: &str, duration:
     );
 }
 
+#[inline]
 fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
     catch_panic(|| {
         future.as_mut().poll(context).map(|result| result?.prepare_gifts(node).map_err(RequestError::InvalidResult))
     })?
 }
 
+#[inline(always)]
 fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, RequestError> {
     catch_unwind(AssertUnwindSafe(function)).map_err(|payload| RequestError::HandlerPanicked(describe_panic(&*payload)))
 }
