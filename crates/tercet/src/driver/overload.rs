@@ -8,7 +8,7 @@ use std::time::Duration;
 use tercet_proto::Time;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// The number of consecutive intervals in which more calls must arrive than start.
+/// The number of consecutive intervals in which more calls must arrive than start, unless deadlines are being missed.
 const OVERLOAD_INTERVAL_COUNT: u32 = 8;
 /// An overload starts only once a call has waited this long, or for half of its timeout.
 const ONSET_DELAY: Duration = Duration::from_secs(2);
@@ -58,8 +58,13 @@ impl OverloadDetector {
         }
         let delay = now - call.arrived_at;
         let slack = call.deadline.map_or(Duration::MAX, |deadline| deadline - now);
-        self.is_overloaded |= self.excess_interval_count >= OVERLOAD_INTERVAL_COUNT && delay >= slack.min(ONSET_DELAY);
-        if (self.is_overloaded && delay > TARGET_DELAY) || (slack < INTERVAL && slack * SLACK_DIVISOR < delay) {
+        let is_too_late = slack < INTERVAL && slack * SLACK_DIVISOR < delay;
+        self.is_overloaded |= match self.excess_interval_count {
+            0 | 1 => false,
+            2..OVERLOAD_INTERVAL_COUNT => is_too_late,
+            OVERLOAD_INTERVAL_COUNT.. => delay >= slack.min(ONSET_DELAY),
+        };
+        if is_too_late || (self.is_overloaded && delay > TARGET_DELAY) {
             self.refused_call_count += 1;
             return Err(delay);
         }
