@@ -74,10 +74,6 @@ impl LinkHandle<'_> {
         self.update_sender().map_or(0, |sender| sender.write_message(encode))
     }
 
-    pub fn acknowledged_message_offset(&self) -> u64 {
-        self.sender().map_or(0, |sender| sender.messages().acknowledged())
-    }
-
     /// Sends the session's next datagrams before those of all other sessions.
     pub fn prioritize(&mut self) {
         self.sessions.schedule_first(self.key);

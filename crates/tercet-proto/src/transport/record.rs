@@ -136,10 +136,10 @@ impl RecordReader {
         }
     }
 
-    /// Frees the buffer if it is empty.
+    /// Frees the buffer unless it holds more than the start of a packet. Call it before a wait.
     pub fn shrink(&mut self) {
-        if self.buffer.is_empty() {
-            self.buffer = BytesMut::new();
+        if self.buffer.len() <= READ_AHEAD_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
         }
     }
 
