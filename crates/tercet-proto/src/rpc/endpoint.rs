@@ -499,9 +499,9 @@ impl Endpoint {
         self.0.tables.phase = self.0.tables.phase.max(Phase::ShuttingDown);
     }
 
-    /// Whether no call, stream or placeholder is under way.
+    /// Whether no call, stream or placeholder is under way. False until [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
-        !self.0.tables.calls.has_pending_calls() && self.0.sessions.totals().busy_count == 0
+        !self.0.tables.calls.has_pending_calls() && self.0.sessions.totals().busy_count == 0 && !self.0.is_pending()
     }
 
     /// Releases and breaks every reference, and closes every session.

@@ -144,21 +144,19 @@ impl Partition {
     #[inline]
     pub fn advance_session(&mut self) -> bool {
         let Some(key) = self.tables.outbox.poll_session() else { return false };
-        self.sessions.update(&mut self.transport, &mut self.tables, key, |session| session.advance());
+        self.sessions.advance(&mut self.transport, &mut self.tables, key);
         true
     }
 
     #[inline]
     pub fn poll_request(&mut self) -> Option<Request> {
-        loop {
+        let mut request = None;
+        while request.is_none() {
             self.run_tasks();
-            let key = self.sessions.select_runnable(self.tables.outbox.now())?;
-            if let Some(request) =
-                self.update_session(key, |session| session.exports.start_call(&mut session.context))?
-            {
-                return Some(request);
-            }
+            let Some(key) = self.sessions.select_runnable(self.tables.outbox.now()) else { break };
+            self.update_session(key, |session| session.exports.start_call(&mut session.context, &mut request));
         }
+        request
     }
 
     /// Whether a poll would do or return anything.

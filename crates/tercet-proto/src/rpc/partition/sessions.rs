@@ -84,7 +84,8 @@ impl Sessions {
         self.entries.insert(key, Box::new(entry));
     }
 
-    /// Applies `change` to a session if it exists, and removes the session once it and its link are finished.
+    /// Applies `change` to a session if it exists. Only what the next call depends on is updated before
+    /// [`Self::advance`].
     #[inline]
     pub(super) fn update<T>(
         &mut self,
@@ -93,18 +94,31 @@ impl Sessions {
         key: SessionKey,
         change: impl FnOnce(&mut ActiveSession<'_>) -> T,
     ) -> Option<T> {
-        let entry = &mut **self.entries.get_mut(key)?;
-        let output = change(&mut entry.session.activate(transport.link(key), tables));
-        if entry.session.exports().is_runnable() && !std::mem::replace(&mut entry.is_in_run_queue, true) {
+        let Entry { session, summary, is_in_run_queue, .. } = &mut **self.entries.get_mut(key)?;
+        let output = change(&mut session.activate(transport.link(key), tables));
+        if !*is_in_run_queue && session.exports().is_runnable() {
+            *is_in_run_queue = true;
             self.run_queue.push(key);
         }
-        self.indexes.update(key, entry);
+        let (queued_count, totals) = (session.exports().usage().queued_count, &mut self.indexes.totals);
+        totals.queued_call_count += queued_count;
+        totals.queued_call_count -= std::mem::replace(&mut summary.queued_call_count, queued_count);
+        if (summary.is_congested, summary.is_ended) != (session.exports().is_congested(), session.peer().is_ended()) {
+            self.indexes.update(key, session, summary);
+        }
+        Some(output)
+    }
+
+    /// Does a session's bookkeeping, and removes the session once it and its link are finished.
+    pub(super) fn advance(&mut self, transport: &mut Transport, tables: &mut Tables, key: SessionKey) {
+        self.update(transport, tables, key, |session| session.advance());
+        let Some(entry) = self.entries.get_mut(key) else { return };
+        self.indexes.update(key, &entry.session, &mut entry.summary);
         if entry.summary.is_finished && entry.is_link_ended {
             self.indexes.totals.replace(key, entry.summary, Summary::default());
             self.entries.remove(key);
             transport.release_session(key);
         }
-        Some(output)
     }
 
     pub(super) fn mark_link_ended(&mut self, key: SessionKey) {
@@ -129,16 +143,15 @@ impl Sessions {
 }
 
 impl Indexes {
-    #[inline]
-    fn update(&mut self, key: SessionKey, entry: &mut Entry) {
-        let after = entry.session.summarize();
-        let before = std::mem::replace(&mut entry.summary, after);
+    fn update(&mut self, key: SessionKey, session: &Session, summary: &mut Summary) {
+        let after = session.summarize();
+        let before = std::mem::replace(summary, after);
         self.totals.replace(key, before, after);
         if (before.idle_since, before.is_ended) != (after.idle_since, after.is_ended) {
             before.idle_since.map(|time| self.idle.remove(&(time, key)));
             self.idle.extend(after.idle_since.map(|time| (time, key)));
             if after.is_ended {
-                self.live.remove(&(entry.session.peer().node_id(), key));
+                self.live.remove(&(session.peer().node_id(), key));
             }
         }
     }

@@ -18,11 +18,14 @@ pub(super) fn receive_call(
     context: &mut Context<'_>,
     table: &mut ExportTable,
     imports: &mut Imports,
-    frame: CallFrame<'_>,
+    frame: &mut CallFrame<'_>,
 ) -> Result<(), Violation> {
-    let (number, usage, mut frame, mut promise) = (frame.reference, table.usage(), Some(frame), None);
-    let result = table.update(context, number, |export, context| {
-        let Some(frame) = frame.take_if(|_| export.accepts_calls()) else { return Ok(()) };
+    let (usage, mut promise) = (table.usage(), None);
+    let result = table.update(context, frame.reference, |export, context| {
+        // The holder learns from an earlier `Break` or reply that the call did not run.
+        if !export.accepts_calls() {
+            return Ok(false);
+        }
         if export.is_promise() && frame.message.count_channels() > 0 {
             return Err(Violation("a call on an unresolved promise has a stream or a large payload"));
         }
@@ -30,25 +33,27 @@ pub(super) fn receive_call(
             export.accept();
         }
         let position = export.queue_mut().allocate_position();
-        match check_call(context, export, usage, &frame) {
+        match check_call(context, export, usage, frame) {
             Ok(charge) => {
                 promise = frame.promise.map(|number| (number, export.quota().cloned()));
                 let queued = open_call(context, imports, position, charge, frame);
                 export.enqueue(context, queued);
+                Ok(true)
             }
-            Err(reason) => refuse_call(context, export, position, frame, reason),
+            Err(reason) => {
+                refuse_call(context, export, position, frame, reason);
+                Ok(false)
+            }
         }
-        Ok(())
     });
-    // The holder learns from an earlier `Break` or reply that the call did not run.
-    if let Some(frame) = frame {
-        refuse_message(context, frame.message, StreamError::Stopped);
+    if result.transpose()? != Some(true) {
+        refuse_message(context, &mut frame.message, StreamError::Stopped);
     }
     // Without an export, pipelined calls are discarded, and the caller sends them again after the reply.
     if let Some((number, quota)) = promise {
         _ = table.insert(context, number, Source::Promise, quota.as_ref());
     }
-    result.unwrap_or(Ok(()))
+    Ok(())
 }
 
 /// Reserves the call's memory, and returns its charge.
@@ -88,11 +93,11 @@ fn open_call(
     imports: &mut Imports,
     position: Position,
     charge: usize,
-    frame: CallFrame<'_>,
+    frame: &mut CallFrame<'_>,
 ) -> QueuedCall {
-    let CallFrame { reference, method, flags, timeout, elapsed, promise, metadata, message } = frame;
+    let CallFrame { reference, method, flags, timeout, elapsed, promise, metadata, ref mut message } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
-    let references = imports.receive_references(context, message.references);
+    let references = imports.receive_references(context, std::mem::take(&mut message.references));
     let mut streams = Vec::new();
     for _ in 0..message.stream_count {
         streams.push(
@@ -138,7 +143,7 @@ fn refuse_call(
     context: &mut Context<'_>,
     export: &mut Export,
     position: Position,
-    frame: CallFrame<'_>,
+    frame: &CallFrame<'_>,
     reason: RejectReason,
 ) {
     if export.is_promise() {
@@ -158,5 +163,4 @@ fn refuse_call(
             export.fail_from(context, position, error.into());
         }
     }
-    refuse_message(context, frame.message, StreamError::Stopped);
 }

@@ -1,6 +1,7 @@
 //! The incoming calls of one export, in order.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
 use std::time::Duration;
 
 use crate::lazy_box::LazyBox;
@@ -183,12 +184,8 @@ impl CallQueue {
     }
 
     /// Removes a call that has not started.
-    #[inline]
     pub fn remove_queued(&mut self, position: Position) -> Option<QueuedCall> {
-        let queued = match self.queued.pop_front_if(|queued| queued.call.position == position) {
-            Some(queued) => queued,
-            None => self.queued.remove(self.find_queued_index(position)?)?,
-        };
+        let queued = self.queued.remove(self.find_queued_index(position)?)?;
         self.charged_bytes -= queued.call.charge;
         self.forget_payload(position, queued.missing_payload);
         Some(queued)
@@ -205,13 +202,22 @@ impl CallQueue {
         self.next_position = end;
     }
 
-    /// Records the start of the call that [`Self::peek_startable`] returned and [`Self::remove_queued`] removed.
+    /// Starts the call that [`Self::peek_startable`] has returned. Returns its method, arguments and metadata.
     #[inline]
-    pub fn start(&mut self, spare: &mut SpareQueues, call: IncomingCall) {
-        debug_assert!(self.head == Head::Passed);
-        self.charged_bytes += call.charge;
-        self.head = Head::Starting;
+    pub fn start_first(
+        &mut self,
+        spare: &mut SpareQueues,
+        schedule: Schedule,
+    ) -> (MethodName, IncomingMessage, Box<[u8]>) {
+        debug_assert!(self.peek_startable().is_some());
+        let QueuedCall { call, message, metadata, .. } = &mut self.queued[0];
+        let parts = (call.method.clone(), take(message), take(metadata));
+        let call =
+            IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
         spare.running.supply(&mut self.running).push_back(call);
+        self.queued.pop_front();
+        self.head = Head::Starting;
+        parts
     }
 
     pub fn mark_started(&mut self, position: Position, blocks_queue: bool) {

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use super::call_queue::{IncomingCall, Schedule};
 use super::context::{StreamOwner, create_stream_terms};
+use super::export::Export;
 use super::export_table::ExportTable;
 use super::throttle::{LARGE_REPLY_BYTES, Throttle, check_reply_memory};
 use super::{Context, Reply};
 use crate::error::truncate_text;
 use crate::lazy_box::LazyBox;
 use crate::rpc::frame::{CallFlags, ImportFrame};
-use crate::rpc::holder::Offer;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload};
 use crate::rpc::node::Rights;
 use crate::stream::PayloadKind;
 use crate::{
-    CallError, Event, Limit, RejectReason, Request, RequestError, StreamError, Time, UnknownReason, log_limited,
+    CallError, Event, Limit, RejectReason, Request, RequestError, StreamError, StreamId, Time, UnknownReason,
+    log_limited,
 };
 
 /// A suspect giver's handler is interrupted after half of `handoff_timeout`, but not sooner than this.
@@ -32,47 +33,26 @@ pub(super) struct Dispatcher {
     forced: LazyBox<Vec<ReferenceNumber>>,
 }
 
-/// A call that has left its export, and whose reply is not sent yet.
+/// What remains of a call that has left its export.
 pub(super) struct FinishedCall {
-    name: CallName,
-    call: IncomingCall,
-    /// Absent if the call was already answered with an error.
-    reply: Option<Reply>,
-    /// The rights of the called reference, which extend to the objects of this node in the reply.
-    rights: Option<Box<Rights>>,
-}
-
-impl FinishedCall {
-    #[inline]
-    pub fn take_offers(&mut self) -> Option<(Vec<Offer>, Box<Rights>)> {
-        let rights = self.rights.take()?;
-        Some((std::mem::take(&mut self.reply.as_mut()?.offers), rights))
-    }
-
-    /// Returns the promise that the first reference of the reply resolves.
-    pub fn promise(&self) -> Option<ReferenceNumber> {
-        self.call.promise.filter(|_| self.call.resolves_promise)
-    }
-
-    pub fn keep_promise(&mut self) {
-        self.call.promise = None;
-    }
+    /// The promise that is discarded after the reply, unless the reply resolves it.
+    pub promise: Option<ReferenceNumber>,
+    pub resolves_promise: bool,
+    /// The rights of the called reference, which extend to this node's objects. Present if the reply has references.
+    pub rights: Option<Box<Rights>>,
+    timeout: Duration,
 }
 
 impl Dispatcher {
     #[inline]
-    pub fn start_call(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Option<Request> {
+    pub fn start_call(&mut self, context: &mut Context<'_>, table: &mut ExportTable, output: &mut Option<Request>) {
         let has_room = self.throttle.update(context, table.usage().running_count);
-        loop {
-            let (number, schedule) = match has_room {
-                true => (table.pop_ready()?, Schedule::Normal),
-                false if self.forced.is_empty() => return None,
-                false => (self.forced.pop()?, Schedule::Forced),
-            };
-            if let Some(request) =
-                table.update(context, number, |export, context| export.start_call(context, schedule)).flatten()
-            {
-                return Some(Request { later_call_count: table.usage().queued_count, ..request });
+        let schedule = if has_room { Schedule::Normal } else { Schedule::Forced };
+        while let Some(number) = if has_room { table.pop_ready() } else { self.forced.pop() } {
+            table.update(context, number, |export, context| export.start_call(context, schedule, output));
+            if let Some(request) = output {
+                request.later_call_count = table.usage().queued_count;
+                return;
             }
         }
     }
@@ -97,43 +77,37 @@ impl Dispatcher {
         if schedule == Some(Schedule::Suspended) { Poll::Pending } else { Poll::Ready(()) }
     }
 
-    /// Takes a call out of its export. Sends the answer if it is an error.
+    /// Takes a call out of its export. If it is answered with an error, sends that and clears `reply`.
     #[inline]
     pub fn finish_call(
         &mut self,
         context: &mut Context<'_>,
         table: &mut ExportTable,
         name: CallName,
-        result: Result<Reply, RequestError>,
+        reply: &mut Option<Reply>,
+        error: Option<RequestError>,
     ) -> Option<FinishedCall> {
         table.update(context, name.reference, |export, context| {
             let call = export.queue_mut().finish(name.position)?;
-            let mut finished = FinishedCall { name, call, reply: None, rights: None };
-            match result
-                .map_err(|error| convert_error(error, &finished.call))
-                .and_then(|reply| admit_reply(context, &finished.call, reply))
-            {
-                Ok(reply) => {
-                    if !reply.streams.is_empty() {
-                        // A handler that outlives its gift's revocation cannot open a stream through it.
-                        let (count, maximum) = (reply.streams.len(), context.config().max_references_per_peer);
-                        let limit = Limit::ReferencesPerPeer.check(context.streams.send_count() + count, maximum);
-                        if let Some(error) = export.error().cloned().or(limit.err().map(Into::into)) {
-                            let error = StreamError::Broken(error);
-                            reply.streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
-                        }
-                        export.add_streams(count);
-                    }
-                    finished.rights = (!reply.offers.is_empty()).then(|| Box::new(export.rights().clone()));
-                    finished.reply = Some(reply);
+            let mut finished = FinishedCall {
+                promise: call.promise,
+                resolves_promise: call.resolves_promise,
+                rights: None,
+                timeout: call.timeout,
+            };
+            if let Some(error) = error {
+                send_error(context, export, name, convert_error(error, &call));
+            }
+            if let Some(reply) = reply.as_mut().filter(|reply| reply.offers.len() + reply.streams.len() > 0) {
+                admit_streams(context, export, &reply.streams);
+                finished.rights = (!reply.offers.is_empty()).then(|| Box::new(export.rights().clone()));
+            }
+            if let Some(large_reply) = reply.as_mut().filter(|reply| reply.payload.len() > LARGE_REPLY_BYTES) {
+                if let Err(error) = admit_large_reply(context, &call, large_reply) {
+                    send_error(context, export, name, error);
+                    *reply = None;
                 }
-                Err(CallError::NotExecuted(reason @ RejectReason::Overloaded { .. })) => {
-                    let counters = context.link.counters();
-                    (counters.calls_handled, counters.calls_refused) =
-                        (counters.calls_handled - 1, counters.calls_refused + 1);
-                    export.report_drop(context, name.position, reason);
-                }
-                Err(error) => drop(context.send(&ImportFrame::Failure { call: name, error })),
+                self.throttle.record_large_reply(call.method);
             }
             Some(finished)
         })?
@@ -143,31 +117,27 @@ impl Dispatcher {
     pub fn send_reply(
         &mut self,
         context: &mut Context<'_>,
-        table: &mut ExportTable,
-        FinishedCall { name, call, reply, .. }: FinishedCall,
+        table: &ExportTable,
+        (name, call): (CallName, &FinishedCall),
+        reply: &mut Reply,
         references: Vec<Descriptor>,
     ) {
-        if let Some(Reply { payload, streams, .. }) = reply {
-            let message = Message { references, stream_count: streams.len(), payload: Payload::new(&payload) };
-            let (has_payload_channel, length) = (matches!(message.payload, Payload::Channel { .. }), payload.len());
-            context.send(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
-            let terms = create_stream_terms(name.reference, true, call.timeout);
-            for stream in streams {
-                let owner = StreamOwner::Export(name.reference);
-                context.with_streams(|streams, context| streams.open_send(context, stream, terms, owner));
-            }
-            if has_payload_channel {
-                context.with_streams(|streams, context| {
-                    streams.send_payload(context, payload.into(), PayloadKind::Result, terms, StreamOwner::Reply)
-                });
-            }
-            if length > LARGE_REPLY_BYTES {
-                self.throttle.record_large_reply(call.method);
-                self.throttle.update(context, table.usage().running_count);
-            }
+        let message = Message { references, stream_count: reply.streams.len(), payload: Payload::new(&reply.payload) };
+        let (has_payload_channel, length) = (matches!(message.payload, Payload::Channel { .. }), reply.payload.len());
+        context.send(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
+        let terms = create_stream_terms(name.reference, true, call.timeout);
+        for &stream in &reply.streams {
+            let owner = StreamOwner::Export(name.reference);
+            context.with_streams(|streams, context| streams.open_send(context, stream, terms, owner));
         }
-        if let Some(unresolved) = call.promise {
-            table.update(context, unresolved, |promise, context| promise.discard(context));
+        if has_payload_channel {
+            let payload = std::mem::take(&mut reply.payload).into();
+            context.with_streams(|streams, context| {
+                streams.send_payload(context, payload, PayloadKind::Result, terms, StreamOwner::Reply)
+            });
+        }
+        if length > LARGE_REPLY_BYTES {
+            self.throttle.update(context, table.usage().running_count);
         }
     }
 
@@ -224,25 +194,43 @@ fn resume_call(context: &mut Context<'_>, table: &mut ExportTable, name: CallNam
     }
 }
 
-/// Removes the parts of a reply that nobody will read, or that have no room.
-#[inline]
-fn admit_reply(context: &mut Context<'_>, call: &IncomingCall, mut reply: Reply) -> Result<Reply, CallError> {
-    if context.peer.is_ended() {
-        reply.streams.drain(..).for_each(|stream| context.fail_stream(stream, StreamError::Stopped));
-        reply.payload = Vec::new();
-    } else if reply.payload.len() > LARGE_REPLY_BYTES && reply.offers.is_empty() && reply.streams.is_empty() {
-        if call.flags.contains(CallFlags::DETACHED) {
-            reply.payload = Vec::new();
-        } else if (context.link.is_suspect() || call.schedule == Schedule::Forced)
-            && let Err(error) = check_reply_memory(context, if context.link.is_suspect() { 1 } else { 2 })
-        {
-            log_limited!(INFO, peer = %context.peer.node_id(), %error, "discarded a result");
-            context.link.counters().replies_discarded += 1;
-            let cause = format!("the host discarded the result, since earlier ones were not acknowledged: {error}");
-            return Err(CallError::OutcomeUnknown(UnknownReason::InvalidResult(cause)));
-        }
+fn admit_streams(context: &mut Context<'_>, export: &mut Export, streams: &[StreamId]) {
+    let limit = Limit::ReferencesPerPeer
+        .check(context.streams.send_count() + streams.len(), context.config().max_references_per_peer);
+    // A handler that outlives its gift's revocation cannot open a stream through it.
+    let error = export.error().cloned().or(limit.err().map(Into::into)).map(StreamError::Broken);
+    if let Some(error) = error.or(context.peer.is_ended().then_some(StreamError::Stopped)) {
+        streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
     }
-    Ok(reply)
+    export.add_streams(streams.len());
+}
+
+/// Removes a payload that nobody will read, and refuses one that has no room.
+fn admit_large_reply(context: &mut Context<'_>, call: &IncomingCall, reply: &mut Reply) -> Result<(), CallError> {
+    let (has_attachments, is_suspect) = (reply.offers.len() + reply.streams.len() > 0, context.link.is_suspect());
+    if context.peer.is_ended() || (call.flags.contains(CallFlags::DETACHED) && !has_attachments) {
+        reply.payload = Vec::new();
+    } else if (is_suspect || call.schedule == Schedule::Forced)
+        && !has_attachments
+        && let Err(error) = check_reply_memory(context, if is_suspect { 1 } else { 2 })
+    {
+        log_limited!(INFO, peer = %context.peer.node_id(), %error, "discarded a result");
+        context.link.counters().replies_discarded += 1;
+        let cause = format!("the host discarded the result, since earlier ones were not acknowledged: {error}");
+        return Err(CallError::OutcomeUnknown(UnknownReason::InvalidResult(cause)));
+    }
+    Ok(())
+}
+
+#[cold]
+fn send_error(context: &mut Context<'_>, export: &mut Export, call: CallName, error: CallError) {
+    if let CallError::NotExecuted(reason @ RejectReason::Overloaded { .. }) = error {
+        context.link.counters().calls_handled -= 1;
+        context.link.counters().calls_refused += 1;
+        export.report_drop(context, call.position, reason);
+    } else {
+        context.send(&ImportFrame::Failure { call, error });
+    }
 }
 
 #[cold]

@@ -300,6 +300,17 @@ impl Export {
     /// has ended and must be removed.
     #[inline]
     pub fn advance(&mut self, context: &mut Context<'_>) -> bool {
+        let armed_deadline = self.timer.get_deadline().unwrap_or(Time::MAX);
+        let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
+        if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
+            self.scan_at = Time::MAX;
+        }
+        (is_steady && context.now() < armed_deadline && armed_deadline <= self.next_deadline())
+            || self.handle_changes(context)
+    }
+
+    #[inline(never)]
+    fn handle_changes(&mut self, context: &mut Context<'_>) -> bool {
         let now = context.now();
         if self.next_deadline() <= now {
             self.handle_deadlines(context);
@@ -516,48 +527,44 @@ impl Export {
         }
     }
 
-    /// Returns the request of the next call, unless that call has expired or must wait.
+    /// Starts the next call, unless it has expired or must wait. A request is large, so it is written to `output`.
     #[inline]
-    pub fn start_call(&mut self, context: &mut Context<'_>, schedule: Schedule) -> Option<Request> {
-        let (now, queued) = (context.now(), self.queue.peek_startable().filter(|_| self.is_ready())?);
-        let (position, timeout, deadline) = (queued.call.position, queued.call.timeout, queued.deadline());
+    pub fn start_call(&mut self, context: &mut Context<'_>, schedule: Schedule, output: &mut Option<Request>) {
+        let Some((queued, object)) = self.queue.peek_startable().filter(|_| self.is_ready()).zip(self.object.as_ref())
+        else {
+            return;
+        };
+        let (now, deadline) = (context.now(), queued.deadline());
+        let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
         let is_droppable = !queued.is_detached() && !self.forks.waits_for(position);
         if is_droppable && deadline <= now {
-            self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
-            return None;
+            return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
         }
         if matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now) {
             self.acceptance = Acceptance::Awaited;
             context.send(&ImportFrame::RequestAccept(self.number));
-            return None;
+            return;
         }
-        let (name, object) = (CallName { reference: self.number, position }, self.object.as_ref()?.key);
-        let queued = self.queue.remove_queued(position)?;
         // A call can arrive before its export's grant is known.
         if let Err(reason) = self.rights.grant().check_method(&queued.call.method) {
-            context.send(&ImportFrame::Failure { call: name, error: CallError::NotExecuted(reason) });
-            context.tables.report_dropped_call(&queued.message.payload);
-            discard_call(context, queued);
-            return None;
+            return self.refuse_call(context, position, reason);
         }
-        let QueuedCall { call, metadata, message, .. } = queued;
-        let request = Request {
-            id: context.create_request_id(name),
-            object,
-            caller: context.peer.node_id(),
-            method: call.method.clone(),
-            message,
-            deadline: Some(deadline).filter(|&time| time < Time::MAX && !call.flags.contains(CallFlags::PROVISIONAL)),
-            is_cancelled: call.flags.contains(CallFlags::CANCELLED),
-            metadata,
-            arrived_at: call.arrived_at,
-            later_call_count: 0,
-            is_refusable: is_droppable && !context.is_loopback() && !self.serves_during_drain(),
-        };
+        let (method, message, metadata) = self.queue.start_first(&mut context.tables.spare_queues, schedule);
         (self.busy_until, self.is_blocker_reported) = (now + timeout, false);
-        self.queue.start(&mut context.tables.spare_queues, IncomingCall { schedule, ..call });
         context.link.counters().calls_handled += 1;
-        Some(request)
+        *output = Some(Request {
+            id: context.create_request_id(CallName { reference: self.number, position }),
+            object: object.key,
+            caller: context.peer.node_id(),
+            method,
+            message,
+            deadline: Some(deadline).filter(|&time| time < Time::MAX && !flags.contains(CallFlags::PROVISIONAL)),
+            is_cancelled: flags.contains(CallFlags::CANCELLED),
+            metadata,
+            arrived_at,
+            later_call_count: 0,
+            is_refusable: is_droppable && !context.is_loopback() && !object.options.serves_during_drain,
+        });
     }
 
     /// Tells the holder of a call that is no longer queued and will not run, and fails the gifts that depend on it.
@@ -649,6 +656,16 @@ impl Export {
         now + SCAN_INTERVAL_PER_CALL.saturating_mul(self.queue.queued().len().try_into().unwrap_or(u32::MAX))
     }
 
+    #[cold]
+    fn refuse_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+        let Some(queued) = self.queue.remove_queued(position) else { return };
+        let call = CallName { reference: self.number, position };
+        context.send(&ImportFrame::Failure { call, error: CallError::NotExecuted(reason) });
+        context.tables.report_dropped_call(&queued.message.payload);
+        discard_call(context, queued);
+    }
+
+    #[cold]
     fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
         let Some(queued) = self.queue.remove_queued(position) else { return };
         let counters = context.link.counters();

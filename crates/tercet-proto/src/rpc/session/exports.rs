@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::dispatcher::Dispatcher;
+use super::dispatcher::{Dispatcher, FinishedCall};
 use super::export::{Export, Source};
 use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
@@ -68,7 +68,7 @@ impl Exports {
         &mut self,
         context: &mut Context<'_>,
         imports: &mut Imports,
-        frame: ExportFrame<'_>,
+        mut frame: ExportFrame<'_>,
     ) -> Result<(), Violation> {
         match frame {
             ExportFrame::Lookup { reference, publication, proof } => {
@@ -81,7 +81,7 @@ impl Exports {
                 self.claim_holder_number(frame.reference)?;
                 self.start_redemption(context, frame);
             }
-            ExportFrame::Call(frame) => {
+            ExportFrame::Call(ref mut frame) => {
                 let promise = frame.promise;
                 promise.map(|number| self.claim_holder_number(number)).transpose()?;
                 admission::receive_call(context, &mut self.table, imports, frame)?;
@@ -324,8 +324,8 @@ impl Exports {
     }
 
     #[inline]
-    pub fn start_call(&mut self, context: &mut Context<'_>) -> Option<Request> {
-        self.dispatcher.start_call(context, &mut self.table)
+    pub fn start_call(&mut self, context: &mut Context<'_>, output: &mut Option<Request>) {
+        self.dispatcher.start_call(context, &mut self.table, output);
     }
 
     pub fn mark_started(&mut self, context: &mut Context<'_>, call: CallName, blocks_queue: bool) {
@@ -343,27 +343,43 @@ impl Exports {
     /// Answers a running call, and resolves or discards its promise.
     #[inline]
     pub fn finish_call(&mut self, context: &mut Context<'_>, name: CallName, result: Result<Reply, RequestError>) {
-        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, result) else { return };
-        let mut references = Vec::new();
-        if let Some((offers, rights)) = call.take_offers() {
-            references.reserve_exact(offers.len());
-            for offer in offers {
-                let promise = call.promise().filter(|_| references.is_empty());
-                references.push(match (offer, promise) {
-                    // Otherwise no pipelined call runs here, and the caller sends them to the real host.
-                    (Offer::Fork { gift, .. }, Some(number))
-                        if self.table.update(context, number, |promise, context| promise.resolve(context))
-                            == Some(true) =>
-                    {
-                        call.keep_promise();
-                        request_local_fork(context, number, gift, &rights);
-                        Descriptor::Promise
-                    }
-                    (offer, _) => self.describe(context, offer, &rights),
-                });
-            }
+        let (mut reply, error) = result.map_or_else(|error| (None, Some(error)), |reply| (Some(reply), None));
+        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, &mut reply, error) else {
+            return;
+        };
+        if let Some(reply) = &mut reply {
+            let references = match call.rights.take() {
+                Some(rights) => self.describe_result(context, &mut call, std::mem::take(&mut reply.offers), &rights),
+                None => Vec::new(),
+            };
+            self.dispatcher.send_reply(context, &self.table, (name, &call), reply, references);
         }
-        self.dispatcher.send_reply(context, &mut self.table, call, references);
+        if let Some(unresolved) = call.promise {
+            self.table.update(context, unresolved, |promise, context| promise.discard(context));
+        }
+    }
+
+    /// The first reference resolves the call's promise if this node hosts it. Otherwise no pipelined call runs here, and
+    /// the caller sends them to the real host.
+    fn describe_result(
+        &mut self,
+        context: &mut Context<'_>,
+        call: &mut FinishedCall,
+        offers: Vec<Offer>,
+        rights: &Rights,
+    ) -> Vec<Descriptor> {
+        let mut promise = call.promise.filter(|_| call.resolves_promise);
+        let describe = |offer| match (offer, promise.take()) {
+            (Offer::Fork { gift, .. }, Some(number))
+                if self.table.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
+            {
+                call.promise = None;
+                request_local_fork(context, number, gift, rights);
+                Descriptor::Promise
+            }
+            (offer, _) => self.describe(context, offer, rights),
+        };
+        offers.into_iter().map(describe).collect()
     }
 
     /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.

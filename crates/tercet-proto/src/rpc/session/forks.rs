@@ -66,7 +66,8 @@ impl Forks {
     /// Whether a fork waits for the call at `position`.
     #[inline]
     pub fn waits_for(&self, position: Position) -> bool {
-        self.unconfirmed.keys().next_back().into_iter().chain(self.unopened.last()).any(|fork| position < fork.0)
+        !self.is_empty()
+            && self.unconfirmed.keys().next_back().max(self.unopened.last()).is_some_and(|fork| position < fork.0)
     }
 
     pub fn insert_unconfirmed(&mut self, request: ForkRequest) {

@@ -211,10 +211,10 @@ impl Imports {
                     context.send(&ExportFrame::Accept(reference));
                 }
             }
-            ImportFrame::Reply { call, resolves_promise, message } => {
+            ImportFrame::Reply { call, resolves_promise, mut message } => {
                 match self.take_answered_call(context, call, false) {
                     Some(id) => self.handle_reply(context, id, call.reference, resolves_promise, message),
-                    None => refuse_message(context, message, StreamError::Stopped),
+                    None => refuse_message(context, &mut message, StreamError::Stopped),
                 }
             }
             ImportFrame::Failure { call, error } => {
@@ -279,7 +279,7 @@ impl Imports {
             admission = admission.and(context.peer.account.check(compute_charge(0, 0, message.stream_count)));
         }
         if let Err(error) = admission {
-            refuse_message(context, message, StreamError::Broken(error.into()));
+            refuse_message(context, &mut message, StreamError::Broken(error.into()));
             let error = CallError::OutcomeUnknown(UnknownReason::InvalidResult(error.to_string()));
             return context.tables.calls.end(&mut context.tables.outbox, id, Err(error));
         }
@@ -539,11 +539,11 @@ impl Imports {
 }
 
 /// Releases what the sender set up for a message that is not delivered.
-pub(super) fn refuse_message(context: &mut Context<'_>, message: Message<'_>, error: StreamError) {
+pub(super) fn refuse_message(context: &mut Context<'_>, message: &mut Message<'_>, error: StreamError) {
     if let count @ 1.. = message.count_channels() {
         context.with_streams(|streams, context| streams.refuse(context, count as u64, error));
     }
-    message.references.into_iter().for_each(|descriptor| refuse_descriptor(context, descriptor));
+    message.references.drain(..).for_each(|descriptor| refuse_descriptor(context, descriptor));
 }
 
 /// Releases a hosted reference that is not needed. A certificate is left to expire.
