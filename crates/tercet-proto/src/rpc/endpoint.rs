@@ -194,7 +194,20 @@ impl Endpoint {
 
     /// Fixes the fence of a gift that another partition will send.
     pub fn lend_gift(&mut self, gift: Gift) -> ForeignGift {
-        ForeignGift { partition: self.0.tables.outbox.partition(), gift: self.0.tables.fence_gift(gift) }
+        ForeignGift::new(self.0.tables.outbox.partition(), self.0.tables.fence_gift(gift))
+    }
+
+    /// Like [`Endpoint::lend_gift`], and also computes the certificate. If the gift is soon sent to `recipient`, it then
+    /// needs no placeholder.
+    pub fn lend_gift_to(&mut self, gift: Gift, recipient: NodeId) -> ForeignGift {
+        let mut gift = self.lend_gift(gift);
+        giving::prepare_certificate(&mut self.0, &mut gift, recipient);
+        gift
+    }
+
+    /// Returns the node that calls on the reference are sent to now, if there is one.
+    pub fn callee_id(&self, id: ReferenceId) -> Option<NodeId> {
+        Some(self.0.sessions.get(self.0.tables.references[id].route()?.session)?.peer().node_id())
     }
 
     /// Returns a reference that stands for `gift` in one outgoing message, without further restrictions. The caller
@@ -380,7 +393,7 @@ impl Endpoint {
 
     fn create_uri(&self, name: &str) -> Uri {
         let transport = &self.0.transport;
-        Uri::new(&transport.node_key(), name, transport.addresses().to_vec())
+        Uri::new(transport.node_key(), name, transport.addresses().to_vec())
     }
 }
 
@@ -484,11 +497,12 @@ impl Endpoint {
     pub fn start_drain(&mut self) {
         if self.0.tables.phase == Phase::Running {
             self.0.tables.phase = Phase::Draining;
-            self.0.update_all_sessions(|session| session.announce_drain());
+            self.0.update_all_sessions(|session| session.exports.announce_drain(&mut session.context));
         }
     }
 
-    /// Counts the working references that other nodes have obtained through certificates.
+    /// Counts the working references that other nodes have obtained through certificates. During a drain, each giver
+    /// whose certificates may still be redeemed counts as one more.
     pub fn remote_reference_count(&self) -> usize {
         self.0.sessions.totals().gift_count
     }

@@ -97,10 +97,12 @@ pub(super) enum ExportFrame<'a> {
     KeepOpen(bool),
     /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
     HostFailed(NodeId),
+    /// To a draining host: all certificates that were issued in the session.
+    Issued(IssuedCertificates),
 }
 
 impl ExportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 1..=10;
+    const TAGS: RangeInclusive<u8> = 1..=11;
 }
 
 wire_enum!(ExportFrame<'a> {
@@ -114,6 +116,7 @@ wire_enum!(ExportFrame<'a> {
     8 => Revoke { revoker, last_expiry },
     9 => KeepOpen(is_kept_open),
     10 => HostFailed(host),
+    11 => Issued(certificates),
 });
 
 /// From the host or giver of a reference to its holder.
@@ -248,6 +251,12 @@ pub(super) struct IssuedCertificates {
 }
 
 wire_struct!(IssuedCertificates { count, last_expiry });
+
+impl IssuedCertificates {
+    pub fn record(&mut self, expiry: Time) {
+        *self = Self { count: self.count + 1, last_expiry: self.last_expiry.max(expiry) };
+    }
+}
 
 /// The cleartext part of a handshake's credential.
 pub(super) enum CredentialIdentifier {

@@ -79,6 +79,8 @@ async fn hung_recipient_pins_no_calls_or_objects_beyond_their_timeouts() {
         max_buffered_bytes_per_peer: 256 << 10,
         call_timeout: second,
         lease_duration: 2 * second,
+        // The certificate in a call that expires on arrival is left to expire too.
+        certificate_ttl: 2 * second,
         ..Config::default()
     };
     for is_detached in [false, true] {

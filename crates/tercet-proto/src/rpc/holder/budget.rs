@@ -58,7 +58,8 @@ impl CallBudgets {
         reference_bytes: usize,
         charge: usize,
     ) -> Result<(), LimitError> {
-        let (maximum, total_bytes) = (config.max_buffered_bytes_per_peer, self.usage(peer).total_bytes);
+        let (maximum, total_bytes) =
+            (config.max_buffered_bytes_per_peer, self.usage(peer).total_bytes.max(reference_bytes));
         let requested = total_bytes + charge;
         let has_room = match reference_bytes {
             0 if total_bytes <= maximum => true,

@@ -394,7 +394,7 @@ impl Calls {
         call.progress_at = call.progress_at.max(progress_at);
         self.unarmed.push(id);
         if let StreamError::Queued(cause) = error {
-            self.abandon(outbox, id, UnknownReason::Queued(cause.clone()), error);
+            self.abandon(outbox, id, UnknownReason::Queued(*cause), error);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The stages of a gift at its giver.
 
 use crate::rpc::ids::{Fence, PlaceholderNumber, Route, SessionAddress};
-use crate::{Certificate, Gift, NodeId, ReferenceError};
+use crate::{Certificate, Gift, NodeId, ReferenceError, Time};
 
 /// A gift whose place in the order is fixed. It holds a handle to its reference and to each of its revokers.
 #[derive(Clone)]
@@ -17,6 +17,21 @@ pub(in crate::rpc) struct FencedGift {
 pub struct ForeignGift {
     pub(in crate::rpc) partition: u8,
     pub(in crate::rpc) gift: FencedGift,
+    /// A certificate for the expected recipient, and until when it is new enough to be sent.
+    pub(in crate::rpc) certificate: Option<(Box<Certificate>, Time)>,
+}
+
+impl ForeignGift {
+    pub(in crate::rpc) fn new(partition: u8, gift: FencedGift) -> Self {
+        Self { partition, gift, certificate: None }
+    }
+
+    /// Returns the prepared certificate, at most once, if it can be sent to `recipient` now.
+    pub(super) fn take_offer(&mut self, recipient: NodeId, now: Time) -> Option<Offer> {
+        let (certificate, deadline) = self.certificate.take()?;
+        (certificate.recipient() == recipient && now < deadline)
+            .then_some(Offer::Certificate { certificate, is_lazy: self.gift.gift.is_lazy })
+    }
 }
 
 /// The session in which a gift is sent.

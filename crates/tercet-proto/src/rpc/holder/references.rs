@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use slotmap::SlotMap;
 
-use super::{Capability, DeferredGift};
+use super::{Capability, DeferredGift, Offer};
 use crate::rpc::ids::{PlaceholderNumber, Route};
 use crate::rpc::partition::{Outbox, SessionMessage, Task};
 use crate::time::{Timer, TimerSet};
@@ -344,6 +344,11 @@ impl References {
         if let Reference { giver: Some(giver), object: Some(object), .. } = self.entries[id] {
             outbox.post_local(giver, SessionMessage::ReportHostFailure(object.host));
         }
+    }
+
+    /// Returns the offer that another partition has prepared for the gift which `id` stands for.
+    pub fn take_foreign_offer(&mut self, id: ReferenceId, recipient: NodeId, now: Time) -> Option<Offer> {
+        if let Target::Foreign(gift) = &mut self.entries[id].target { gift.take_offer(recipient, now) } else { None }
     }
 
     pub fn defer_gift(&mut self, outbox: &mut Outbox, deferred: DeferredGift) {

@@ -13,6 +13,9 @@ use crate::rpc::certificate::Claims;
 use crate::rpc::ids::SessionAddress;
 use crate::{NodeId, ReferenceError, SessionId, Time};
 
+/// A growing table leaves no copy of a boxed key.
+type BoxedKey = Box<Zeroizing<Secret>>;
+
 /// A session whose peer holds a confirmed reference, and so can issue certificates.
 #[derive(Clone)]
 pub(in crate::rpc) struct Issuer {
@@ -23,8 +26,7 @@ pub(in crate::rpc) struct Issuer {
 pub(in crate::rpc) struct Issuers {
     host: NodeId,
     incarnation: Incarnation,
-    /// A key is boxed, so that a growing table leaves no copy of it.
-    entries: Mutex<FxHashMap<SessionId, (Issuer, Box<Zeroizing<Secret>>)>>,
+    entries: Mutex<FxHashMap<SessionId, (Issuer, BoxedKey)>>,
 }
 
 impl Issuers {

@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use super::{ExportMessage, HolderMessage, Partition, SessionMessage};
+use super::{ExportMessage, HolderMessage, Partition, SessionMessage, Tables};
 use crate::crypto::Tag;
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
 use crate::rpc::ids::Route;
@@ -11,6 +11,9 @@ use crate::rpc::node::Rights;
 use crate::rpc::session::Fork;
 use crate::transport::SessionKey;
 use crate::{Certificate, ForeignGift, Gift, NodeId, ReferenceError, ReferenceId};
+
+/// A certificate that was computed ahead is not sent once this part of its TTL has passed.
+const PREPARED_AGE_DIVISOR: u32 = 64;
 
 /// Prepares the gifts of a message that is sent in session `key` now. Returns none if that session has ended.
 pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
@@ -40,6 +43,18 @@ pub(in crate::rpc) fn poll_certificate(
     });
     partition.tables.release_gift(gift);
     result
+}
+
+/// Computes the certificate of a gift that another partition will send, if its reference is confirmed and remote.
+pub(in crate::rpc) fn prepare_certificate(partition: &mut Partition, foreign: &mut ForeignGift, recipient: NodeId) {
+    partition.run_tasks();
+    if let Poll::Ready(Ok(route)) = partition.tables.poll_gift(&foreign.gift.gift)
+        && route.session != SessionKey::LOOPBACK
+        && let Some(certificate) = issue_certificate(partition, route, &foreign.gift, recipient, true)
+    {
+        let deadline = partition.tables.outbox.now() + certificate.ttl() / PREPARED_AGE_DIVISOR;
+        foreign.certificate = Some((Box::new(certificate), deadline));
+    }
 }
 
 /// Resolves the placeholders of reference `id` if it is confirmed or broken.
@@ -79,6 +94,14 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
 }
 
 fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
+    let Tables { references, outbox, .. } = &mut partition.tables;
+    if let Some(mut offer) = references.take_foreign_offer(gift.gift.reference, recipient.node_id, outbox.now()) {
+        if let (Offer::Certificate { certificate, .. }, false) = (&mut offer, has_wormhole) {
+            certificate.wormhole = Vec::new();
+        }
+        partition.tables.release_gift(gift);
+        return offer;
+    }
     let issue = |partition: &mut Partition, route: Route| {
         // A host reads its own session in order.
         let has_wormhole = has_wormhole && partition.tables.outbox.create_address(route.session) != recipient.session;
@@ -91,7 +114,7 @@ fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipien
             return Offer::Deferred { promise: route.and_then(|route| Some((route, issue(partition, route)?))), gift };
         }
         (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), Some(object)) => {
-            let gift = ForeignGift { partition: partition.tables.outbox.partition(), gift };
+            let gift = ForeignGift::new(partition.tables.outbox.partition(), gift);
             return Offer::Fork { gift, object_number: object.number };
         }
         (Poll::Ready(route), _) => {

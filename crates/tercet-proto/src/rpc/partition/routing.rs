@@ -90,7 +90,9 @@ fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selectio
                     return Some(Selection::Use(key));
                 }
                 // The host has started this session, which may be the only way to reach it.
-                selection = Selection::Use(key);
+                if (link.is_confirmed() && !link.is_suspect()) || capability.addresses().is_empty() {
+                    selection = Selection::Use(key);
+                }
             }
             (None, Some(dial), _) if link.can_join_handshake() && !matches!(selection, Selection::Use(_)) => {
                 selection = match origin {

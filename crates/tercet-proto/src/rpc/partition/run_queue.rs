@@ -45,6 +45,10 @@ impl RunQueue {
         Some(key)
     }
 
+    pub fn current(&self) -> Option<SessionKey> {
+        self.current.map(|(key, _)| key)
+    }
+
     pub fn remove_current(&mut self) {
         self.current = None;
     }

@@ -37,7 +37,7 @@ struct Indexes {
 #[derive(Clone, Copy, Default)]
 pub(in crate::rpc) struct Totals {
     pub queued_call_count: usize,
-    /// Without the loopback session's.
+    /// The gifts that other nodes hold, and the givers whose certificates are awaited.
     pub gift_count: usize,
     pub busy_count: usize,
     pub congested_count: usize,
@@ -131,7 +131,9 @@ impl Sessions {
     #[inline]
     pub(super) fn select_runnable(&mut self, now: Time) -> Option<SessionKey> {
         loop {
-            let key = self.run_queue.select(now)?;
+            // A session without calls leaves the queue even if its quantum has ended, so that it stays new.
+            let is_idle = |&key: &_| self.entries.get(key).is_none_or(|entry| !entry.session.exports().is_runnable());
+            let key = self.run_queue.current().filter(is_idle).or_else(|| self.run_queue.select(now))?;
             match self.entries.get_mut(key) {
                 Some(entry) if entry.session.exports().is_runnable() => return Some(key),
                 Some(entry) => entry.is_in_run_queue = false,
@@ -164,8 +166,9 @@ impl Totals {
         self.busy_count = self.busy_count + usize::from(after.is_busy) - usize::from(before.is_busy);
         self.congested_count =
             self.congested_count + usize::from(after.is_congested) - usize::from(before.is_congested);
-        if key != SessionKey::LOOPBACK {
-            self.gift_count = self.gift_count + after.gift_count - before.gift_count;
-        }
+        let count_gifts = |summary: Summary| {
+            usize::from(summary.awaits_certificates) + if key == SessionKey::LOOPBACK { 0 } else { summary.gift_count }
+        };
+        self.gift_count = self.gift_count + count_gifts(after) - count_gifts(before);
     }
 }

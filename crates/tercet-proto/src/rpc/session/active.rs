@@ -9,7 +9,7 @@ use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
 use crate::lazy_box::LazyBox;
 use crate::memory::Category;
 use crate::rpc::compare_counts;
-use crate::rpc::frame::{ExportFrame, Frame, ImportFrame, Violation};
+use crate::rpc::frame::{ExportFrame, Frame, Violation};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::{Object, Rights};
@@ -125,13 +125,6 @@ impl<'a> ActiveSession<'a> {
     pub fn add_handshake_waiter(&mut self, id: ReferenceId) {
         if self.control.handshake_waiters.last() != Some(&id) {
             self.control.handshake_waiters.push(id);
-        }
-    }
-
-    /// Tells a peer that holds references that this node will shut down. Others learn it with their next confirmation.
-    pub fn announce_drain(&mut self) {
-        if self.exports.usage().unreleased_count > 0 {
-            self.context.send(&ImportFrame::Draining);
         }
     }
 

@@ -14,7 +14,7 @@ const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
 /// An import is heavy if it uses more than one part in this many of its session's credit.
 const HEAVY_DIVISOR: usize = 1024;
 /// The longest time for which calls to an overloaded host are collected, so that they share packets.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct SessionCredit {
@@ -115,7 +115,7 @@ impl SessionCredit {
 
     /// Holds calls back after the host has refused one that waited for `host_delay`.
     pub fn pause(&mut self, now: Time, host_delay: Duration) {
-        self.paused_until.get_or_insert(now + host_delay.min(MAX_BATCH_DELAY));
+        self.paused_until.get_or_insert(now + (host_delay / 2).min(MAX_BATCH_DELAY));
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

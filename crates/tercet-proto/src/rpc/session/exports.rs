@@ -35,6 +35,9 @@ pub(in crate::rpc) struct Exports {
     last_holder_number: ReferenceNumber,
     /// Counts the reference and placeholder numbers that this node has allocated.
     number_count: u64,
+    /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
+    awaited_certificates: Option<Box<IssuedCertificates>>,
+    redeemed_count: u64,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
 }
@@ -109,6 +112,10 @@ impl Exports {
             ExportFrame::Accept(reference) => drop(self.table.update(context, reference, |export, _| export.accept())),
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
+            ExportFrame::Issued(certificates) => {
+                let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
+                self.awaited_certificates = Some(Box::new(IssuedCertificates { last_expiry, ..certificates }));
+            }
             ExportFrame::HostFailed(host) => context.tables.outbox.broadcast(|| HolderMessage::ProbeHost(host)),
         }
         Ok(())
@@ -163,7 +170,7 @@ impl Exports {
         if self.ledger.byte_count() >= 2 * context.config().max_buffered_bytes_per_peer && !context.is_loopback() {
             return Err(Violation("revocation records exceed twice max_buffered_bytes_per_peer"));
         }
-        for member in self.ledger.revoke(revoker, last_expiry, context.now()) {
+        for member in self.ledger.revoke(revoker, last_expiry.min(compute_max_expiry(context)), context.now()) {
             let issuer = context.address();
             context.tables.outbox.post_to_export(member, ExportMessage::Revoke { issuer, revoker });
         }
@@ -251,8 +258,7 @@ impl Exports {
     /// Checks the expiry and consumes the serial in one step.
     fn consume_certificate(&mut self, context: &Context<'_>, claims: &Claims) -> Result<(), ReferenceError> {
         let (now, expiry, config) = (context.now(), claims.expiry(), context.config());
-        // The allowance beyond the TTL covers the error of the giver's clock estimate.
-        if expiry > now + 2 * config.certificate_ttl + config.lease_duration / 8 {
+        if expiry > compute_max_expiry(context) {
             return Err(ReferenceError::InvalidCertificate);
         }
         if expiry <= now {
@@ -268,6 +274,7 @@ impl Exports {
         redemption: Redemption,
     ) -> Result<(), ReferenceError> {
         let Redemption { claims, wormhole, fork, refusal } = redemption;
+        self.redeemed_count += 1;
         let (names_promise, Claims { object, reference, serial, fence, issued_at, grant, revokers, .. }) =
             (claims.names_promise(), *claims);
         let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
@@ -464,6 +471,19 @@ impl Exports {
         self.ledger.byte_count()
     }
 
+    pub(super) fn awaits_certificates(&self) -> bool {
+        self.awaited_certificates.is_some()
+    }
+
+    /// Tells a peer with references that this node will shut down. Others learn it with their next confirmation.
+    pub fn announce_drain(&mut self, context: &mut Context<'_>) {
+        if self.table.len() > 0 && !context.peer.is_ended() {
+            context.send(&ImportFrame::Draining);
+            let last_expiry = context.now() + context.config().handoff_timeout;
+            self.awaited_certificates = Some(Box::new(IssuedCertificates { count: u64::MAX, last_expiry }));
+        }
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.usage().call_count() + self.placeholders.len() > 0
     }
@@ -493,7 +513,13 @@ impl Exports {
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) -> Time {
         self.ledger.purge(context.now(), context.config().certificate_ttl);
-        self.dispatcher.advance(context, &mut self.table).min(self.ledger.next_deadline().unwrap_or(Time::MAX))
+        self.awaited_certificates
+            .take_if(|awaited| awaited.count <= self.redeemed_count || awaited.last_expiry <= context.now());
+        let deadline = self.awaited_certificates.as_ref().map_or(Time::MAX, |awaited| awaited.last_expiry);
+        self.dispatcher
+            .advance(context, &mut self.table)
+            .min(deadline)
+            .min(self.ledger.next_deadline().unwrap_or(Time::MAX))
     }
 
     /// The peer's certificates remain valid until `last_expiry`.
@@ -510,6 +536,12 @@ impl Exports {
     pub(super) fn fail_all(&mut self, context: &mut Context<'_>, error: &ReferenceError) {
         self.table.update_all(context, |export, context| export.fail(context, error.clone()));
     }
+}
+
+/// Returns the latest expiry of a certificate that was issued by now. The allowance beyond the TTL covers the error of
+/// the giver's estimate of this node's clock.
+fn compute_max_expiry(context: &Context<'_>) -> Time {
+    context.now() + 2 * context.config().certificate_ttl + context.config().lease_duration / 8
 }
 
 fn create_fork(context: &Context<'_>, number: ReferenceNumber) -> Fork {

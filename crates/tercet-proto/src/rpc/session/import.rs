@@ -187,8 +187,7 @@ impl Import {
     ) -> Option<Certificate> {
         let certificate =
             issuer.issue(context, self.number, gift, recipient, if has_wormhole { self.sent_offset } else { 0 })?;
-        self.certificates.count += 1;
-        self.certificates.last_expiry = self.certificates.last_expiry.max(certificate.claims.expiry());
+        self.certificates.record(certificate.claims.expiry());
         Some(certificate)
     }
 

@@ -134,7 +134,11 @@ impl Imports {
         if matches!(import.stage(), Stage::Promise) && (self.redirects_promises || !is_third_node || !is_reachable) {
             return None;
         }
-        import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole)
+        let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
+        if self.is_draining {
+            self.issuer.report_certificates(context);
+        }
+        certificate
     }
 
     /// Breaks a reference for good, unless it is the gift of a promise and has another way to its host.
@@ -236,6 +240,7 @@ impl Imports {
             ImportFrame::Draining => {
                 if !std::mem::replace(&mut self.is_draining, true) {
                     self.notify_watchers(context);
+                    self.issuer.report_certificates(context);
                 }
             }
         }

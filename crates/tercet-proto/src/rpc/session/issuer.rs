@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Context;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
-use crate::rpc::frame::ExportFrame;
+use crate::rpc::frame::{ExportFrame, IssuedCertificates};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::{ReferenceNumber, Serial};
 use crate::{Certificate, NodeId, ReferenceError, RevokerId, Time};
@@ -17,7 +17,8 @@ const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(in crate::rpc) struct CertificateIssuer {
-    next_serial: Serial,
+    /// Their count is the next serial.
+    issued: IssuedCertificates,
     /// When the host should have served the recipients of this node's certificates.
     host_idle_at: Time,
     revokers: LazyBox<BTreeSet<RevokerId>>,
@@ -42,7 +43,7 @@ impl CertificateIssuer {
             issuer: info.remote_session,
             reference,
             recipient,
-            serial: self.next_serial,
+            serial: Serial(self.issued.count),
             fence: *fence,
             issued_at: context.link.estimate_peer_time(),
             ttl: config.certificate_ttl.min(info.limits.certificate_ttl),
@@ -50,13 +51,18 @@ impl CertificateIssuer {
             revokers: gift.revokers.clone(),
             expected_delay: (self.host_idle_at - now).min(MAX_EXPECTED_DELAY),
         };
-        self.next_serial.0 += 1;
+        self.issued.record(claims.expiry());
         self.host_idle_at = now + claims.expected_delay + if gift.is_lazy { Duration::ZERO } else { DELAY_PER_GIFT };
         let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
         let wormhole = context.link.seal_wormhole(claims.serial.0, wormhole_end).unwrap_or_default();
         self.bind_revokers(context, &gift.revokers, claims.expiry());
         context.link.counters().certificates_issued += 1;
         Some(Certificate { claims, mac, addresses, wormhole })
+    }
+
+    /// Lets a draining host wait for the gifts that are under way.
+    pub(super) fn report_certificates(&self, context: &mut Context<'_>) {
+        context.send(&ExportFrame::Issued(self.issued));
     }
 
     /// Records a gift that the host accepts until `expiry`.

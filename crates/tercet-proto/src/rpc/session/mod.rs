@@ -68,6 +68,7 @@ struct Control {
 pub(super) struct Summary {
     pub queued_call_count: usize,
     pub gift_count: usize,
+    pub awaits_certificates: bool,
     /// It has a call, a stream or a placeholder under way.
     pub is_busy: bool,
     pub is_congested: bool,
@@ -114,6 +115,7 @@ impl Session {
         Summary {
             queued_call_count: self.exports.usage().queued_count,
             gift_count: self.exports.usage().gift_count,
+            awaits_certificates: self.exports.awaits_certificates(),
             is_busy: self.exports.is_busy() || self.streams.len() > 0,
             is_congested: self.exports.is_congested(),
             is_ended: self.peer.is_ended(),

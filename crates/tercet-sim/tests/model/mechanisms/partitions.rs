@@ -2,7 +2,7 @@
 //! delayed without limit.
 
 use super::{Mechanism, Transition, check_mechanism, set_once};
-use crate::state::{Invariant, require_condition};
+use crate::state::Invariant;
 
 /// A revocable gift, a second presentation of its certificate, and an onward gift of the first.
 const GIFT: usize = 0;

@@ -1,0 +1,119 @@
+//! What holders learn of a host that is silent, restarts or drains.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Network {
+    /// Passes a reference of `CALLER` to `CALLEE` in a call.
+    fn give_reference(&mut self, reference: ReferenceId) -> ReferenceId {
+        let (inbox, mut call) = (self.obtain_reference(CALLER, CALLEE), OutgoingCall::default());
+        call.message.references.push(reference.into());
+        self.endpoints[CALLER].start_call(inbox, call).unwrap();
+        self.take_request(CALLEE).unwrap().message.references[0]
+    }
+
+    fn restart_host(&mut self, addresses: Vec<Address>) {
+        let key = NodeKey::from_bytes([HOST as u8; 32]);
+        self.endpoints[HOST] = Endpoint::new(key, addresses, Config::default(), [9; 32], self.now).unwrap();
+    }
+}
+
+#[test]
+fn learn_from_a_recipient_that_the_host_has_restarted() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_for(SECOND);
+    network.restart_host(vec![create_address(HOST).into()]);
+    let gift = network.give_reference(reference);
+    assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(ReferenceError::HostRestarted));
+    let expected = ReferenceState::Broken(ReferenceError::Session(SessionError::Reset));
+    assert_eq!(network.endpoints[CALLER].reference_state(reference), expected);
+}
+
+#[test]
+fn suspect_a_silent_host_within_three_seconds_of_giving_it_out() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_for(SECOND);
+    network.isolated = Some(HOST);
+    network.give_reference(reference);
+    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Healthy);
+    network.run_for(Duration::from_millis(2800));
+    assert!(matches!(network.take_events(CALLER)[..], [Event::ReferenceChanged(id)] if id == reference));
+    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Suspect);
+
+    network.isolated = None;
+    network.run_for(5 * SECOND);
+    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Healthy);
+}
+
+#[test]
+fn move_a_lookup_from_a_silent_session_to_a_new_one() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let uri = network.publish_object(HOST);
+    network.isolated = Some(HOST);
+    let lookup = network.endpoints[CALLER].connect(&uri);
+    network.run_for(2 * SECOND);
+    assert_ne!(network.find_route(lookup).session, network.find_route(reference).session);
+
+    network.endpoints[CALLER].release_reference(lookup);
+    network.run_for(Duration::ZERO);
+    assert_eq!(network.endpoints[CALLER].statistics().session_count, 1, "the unused handshake continues");
+}
+
+#[test]
+fn report_a_revocation_timeout_and_complete_the_revocation_later() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let (reference, revoker) = (network.obtain_reference(CALLER, HOST), network.endpoints[CALLER].create_revoker());
+    let (gift, recipient) = (Gift { revokers: vec![revoker], ..reference.into() }, NodeId::from_bytes([9; 32]));
+    assert!(network.endpoints[CALLER].issue_certificate(&gift, recipient).is_ready());
+    let timeout_error = ReferenceError::RevocationTimeout { timeout: config.handoff_timeout };
+    for (isolated, expected) in [(Some(HOST), Err(timeout_error)), (None, Ok(()))] {
+        network.isolated = isolated;
+        network.endpoints[CALLER].revoke(revoker);
+        network.run_for(config.handoff_timeout);
+        assert!(matches!(&network.take_events(CALLER)[..], [Event::Revoked { result, .. }] if *result == expected));
+    }
+}
+
+#[test]
+fn redeem_in_the_session_of_a_host_that_cannot_be_dialled() {
+    let mut network = Network::new(&Config::default());
+    network.restart_host(Vec::new());
+    network.obtain_reference(HOST, CALLEE);
+    let (inbox, mut call) = (network.obtain_reference(HOST, CALLER), OutgoingCall::default());
+    call.message.references.push(network.endpoints[HOST].create_object().1.into());
+    network.endpoints[HOST].start_call(inbox, call).unwrap();
+    let reference = network.take_request(CALLER).unwrap().message.references[0];
+
+    let gift = network.give_reference(reference);
+    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}
+
+#[test]
+fn drain_until_each_issued_certificate_is_released_or_expired() {
+    let config = Config::default();
+    for is_redeemed in [true, false] {
+        let mut network = Network::new(&config);
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = network.issue_certificate(reference);
+        network.endpoints[HOST].start_drain();
+        network.run_for(config.certificate_ttl / 2);
+        assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Draining);
+        assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
+        if is_redeemed {
+            let gift = network.endpoints[CALLEE].redeem(certificate);
+            network.run_for(SECOND);
+            assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Draining);
+            network.endpoints[CALLEE].release_reference(gift);
+        } else {
+            network.run_for(config.certificate_ttl / 2);
+        }
+        network.run_for(SECOND);
+        assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
+    }
+}

@@ -1,0 +1,148 @@
+//! The life of sessions, and of the calls and certificates in them.
+
+use super::*;
+
+#[test]
+fn keep_a_confirmed_gift_when_a_shutdown_interrupts_a_later_large_call() {
+    check_gift_after_interrupted_call(|network, _| network.endpoints[CALLER].close());
+}
+
+#[test]
+fn keep_a_confirmed_gift_when_its_giver_aborts_a_later_large_call() {
+    check_gift_after_interrupted_call(|network, session| {
+        network.send_frame(CALLER, session, &StreamFrame::Abort { channel: ChannelId(1), error: StreamError::Stopped });
+    });
+}
+
+fn check_gift_after_interrupted_call(interrupt: fn(&mut Network, SessionKey)) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    let earlier_request = network.take_request(HOST).unwrap();
+    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Ok(())));
+
+    let (call, _) = network.endpoints[CALLER].start_call(reference, create_call(vec![0; 8 << 20])).unwrap();
+    network.endpoints[CALLER].detach_call(call);
+    network.run_for(Duration::ZERO);
+    let session = network.find_route(reference).session;
+    interrupt(&mut network, session);
+    network.run_for(Duration::from_secs(2));
+    network.endpoints[HOST].finish_request(earlier_request.id, Ok(OutgoingMessage::default()));
+    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}
+
+#[test]
+fn serve_a_reference_while_others_saturate_a_limit_of_the_session() {
+    for config in [
+        Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() },
+        Config { max_concurrent_calls_per_peer: 2, ..Config::default() },
+    ] {
+        let mut network = Network::with_configs([Config::default(), Config::default(), config.clone()]);
+        let [reference, busy_references @ ..] = [(); 9].map(|()| network.obtain_reference(CALLER, HOST));
+        for busy_reference in busy_references.repeat(200) {
+            network.endpoints[CALLER].start_call(busy_reference, create_call(vec![0; 500])).unwrap();
+        }
+        network.endpoints[CALLER].start_call(reference, create_call(vec![1; 20_000])).unwrap();
+        let has_started = (0..20).any(|_| {
+            network.run_for(Duration::from_millis(100));
+            std::mem::take(&mut network.requests[HOST]).into_iter().any(|request| {
+                network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+                request.message.payload[0] == 1
+            })
+        });
+        assert!(has_started, "the call starves with {config:?}");
+    }
+}
+
+#[test]
+fn cancel_the_running_and_queued_calls_of_an_ended_session() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    for _ in 0..2 {
+        network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    }
+    let running = network.take_request(HOST).filter(|request| !request.is_cancelled).unwrap();
+    network.endpoints[HOST].evict(running.caller);
+    assert!(matches!(network.take_events(HOST)[..], [Event::RequestCancelled(id)] if id == running.id));
+    network.endpoints[HOST].finish_request(running.id, Ok(OutgoingMessage::default()));
+    assert!(network.take_request(HOST).unwrap().is_cancelled);
+}
+
+#[test]
+fn close_an_empty_session_at_the_responder_only_after_two_leases() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    // The initiator keeps its own entry, so it renews the session and never closes it.
+    let route = network.find_route(reference);
+    let release = ExportFrame::Release { reference: route.number, certificates: Default::default() };
+    network.send_frame(CALLER, route.session, &release);
+    for expected_session_count in [1, 1, 0] {
+        network.run_for(config.lease_duration * 3 / 4);
+        assert_eq!(network.endpoints[HOST].statistics().session_count, expected_session_count);
+    }
+}
+
+#[test]
+fn retain_a_released_reference_for_at_most_the_hosts_certificate_ttl() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (route, certificates) =
+        (network.find_route(reference), IssuedCertificates { count: 1, last_expiry: Time::MAX });
+    network.send_frame(CALLER, route.session, &ExportFrame::Release { reference: route.number, certificates });
+    network.endpoints[CALLER].release_reference(reference);
+    for expected_retained_count in [1, 0] {
+        network.run_for(config.certificate_ttl * 3 / 5);
+        assert_eq!(network.endpoints[HOST].statistics().retained_session_count, expected_retained_count);
+    }
+}
+
+#[test]
+fn redeem_a_certificate_while_the_handshake_of_an_invalid_one_is_pending() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let valid = network.issue_certificate(reference);
+    let invalid = Certificate { mac: [0; 32], ..valid.clone() };
+    let gifts = [invalid, valid].map(|certificate| network.endpoints[CALLEE].redeem(certificate));
+    network.run_for(Duration::from_secs(1));
+    let results = gifts.map(|gift| network.endpoints[CALLEE].poll_reference(gift));
+    assert_eq!(results, [Err(ReferenceError::InvalidCertificate), Ok(())].map(Poll::Ready));
+}
+
+#[test]
+fn postpone_the_fallback_dial_only_for_one_of_many_recent_gifts() {
+    for (gift_count, expects_dial) in [(1, true), (200, false)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = (0..gift_count).map(|_| network.issue_certificate(reference)).collect::<Vec<_>>().pop();
+        let silent_addresses = vec![create_address(9).into()];
+        network.endpoints[CALLEE].redeem(Certificate { addresses: silent_addresses, ..certificate.unwrap() });
+        network.run_for(Duration::from_millis(300));
+        assert_eq!(network.dial_counts[CALLEE] > 0, expects_dial);
+        network.run_for(Duration::from_secs(5));
+        assert!(network.dial_counts[CALLEE] > 0);
+    }
+}
+
+#[test]
+fn attach_a_wormhole_soon_after_a_large_reply_to_the_host() {
+    let mut network = Network::new(&Config::default());
+    let target = network.obtain_reference(CALLER, HOST);
+    let (mut call, (_, callback)) = (OutgoingCall::default(), network.endpoints[CALLER].create_object());
+    call.message.references.push(callback.into());
+    network.endpoints[CALLER].start_call(target, call).unwrap();
+    let callback = network.take_request(HOST).unwrap().message.references[0];
+
+    network.endpoints[HOST].start_call(callback, OutgoingCall::default()).unwrap();
+    network.run_for(Duration::ZERO);
+    let request = network.requests[CALLER].pop_front().unwrap();
+    network.endpoints[CALLER].finish_request(request.id, Ok(create_call(vec![0; 1200]).message));
+    network.run_for(Duration::from_millis(20));
+
+    network.endpoints[CALLER].start_call(target, OutgoingCall::default()).unwrap();
+    assert!(!network.issue_certificate(target).wormhole.is_empty());
+}
