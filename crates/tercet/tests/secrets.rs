@@ -138,7 +138,6 @@ async fn replace_a_hosts_key_without_a_failed_call() -> Result<()> {
     let handle_path = uri_path.clone();
     let handle = Reconnecting::<CounterRef>::from_fn(&scheduler, move || Uri::load(&handle_path).unwrap());
     let mut running_job = Some(give_reference(&handle.ready().await?, &worker).await?);
-    running_job.as_ref().unwrap().ready().await?;
 
     let new_key = NodeKey::generate();
     allowed_ids.write().unwrap().insert(new_key.id());

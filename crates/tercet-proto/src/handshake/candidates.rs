@@ -193,12 +193,19 @@ impl Candidates {
         }
     }
 
-    pub fn handle_dial_failure(&mut self, now: Time, context: &mut Context, address: SocketAddr, is_refused: bool) {
+    pub fn handle_dial_failure(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        address: SocketAddr,
+        is_refused: bool,
+        earliest_redial: Time,
+    ) {
         let Some(candidate) = self.find_candidate(address) else { return };
         // A host also closes the connection when it rejects a ticket, so the first failure has no backoff.
         let backoff_count = candidate.dial_failure_count.checked_sub(1);
         let backoff = backoff_count.map_or(Duration::ZERO, |count| context.compute_backoff(DIAL_BACKOFF, count));
-        (candidate.dial_at, candidate.is_tcp_closed) = (Some(now + backoff), is_refused);
+        (candidate.dial_at, candidate.is_tcp_closed) = (Some(earliest_redial.max(now + backoff)), is_refused);
         candidate.dial_failure_count += 1;
     }
 

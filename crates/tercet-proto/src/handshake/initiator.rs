@@ -397,6 +397,14 @@ impl Initiator {
         Ok(())
     }
 
+    pub fn handle_dial_failure(&mut self, now: Time, context: &mut Context, address: SocketAddr, is_refused: bool) {
+        // A host that starts later should get a datagram before the next dial, or its session would begin on a connection.
+        let awaits_datagram = is_refused && context.config().paths == Paths::Auto;
+        let earliest_redial =
+            if awaits_datagram { self.retransmission.due_at + self.retransmission.timeout } else { now };
+        self.candidates.handle_dial_failure(now, context, address, is_refused, earliest_redial);
+    }
+
     pub fn handle_rejected_ticket(&mut self) {
         if self.stage == Stage::Sent && self.exchanges[Mode::Full as usize].is_none() {
             self.stage = Stage::Unsealed;

@@ -274,7 +274,7 @@ impl Handshakes {
     /// Reports that a dial failed, or that its connection closed before the response.
     pub fn handle_dial_failure(&mut self, now: Time, id: SessionId, address: SocketAddr, is_refused: bool) {
         self.update_initiator(now, id, |initiator, context, _| {
-            initiator.candidates_mut().handle_dial_failure(now, context, address, is_refused);
+            initiator.handle_dial_failure(now, context, address, is_refused);
         });
     }
 

@@ -72,6 +72,18 @@ fn continue_while_a_firewall_rejects_only_one_protocol() {
 }
 
 #[test]
+fn send_a_datagram_between_any_two_refused_dials() {
+    let (mut initiator, id, [_]) = start_handshake(Paths::Auto);
+    for _ in 0..6 {
+        while initiator.dials.is_empty() {
+            initiator.advance_time(Duration::from_millis(1));
+        }
+        assert!(!std::mem::take(&mut initiator.packets).is_empty());
+        refuse_dials(&mut initiator, id);
+    }
+}
+
+#[test]
 fn resolve_a_name_only_when_the_address_before_it_is_silent() {
     let [host, mut initiator] = [1, 2].map(TestNode::new);
     let id = initiator.connect_to_addresses(&host, &[ADDRESS.into(), "shard.example:2".parse().unwrap()]);
