@@ -157,6 +157,7 @@ impl Node {
                 }
             }
             if self.endpoint.poll_timeout().is_none_or(|deadline| deadline > now) {
+                self.endpoint.audit().expect("charged bytes equal held bytes");
                 return datagrams;
             }
         }
@@ -165,20 +166,23 @@ impl Node {
     /// Returns whether a message arrived.
     fn handle_events(&mut self) -> bool {
         let mut has_message = false;
-        while let Some(event) = self.endpoint.poll_event() {
-            let message = match event {
-                Event::Request(request) => {
+        loop {
+            let message = match self.endpoint.poll_request() {
+                Some(request) => {
                     self.requests.push(request.id);
+                    self.endpoint.mark_started(request.id);
                     request.message
                 }
-                Event::CallEnded { result: Ok(message), .. } => message,
-                _ => continue,
+                None => match self.endpoint.poll_event() {
+                    Some(Event::CallEnded { result: Ok(message), .. }) => message,
+                    None if !self.endpoint.has_ready_request() => return has_message,
+                    _ => continue,
+                },
             };
             self.references.extend(message.references);
             self.incoming_streams.extend(message.streams);
             has_message = true;
         }
-        has_message
     }
 
     fn release_all(&mut self) {

@@ -173,7 +173,10 @@ impl Process {
             let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500, 5_000]));
             self.messages[receiver * count + index].push_back((now + delay, message));
         }
-        if let Err(message) = partition.endpoint().audit() {
+        // An audit walks every table, and a wrong count persists.
+        if world.random.draw_bool(0.125)
+            && let Err(message) = partition.endpoint().audit()
+        {
             panic!("audit of n{} failed: {message}", self.node);
         }
     }

@@ -20,13 +20,14 @@ enum Operation {
     InjectPacket { number: u64, plaintext: Fields },
     RedeemForgedCertificate { reference: u8, edit: Edit },
     CreateObject,
-    StartCall { reference: u8, message: Message, returns_reference: bool, is_cancelled: bool },
+    StartCall { reference: u8, message: Message, returns_reference: bool, is_cancelled: bool, is_detached: bool },
     FinishRequest { request: u8, message: Message },
     UnblockQueue(u8),
     ReleaseReference(u8),
     RevokeGifts(u8),
     WriteStream { stream: u8, length: u16, is_last: bool },
     ReadStream { stream: u8, is_last: bool },
+    StartDrain,
     ExchangePackets,
     AdvanceTime { deciseconds: u8 },
 }
@@ -36,6 +37,7 @@ struct Message {
     is_large: bool,
     has_stream: bool,
     is_revocable: bool,
+    is_lazy: bool,
     gifts: [Option<u8>; 2],
 }
 
@@ -68,13 +70,15 @@ fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<
             node.references.push(endpoint.redeem(forged));
         }
         Operation::CreateObject => node.references.push(endpoint.create_object().1),
-        Operation::StartCall { reference, message, returns_reference, is_cancelled } => {
+        Operation::StartCall { reference, message, returns_reference, is_cancelled, is_detached } => {
             let target = select_entry(&node.references, reference)?;
             let call = OutgoingCall { message: build_message(node, message), returns_reference, ..Default::default() };
             let (id, promise) = node.endpoint.start_call(target, call).ok()?;
             node.references.extend(promise);
             if is_cancelled {
                 node.endpoint.cancel_call(id);
+            } else if is_detached {
+                node.endpoint.detach_call(id);
             }
         }
         Operation::FinishRequest { request, message } => {
@@ -98,6 +102,7 @@ fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<
                 endpoint.close_stream(remove_entry(&mut node.incoming_streams, stream)?);
             }
         }
+        Operation::StartDrain => endpoint.start_drain(),
         Operation::ExchangePackets => pair.advance_time(Duration::ZERO),
         Operation::AdvanceTime { deciseconds } => pair.advance_time(Duration::from_millis(100) * deciseconds.into()),
     }
@@ -109,7 +114,7 @@ fn build_message(node: &mut Node, message: Message) -> OutgoingMessage {
     for reference in message.gifts.into_iter().filter_map(|index| select_entry(&node.references, index?)) {
         let revokers = Vec::from_iter(message.is_revocable.then(|| node.endpoint.create_revoker()));
         node.revokers.extend(&revokers);
-        references.push(Gift { revokers, ..reference.into() });
+        references.push(Gift { revokers, is_lazy: message.is_lazy, ..reference.into() });
     }
     let streams = Vec::from_iter(message.has_stream.then(|| node.endpoint.create_stream()));
     node.outgoing_streams.extend(&streams);

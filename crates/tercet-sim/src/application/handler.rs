@@ -77,8 +77,10 @@ impl Application {
             Role::Arguments { handler: awaits_streams.then_some(request.id) },
         );
         self.resume_handler(world, request.id);
-        if self.handlers.contains_key(&request.id) && world.random.draw_bool(program.concurrent_handler) {
-            self.endpoint.unblock_queue(request.id);
+        match self.handlers.contains_key(&request.id) {
+            true if world.random.draw_bool(program.concurrent_handler) => self.endpoint.unblock_queue(request.id),
+            true => self.endpoint.mark_started(request.id),
+            false => {}
         }
     }
 
