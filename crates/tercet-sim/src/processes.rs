@@ -34,7 +34,11 @@ pub fn supervise_processes(
                 let mut command = create_command(NodeName { identity: node as u32, incarnation }, origin);
                 children[node] = Some(ChildGuard(command.spawn()?));
             }
-            Action::Kill => children[node] = None,
+            Action::Kill => {
+                if let Some(status) = children[node].take().and_then(|mut child| child.0.try_wait().transpose()) {
+                    return Err(io::Error::other(format!("the process of n{node} ended early: {}", status?)));
+                }
+            }
             Action::Pause(_) => send_signal(Signal::STOP)?,
             Action::Resume => send_signal(Signal::CONT)?,
             Action::Isolate(duration) => {

@@ -56,7 +56,7 @@ fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<
     let endpoint = &mut node.endpoint;
     match operation {
         Operation::InjectFrame { tag, fields } => {
-            fuzzing::inject_frame(endpoint, &[&[tag % 32], &*fields.0, &[0; 160]].concat())
+            fuzzing::inject_frame(endpoint, &[&[tag % 48], &*fields.0, &[0; 160]].concat())
         }
         Operation::InjectMessageBytes(fields) => fuzzing::inject_message_bytes(endpoint, &fields.0),
         Operation::InjectPacket { number, plaintext } => fuzzing::inject_packet(endpoint, number, &plaintext.0),

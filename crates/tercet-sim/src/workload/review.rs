@@ -76,7 +76,7 @@ impl Operation {
         let Dependencies { nodes, since, .. } = &self.dependencies;
         // A session with a worker is idle between jobs, so only the next assignment finds that it has ended.
         let is_stale = !self.has_role(plan, &[Role::Shard])
-            && self.error.as_ref().is_some_and(|error| error.contains("Session(Reset"));
+            && self.error.as_ref().is_some_and(|error| error.contains("BrokenReference(Session("));
         let mut faults =
             plan.faults.iter().filter(|fault| nodes.contains(&fault.node) && fault.period.start <= self.period.end);
         faults.any(|fault| *since <= fault.period.end + RECOVERY_DURATION || (is_stale && fault.ends_sessions()))
