@@ -122,9 +122,6 @@ impl Dispatcher {
             }
             let node = node.get_or_insert_with(|| self.node.upgrade());
             match (request, admission) {
-                (Some(request), Some(Admission::Start(object))) if shared.runtime.thread_count() > 1 => {
-                    request::spawn_request(node, request, object);
-                }
                 (Some(request), Some(Admission::Start(object))) => {
                     if !request.message.references.is_empty() {
                         self.yield_count = REFERENCE_YIELD_COUNT;

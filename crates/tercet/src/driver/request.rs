@@ -57,21 +57,6 @@ pub(super) fn start_request(node: &Node, request: Request, object: &HostedObject
     }
 }
 
-/// Runs the whole handler, with the decoding of its arguments, on a task of its own.
-pub(super) fn spawn_request(node: &Node, request: Request, object: Arc<HostedObject>) {
-    let (shared, node) = (node.shared(), node.clone());
-    shared.spawn(async move {
-        let (name, mut notifications) = (HandlerName { object, method: request.method.clone() }, Vec::new());
-        let outcome = start_request(&node, request, &name.object);
-        match node.shared().update(|state| outcome.submit(state, &mut notifications)) {
-            Some(Continuation::StartStreams(attachments)) => attachments.start_streams(node.shared()),
-            Some(Continuation::SpawnHandler(id, future)) => spawn_handler(&node, id, future, name),
-            None => {}
-        }
-        notifications.into_iter().for_each(|notification| notification.deliver(&node.downgrade()));
-    });
-}
-
 #[cold]
 pub(super) fn refuse_request(node: &Node, request: Request, delay: Duration) -> Outcome {
     log_limited!(INFO, node = node.name(), peer = %request.caller, ?delay, "overloaded; refusing the calls of a peer");
