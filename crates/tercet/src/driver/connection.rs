@@ -98,6 +98,9 @@ impl Connection {
                     reader.decrypt();
                     self.shared.update(|state| state.endpoint.handle_records(self.id, &mut reader));
                     budget.record_operation(length);
+                    if budget.is_exhausted() {
+                        reader.shrink();
+                    }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     reader.shrink();
