@@ -4,6 +4,7 @@
 #
 # Usage: check-bazel.sh [--faults] [ACTION_COUNT [LARGE_OUTPUT_MIB]]
 # --faults kills workers, a shard and a scheduler, and restarts every shard in turn, for as long as the build runs.
+# BAZEL_JOBS sets the number of concurrent actions (default: 64).
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -45,7 +46,7 @@ run_bazel() {
 build_project() {
     local log=$directory/$1.log
     run_bazel clean 2>"$log" || fail_with_log "$log"
-    run_bazel build //:lua //:generated --host_platform=//:host --platforms=//:host \
+    run_bazel build //:lua //:generated --host_platform=//:host --platforms=//:host --jobs="${BAZEL_JOBS-64}" \
         --define "action_count=$action_count" --define "large_mib=$large_mib" "${@:2}" 2>"$log" || fail_with_log "$log"
     (cd bazel-bin && find lua large checksums tree -type f | sort | xargs sha256sum) >"$directory/$1.sums"
     echo "$1: $(sed -n 's/^INFO: \(Elapsed time: [^,]*\|.* processes: .*\).*/\1/p' "$log" | xargs)"
@@ -53,7 +54,7 @@ build_project() {
 
 # check_remote_build NAME RUNNER: builds on the cluster, and expects Bazel to report RUNNER for every action.
 check_remote_build() {
-    build_project "$1" --remote_executor="$gateway" --spawn_strategy=remote --noremote_local_fallback --jobs=64
+    build_project "$1" --remote_executor="$gateway" --spawn_strategy=remote --noremote_local_fallback
     diff "$directory/local.sums" "$directory/$1.sums"
     grep -Eq "processes: ([0-9]+ internal, )?[0-9]+ $2(, [0-9]+ internal)?\.$" "$directory/$1.log" ||
         fail_with_log "$directory/$1.log"
@@ -73,7 +74,7 @@ inject_faults() {
     done
 }
 
-program=$(cargo build --release --locked --features gateway --message-format json-render-diagnostics |
+program=$(cargo build --quiet --release --locked --features gateway --message-format json-render-diagnostics |
     sed -n 's/.*"executable":"\([^"]*\)".*/\1/p')
 lua_package=$(cargo metadata --quiet --locked --format-version 1 | sed 's|.*"\([^"]*/lua-src[^"/]*\)/Cargo.toml".*|\1|')
 cp -r bazel "$directory/workspace"

@@ -10,14 +10,22 @@ use crate::{BuildError, Client, Digest, Entry, EntryKind, HashFunction, JobPath,
 /// A few small blobs can describe an exponentially large tree.
 const MAX_INPUT_COUNT: usize = 50_000;
 
-/// Lists everything below the directory `root`, with the location of each file.
+/// Lists the files, links and empty directories below the directory `root`.
 pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
     let (mut entries, mut files, mut digests) = (Vec::new(), Vec::new(), Vec::new());
-    let mut unread_directories = vec![(JobPath::default(), root)];
+    let (mut unread_directories, mut input_count) = (vec![(JobPath::default(), root)], 0);
     while !unread_directories.is_empty() {
         let batch = unread_directories.split_off(unread_directories.len().saturating_sub(crate::CONCURRENT_TRANSFERS));
         let downloads = batch.iter().map(|&(_, digest)| download_message::<api::Directory>(client, digest));
         for (directory, (parent, _)) in run_transfers(downloads).await?.into_iter().zip(batch) {
+            let child_count = directory.files.len() + directory.symlinks.len() + directory.directories.len();
+            input_count += child_count;
+            if input_count > MAX_INPUT_COUNT {
+                return Err(BuildError::InvalidArgument(format!("the action has over {MAX_INPUT_COUNT} inputs")));
+            }
+            if child_count == 0 {
+                entries.push(Entry { path: parent.clone(), kind: EntryKind::Directory });
+            }
             for file in directory.files {
                 files.push((parent.join_name(&file.name)?, file.is_executable));
                 digests.push(parse_digest(root.function, file.digest.as_ref())?);
@@ -27,11 +35,7 @@ pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
             }
             for child in directory.directories {
                 let path = parent.join_name(&child.name)?;
-                unread_directories.push((path.clone(), parse_digest(root.function, child.digest.as_ref())?));
-                entries.push(Entry { path, kind: EntryKind::Directory });
-            }
-            if entries.len() + files.len() > MAX_INPUT_COUNT {
-                return Err(BuildError::InvalidArgument(format!("the action has over {MAX_INPUT_COUNT} inputs")));
+                unread_directories.push((path, parse_digest(root.function, child.digest.as_ref())?));
             }
         }
     }
