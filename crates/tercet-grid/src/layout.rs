@@ -15,6 +15,8 @@ pub const HTML_REPORT_FILE: &str = "report.html";
 
 /// A history for each process.
 pub const HISTORY_DIRECTORY: &str = "history";
+/// The histories of a baseline, which are written only so that the harness costs the same.
+pub const BASELINE_HISTORY_DIRECTORY: &str = "baseline-history";
 /// A measurement log for each process.
 pub const MEASUREMENT_DIRECTORY: &str = "measurements";
 /// All that the report needs from a machine of a fleet.
@@ -24,4 +26,5 @@ pub const TARGET_DIRECTORY: &str = "targets";
 
 pub const FILES: [&str; 7] =
     [MANIFEST_FILE, MACHINE_FILE, SAMPLE_FILE, FAULT_FILE, NODE_LOG_FILE, JSON_REPORT_FILE, HTML_REPORT_FILE];
-pub const SUBDIRECTORIES: [&str; 4] = [HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];
+pub const SUBDIRECTORIES: [&str; 5] =
+    [HISTORY_DIRECTORY, BASELINE_HISTORY_DIRECTORY, MEASUREMENT_DIRECTORY, SUMMARY_DIRECTORY, TARGET_DIRECTORY];

@@ -59,8 +59,6 @@ enum Command {
     Node(NodeArguments),
     #[command(hide = true, subcommand)]
     DemoNode(tercet_build::role::Role),
-    #[command(hide = true)]
-    PlainNode(NodeArguments),
 }
 
 fn main() -> ExitCode {
@@ -83,7 +81,6 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }
         Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
-        Some(Command::PlainNode(arguments)) => baseline::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
         Some(Command::Node(arguments)) => node::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
     }
 }

@@ -115,13 +115,18 @@ fn nodes_end_with_the_launcher_even_while_paused() {
 }
 
 #[test]
-fn plain_sockets_carry_the_schedule() {
-    let directory = tempfile::tempdir().unwrap();
-    let options =
-        ["--plain-sockets", "--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
-    assert_exit(create_run_command(directory.path()).args(options).spawn().unwrap(), 0, "");
-    let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
-    assert_eq!([&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]], [1.0; 2]);
+fn baselines_carry_the_schedule() {
+    for baseline in [&["--plain-sockets"][..], &["--grpc"], &["--grpc", "--grpc-pool=1"], &["--harness-only"]] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ["--set=scale.one_machine.artifacts_per_s=10", "--set=artifacts.bytes={ fixed = 300000 }"];
+        assert_exit(create_run_command(directory.path()).args(baseline).args(options).spawn().unwrap(), 0, "");
+        let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+        assert_eq!(
+            [&report["metrics"]["call_success"], &report["metrics"]["artifact_success"]],
+            [1.0; 2],
+            "{baseline:?}"
+        );
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::{
+    baseline::Baseline,
     plan::{Machine, Manifest, load_machines},
     workload::{ScaleName, Workload},
 };
@@ -30,8 +31,17 @@ pub struct RunArguments {
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
     /// Sends the same schedule over plain UDP and TCP, to measure the machines and the network without Tercet
-    #[arg(long)]
-    pub(super) plain_sockets: bool,
+    #[arg(long, group = "baseline")]
+    plain_sockets: bool,
+    /// Sends the same schedule over gRPC: tonic with mutual TLS, resumption and signed tokens
+    #[arg(long, group = "baseline")]
+    grpc: bool,
+    /// The size of each worker's LRU pool of gRPC connections; 0 is unlimited
+    #[arg(long, value_name = "N", default_value_t = 64, requires = "grpc")]
+    grpc_pool: usize,
+    /// Answers each object call in its caller's process, to measure the CPU time of the harness itself
+    #[arg(long, group = "baseline")]
+    harness_only: bool,
     /// The machines of the run, one "HOST[:PORT] [cores=N] [role=ROLE]" a line
     #[arg(long, value_name = "FILE", requires_all = ["host_index", "start_at"])]
     hosts: Option<PathBuf>,
@@ -47,8 +57,11 @@ impl RunArguments {
     /// Reads the input files. Without `--hosts`, the one machine has a placeholder for its address.
     pub(super) fn build_manifest(&self) -> Result<Manifest> {
         let mut workload = Workload::load(&self.workload, &self.overrides)?;
-        if self.plain_sockets {
-            workload.adapt_to_plain_sockets()?;
+        let baseline = (self.plain_sockets.then_some(Baseline::PlainSockets))
+            .or(self.grpc.then_some(Baseline::Grpc { pool_size: self.grpc_pool }))
+            .or(self.harness_only.then_some(Baseline::HarnessOnly));
+        if let Some(baseline) = baseline {
+            workload.adapt_to_baseline(baseline.name())?;
         }
         let machines = match &self.hosts {
             Some(path) => load_machines(path)?,
@@ -62,6 +75,7 @@ impl RunArguments {
             machines,
             machine_index: self.host_index.unwrap_or(0),
             start_at: self.start_at,
+            baseline,
         })
     }
 }

@@ -86,7 +86,6 @@ pub(super) struct Activity {
 pub(super) struct Children {
     pub running: BTreeMap<NodeIndex, Child>,
     pub table: ProcessTable,
-    node_command: &'static str,
     directory: PathBuf,
     nodes_by_pid: HashMap<Pid, NodeIndex>,
     notification_reader: BufReader<PipeReader>,
@@ -98,7 +97,7 @@ pub(super) struct Children {
 }
 
 impl Children {
-    pub fn new(plan: &Plan, directory: &Path, node_command: &'static str) -> Result<Self> {
+    pub fn new(plan: &Plan, directory: &Path) -> Result<Self> {
         raise_descriptor_limit(plan.get_local_nodes().len() as u64)?;
         if !plan.is_fleet()
             && let Err(error) = disable_address_randomization()
@@ -114,7 +113,6 @@ impl Children {
         Ok(Self {
             running: BTreeMap::new(),
             table: ProcessTable::default(),
-            node_command,
             directory: directory.to_owned(),
             nodes_by_pid: HashMap::new(),
             notification_reader: BufReader::new(notification_reader),
@@ -130,7 +128,7 @@ impl Children {
     pub fn spawn_child(&mut self, node: NodeIndex, generation: u32, address: SocketAddr) -> Result<()> {
         // This path stays valid if the executable is replaced during the run.
         let mut command = process::Command::new("/proc/self/exe");
-        command.arg0(env!("CARGO_PKG_NAME")).arg(self.node_command).arg(&self.directory);
+        command.arg0(env!("CARGO_PKG_NAME")).arg("node").arg(&self.directory);
         command.args([node.to_string(), generation.to_string(), address.to_string()]);
         command.stdin(Stdio::piped()).stdout(self.notification_writer.try_clone()?).stderr(self.node_log.try_clone()?);
         // Ctrl-C reaches only the launcher, which can then tell it from a crash.

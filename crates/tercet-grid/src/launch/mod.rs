@@ -29,8 +29,6 @@ pub use record::{MachineRecord, Sample, read_machine_record, read_samples};
 pub struct Launch {
     pub plan: Arc<Plan>,
     pub directory: PathBuf,
-    /// The subcommand of a node process.
-    node_command: &'static str,
     network: NetworkFaults,
     /// The record of an earlier launcher of the same run, which this one continues.
     previous_record: Option<MachineRecord>,
@@ -62,8 +60,7 @@ impl Launch {
             }
             output::reset_directory(&directory, &manifest)?;
         }
-        let node_command = if arguments.plain_sockets { "plain-node" } else { "node" };
-        Ok(Self { plan, directory, node_command, network, previous_record, _directory_lock: directory_lock })
+        Ok(Self { plan, directory, network, previous_record, _directory_lock: directory_lock })
     }
 
     /// Runs this executable once for each local node, until the run ends or is interrupted.

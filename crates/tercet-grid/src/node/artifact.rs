@@ -13,7 +13,7 @@ use super::interface::{Request, TransferOutcome};
 
 /// Takes about 10 us to generate and hash, which is the longest that a call waits for it.
 pub const CHUNK_BYTES: usize = 128 << 10;
-const DIGEST_BYTES: usize = size_of::<u64>();
+pub const DIGEST_BYTES: usize = size_of::<u64>();
 
 /// Returns `length` incompressible bytes that depend only on `seed`.
 ///

@@ -24,7 +24,7 @@ use tokio_util::task::TaskTracker;
 use super::timer::Timer;
 use crate::{
     launch::{NodeProcess, RunClock, StopReason},
-    layout::HISTORY_DIRECTORY,
+    layout::{BASELINE_HISTORY_DIRECTORY, HISTORY_DIRECTORY},
     measure::{Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
     workload::{Trigger, Workload},
@@ -36,7 +36,8 @@ const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 /// The node of this process, with its recorders and its clock. It lives as long as the process.
 pub struct Driver {
     pub process: NodeProcess,
-    pub node: Node,
+    /// `None` in a baseline.
+    node: Option<Node>,
     pub config: Config,
     /// Has a token for each fresh object that this node hosts.
     pub fresh_objects: TaskTracker,
@@ -54,15 +55,29 @@ impl Driver {
         let (plan, address) = (&process.plan, process.address);
         let config = plan.workload.override_config(Config::default())?;
         let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
+        let node = crate::monitoring::start_node(builder, &process).await;
+        let node = node.with_context(|| format!("cannot start {} on {address}", process.name))?;
+        Self::create(process, Some(node), config, HISTORY_DIRECTORY)
+    }
+
+    /// Starts the process of a baseline, whose history is written but not checked.
+    pub fn start_without_node(process: NodeProcess) -> Result<&'static Self> {
+        Self::create(process, None, Config::default(), BASELINE_HISTORY_DIRECTORY)
+    }
+
+    fn create(
+        process: NodeProcess,
+        node: Option<Node>,
+        config: Config,
+        history_directory: &str,
+    ) -> Result<&'static Self> {
         let name = NodeName { identity: process.index, incarnation: process.generation };
         let driver: &Self = Box::leak(Box::new(Self {
-            node: crate::monitoring::start_node(builder, &process)
-                .await
-                .with_context(|| format!("cannot start {} on {address}", process.name))?,
+            node,
             config,
             fresh_objects: TaskTracker::new(),
             tasks: TaskTracker::new(),
-            recorder: Recorder::create(&process.directory.join(HISTORY_DIRECTORY), name)?,
+            recorder: Recorder::create(&process.directory.join(history_directory), name)?,
             timer: Timer::start()?,
             id_count: AtomicU64::new(0),
             started: SetOnce::new(),
@@ -100,7 +115,13 @@ impl Driver {
             0 => self.record(Event::Exit),
             task_count => self.log(format_args!("{task_count} tasks outlasted `drain_s`")),
         }
-        self.node.shutdown().await;
+        if let Some(node) = &self.node {
+            node.shutdown().await;
+        }
+    }
+
+    pub fn node(&self) -> &Node {
+        self.node.as_ref().expect("a baseline does not use Tercet")
     }
 
     pub fn plan(&self) -> &Plan {
@@ -219,7 +240,7 @@ impl Driver {
     }
 
     pub fn read_gauges(&self) -> Gauges {
-        let statistics = self.node.statistics();
+        let statistics = self.node.as_ref().map(Node::statistics).unwrap_or_default();
         let socket_bytes = statistics.counters.bytes_sent + statistics.counters.bytes_received;
         Gauges { peer_count: statistics.session_count as u64, socket_bytes }
     }

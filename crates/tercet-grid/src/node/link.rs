@@ -40,7 +40,7 @@ impl Link {
                 // Addresses depend on the run time.
                 driver.wait_for_start().await;
             }
-            let mut services = Reconnecting::from_fn(&driver.node, move || create_service_uri(driver, node));
+            let mut services = Reconnecting::from_fn(driver.node(), move || create_service_uri(driver, node));
             let mut _opening = None;
             while let Some(service) = services.next_reference().await {
                 let opening = publish_connection(driver, service, object_indexes.clone(), sender.clone());

@@ -7,23 +7,23 @@
 //! same order whenever no `await` separates them. A shard can have several threads, but only one task at a time uses
 //! a reference that it holds.
 
-mod artifact;
+pub mod artifact;
 mod behavior;
-mod driver;
-mod history;
-mod interface;
+pub mod driver;
+pub mod history;
+pub mod interface;
 mod link;
 mod probe;
 mod reference;
 mod regift;
-mod runtime;
+pub mod runtime;
 pub mod schedule;
 mod scheduler;
 mod service;
-mod shard;
-pub mod timer;
-mod traffic;
-mod worker;
+pub mod shard;
+mod timer;
+pub mod traffic;
+pub mod worker;
 
 use std::path::Path;
 
@@ -42,7 +42,10 @@ pub fn save_work_rates(plan: &Plan, directory: &Path) -> Result<()> {
 
 /// Runs the node of `process` until the run ends.
 pub fn run_node(process: NodeProcess) -> Result<()> {
-    runtime::start_runtime(&process.plan, process.index)?.block_on(serve_role(process))
+    match process.plan.baseline {
+        Some(baseline) => baseline.run_node(process),
+        None => runtime::start_runtime(&process.plan, process.index)?.block_on(serve_role(process)),
+    }
 }
 
 async fn serve_role(process: NodeProcess) -> Result<()> {
@@ -61,8 +64,8 @@ async fn serve_role(process: NodeProcess) -> Result<()> {
         StopReason::EndOfRun => driver.exit().await,
         // The records stay open, so whatever the shutdown cuts off is scored as after a kill.
         StopReason::RollingRestart => {
-            driver.node.drain().await;
-            driver.node.shutdown().await;
+            driver.node().drain().await;
+            driver.node().shutdown().await;
         }
     }
     Ok(())

@@ -34,7 +34,7 @@ impl RecordedReference {
         let history = ReferenceHistory::receive(driver, gift);
         let remote = match &gift.capability {
             Capability::Reference(remote) => remote.clone(),
-            Capability::Certificate(certificate) => driver.node.redeem(*certificate.clone()),
+            Capability::Certificate(certificate) => driver.node().redeem(*certificate.clone()),
         };
         Self { remote, history }
     }
@@ -67,15 +67,7 @@ impl RecordedReference {
 
     /// Makes a small call that counts toward the achieved rate, but has no latency limit of its own.
     pub fn query_unscored(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
-        let (call, meter) = (self.query(shape), self.history.driver.meter());
-        async move {
-            let is_success = call.await;
-            if is_success {
-                meter.count_unscored_call();
-                meter.add_payload_bytes(shape.request_bytes as u64 + shape.byte_count);
-            }
-            is_success
-        }
+        super::traffic::count_unscored_call(self.history.driver, shape, self.query(shape))
     }
 
     /// Uploads an artifact. The future returns whether it arrived intact.

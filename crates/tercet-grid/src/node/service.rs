@@ -21,8 +21,8 @@ use crate::{
 /// Publishes this node's service, and returns a local reference to it.
 pub fn publish_service(driver: &'static Driver) -> Result<ServiceRef> {
     let worker = (driver.role() == Role::Worker).then(|| Worker::start(driver)).transpose()?;
-    let service = ServiceRef::new(&driver.node, NodeService { driver, objects: SharedObjects::default(), worker });
-    driver.node.publish(SERVICE_NAME, &service)?;
+    let service = ServiceRef::new(driver.node(), NodeService { driver, objects: SharedObjects::default(), worker });
+    driver.node().publish(SERVICE_NAME, &service)?;
     Ok(service)
 }
 

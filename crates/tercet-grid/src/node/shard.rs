@@ -33,13 +33,11 @@ pub fn describe_shared_object(driver: &Driver, host: NodeName, index: u32) -> Ob
 
 /// Creates an object on this node.
 pub fn host_object(driver: &'static Driver, descriptor: ObjectDescriptor) -> ObjectRef {
-    driver.record(Event::Create { object: descriptor.id });
-    record_object_event(driver, descriptor, ObjectEvent::Created);
-    let _drain_token = descriptor.is_fresh.then(|| driver.fresh_objects.token());
-    ObjectRef::new(&driver.node, HostedObject { driver, descriptor, execution_count: Mutex::new(0), _drain_token })
+    let drain_token = descriptor.is_fresh.then(|| driver.fresh_objects.token());
+    ObjectRef::new(driver.node(), HostedObject::create(driver, descriptor, drain_token))
 }
 
-struct HostedObject {
+pub struct HostedObject {
     driver: &'static Driver,
     descriptor: ObjectDescriptor,
     /// Locked until the run is recorded, so that the history has the order of the indexes.
@@ -48,8 +46,18 @@ struct HostedObject {
 }
 
 impl HostedObject {
+    pub fn create(
+        driver: &'static Driver,
+        descriptor: ObjectDescriptor,
+        drain_token: Option<TaskTrackerToken>,
+    ) -> Self {
+        driver.record(Event::Create { object: descriptor.id });
+        record_object_event(driver, descriptor, ObjectEvent::Created);
+        Self { driver, descriptor, execution_count: Mutex::new(0), _drain_token: drain_token }
+    }
+
     /// Records that `request` runs, and returns its reply with `reply_bytes` of data.
-    fn execute_request(&self, request: &Request, reply_bytes: usize) -> Reply {
+    pub fn execute_request(&self, request: &Request, reply_bytes: usize) -> Reply {
         let (object, digest) = (self.descriptor.id, request.compute_digest());
         let mut execution_count = self.execution_count.lock();
         let reply = Reply {

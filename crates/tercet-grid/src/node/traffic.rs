@@ -51,6 +51,23 @@ impl OperationGroup {
         self.driver.spawn(self.operations.track_future(operations.map(drop)))
     }
 
+    /// Makes and scores `call_count` calls of `query` on `reference`.
+    pub fn start_burst<F: Future<Output = bool> + Send + 'static>(
+        self: &Arc<Self>,
+        reference: ReferenceToken,
+        scheduled: Duration,
+        call_count: u32,
+        rng: &mut impl Rng,
+        query: impl Fn(CallShape) -> F,
+    ) {
+        let (meter, calls) = (self.driver.meter(), &self.driver.workload().calls);
+        let burst = meter.start_burst(reference, scheduled, call_count);
+        self.spawn_all((0..call_count).map(|_| {
+            let shape = CallShape::draw(calls, rng);
+            query(shape).inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success))
+        }));
+    }
+
     fn record_failure(self: Arc<Self>, operation: impl Future<Output = bool>) -> impl Future<Output = ()> {
         operation.map(move |is_success| {
             if !is_success {
@@ -100,12 +117,7 @@ impl ScoredReference {
 
     /// Sends `call_count` small calls back to back. Their latency counts from `scheduled`.
     pub fn start_burst(&self, scheduled: Duration, call_count: u32, rng: &mut impl Rng) {
-        let (meter, calls) = (self.group.driver.meter(), &self.group.driver.workload().calls);
-        let burst = meter.start_burst(self.token, scheduled, call_count);
-        self.group.spawn_all((0..call_count).map(|_| {
-            let shape = CallShape::draw(calls, rng);
-            self.recorded.query(shape).inspect(move |&is_success| meter.end_call(burst, shape.service_time, is_success))
-        }));
+        self.group.start_burst(self.token, scheduled, call_count, rng, |shape| self.recorded.query(shape));
     }
 
     /// Starts an upload or a download.
@@ -118,4 +130,18 @@ impl ScoredReference {
         };
         self.group.spawn(operation.inspect(move |&is_success| meter.end_artifact(token, is_success)))
     }
+}
+
+/// Counts `call` toward the achieved rate if it succeeds.
+pub fn count_unscored_call<F: Future<Output = bool>>(
+    driver: &'static Driver,
+    shape: CallShape,
+    call: F,
+) -> impl Future<Output = bool> + use<F> {
+    call.inspect(move |&is_success| {
+        if is_success {
+            driver.meter().count_unscored_call();
+            driver.meter().add_payload_bytes(shape.request_bytes as u64 + shape.byte_count);
+        }
+    })
 }

@@ -54,7 +54,7 @@ impl Worker {
     }
 }
 
-fn summarize_first_calls(result_times: Vec<Option<Duration>>, replied: Duration) -> Option<JobTiming> {
+pub fn summarize_first_calls(result_times: Vec<Option<Duration>>, replied: Duration) -> Option<JobTiming> {
     let times: Vec<Duration> = result_times.into_iter().collect::<Option<_>>()?;
     // A job that uses no reference is ready on arrival.
     let [first_result, all_ready] = [times.iter().min(), times.iter().max()].map(|time| *time.unwrap_or(&replied));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use crate::{
+    baseline::Baseline,
     layout::MANIFEST_FILE,
     storage::{load_json, save_json},
     workload::{ScaleName, Workload},
@@ -23,6 +24,8 @@ pub struct Manifest {
     pub machine_index: usize,
     /// The Unix time at which a run on several machines starts. `None` for a run on one machine.
     pub start_at: Option<u64>,
+    /// `None` for a run on Tercet.
+    pub baseline: Option<Baseline>,
 }
 
 impl Manifest {

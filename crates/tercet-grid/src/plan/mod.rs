@@ -49,6 +49,7 @@ pub struct Plan {
     pub machine_index: usize,
     /// The Unix time at which a run on several machines starts. `None` for a run on one machine.
     pub start_at: Option<u64>,
+    pub baseline: Option<crate::baseline::Baseline>,
     /// The schedulers, shards and workers that carry the base traffic.
     pub schedulers: Range<NodeIndex>,
     pub shards: Range<NodeIndex>,
@@ -87,7 +88,7 @@ struct AddressChange {
 impl Plan {
     /// Derives the plan, or explains why the workload does not fit the scale or the machines.
     pub fn new(manifest: Manifest) -> Result<Self> {
-        let Manifest { workload, scale_name, seed, machines, machine_index, start_at } = manifest;
+        let Manifest { workload, scale_name, seed, machines, machine_index, start_at, baseline } = manifest;
         let scale = workload.scale.get(&scale_name).cloned();
         let scale = scale.with_context(|| format!("the workload has no [scale.{scale_name}] table; see --scale"))?;
         ensure!(
@@ -102,6 +103,7 @@ impl Plan {
             machines,
             machine_index,
             start_at,
+            baseline,
             schedulers: 0..0,
             shards: 0..0,
             workers: 0..0,

@@ -9,7 +9,15 @@ use crate::workload::{
 /// Returns the manifest of a run of `workload` on one machine.
 pub fn create_manifest(workload: Workload) -> Manifest {
     let machines = parse_machines("127.1.0.1").unwrap();
-    Manifest { workload, scale_name: ScaleName::OneMachine, seed: None, machines, machine_index: 0, start_at: None }
+    Manifest {
+        workload,
+        scale_name: ScaleName::OneMachine,
+        seed: None,
+        baseline: None,
+        machines,
+        machine_index: 0,
+        start_at: None,
+    }
 }
 
 /// Returns the plan of the smoke workload with `overrides` applied.

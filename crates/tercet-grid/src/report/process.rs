@@ -193,7 +193,8 @@ impl<'a, 'b> Process<'a, 'b> {
                 // which it was sent adds its transit time to the latency, so the result is an upper bound.
                 let has_same_clock = exposure.plan.get_machine(worker) == exposure.plan.get_machine(self.node);
                 let reply_time = if has_same_clock { timing.replied } else { end };
-                let measure_latency = |time| Some((reply_time + time).saturating_sub(timing.replied + scheduled));
+                let measure_latency =
+                    |time: Duration| Some((reply_time + time).saturating_sub(timing.replied + scheduled));
                 [timing.first_result, timing.all_ready].map(measure_latency)
             }
             AssignmentOutcome::Failed | AssignmentOutcome::Unanswered => [None, None],

@@ -2,11 +2,11 @@
 //!
 //! Fields have the names of their keys, with the unit in the name. A share is a fraction of 1.
 
+mod baseline;
 mod distribution;
 mod fault;
 mod limit;
 mod load;
-mod plain_sockets;
 mod validation;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};

@@ -64,7 +64,7 @@ pub(super) struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     pub fn new(launch: &'a Launch) -> Result<Self> {
-        let Launch { plan, directory, node_command, network, previous_record, .. } = launch;
+        let Launch { plan, directory, network, previous_record, .. } = launch;
         let is_interrupted = Arc::<AtomicBool>::default();
         for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;
@@ -77,7 +77,7 @@ impl<'a> Supervisor<'a> {
             network,
             is_rejoining: previous_record.is_some(),
             record: previous_record.clone().unwrap_or_default(),
-            children: Children::new(plan, directory, node_command)?,
+            children: Children::new(plan, directory)?,
             nodes: plan.get_local_nodes().into_iter().map(|node| (node, NodeState::new(first_generation))).collect(),
             timers: Timers::new(),
             fault_log: Log::open(&directory.join(FAULT_FILE))?,

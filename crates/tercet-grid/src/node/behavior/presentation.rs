@@ -19,7 +19,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Presents `used` on this worker's own node.
 pub fn present_again(driver: &'static Driver, used: &GiftCertificate) -> impl Future<Output = ()> + use<> {
-    present(&driver.node, used.gift, used.certificate.clone()).map(|event| driver.record(event))
+    present(driver.node(), used.gift, used.certificate.clone()).map(|event| driver.record(event))
 }
 
 /// Presents `used` from a new incarnation of this worker's node.
