@@ -170,7 +170,8 @@ impl UntypedCall {
         let (node, shared) = (target.node(), target.node().shared());
         held_call::flush();
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
-        let arguments = arguments.and_then(|arguments| arguments.prepare_gifts(node));
+        let find_callee = || shared.lock().endpoint.callee_id(target.id());
+        let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
         if self.parent.as_ref().is_some_and(ParentWatch::has_ended) {
             return Err(RejectReason::Cancelled);

@@ -10,7 +10,7 @@ use tercet_proto::{Endpoint, Gift, ReferenceId};
 use crate::context::CallLifetime;
 use crate::revoker::RevokerHandle;
 use crate::summary::InterfaceSummary;
-use crate::{Grant, Metadata, Node, ReferenceError, Remote, held_call};
+use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote, held_call};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
 ///
@@ -91,9 +91,13 @@ impl Reference {
     }
 
     /// Replaces a reference of another partition by one that stands for its gift in one message of `sender`.
-    pub(crate) fn lend_to(&mut self, sender: &Node) {
+    pub(crate) fn lend_to(&mut self, sender: &Node, find_recipient: impl FnOnce() -> Option<NodeId>) {
         if !Arc::ptr_eq(self.node().shared(), sender.shared()) {
-            let gift = self.node().shared().update(|state| state.endpoint.lend_gift(self.to_gift()));
+            let recipient = find_recipient();
+            let gift = self.node().shared().update(|state| match recipient {
+                Some(recipient) => state.endpoint.lend_gift_to(self.to_gift(), recipient),
+                None => state.endpoint.lend_gift(self.to_gift()),
+            });
             let id = sender.shared().lock().endpoint.adopt_gift(gift);
             *self = Self::new(sender, id);
         }

@@ -8,6 +8,7 @@ mod shortcut;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -18,7 +19,7 @@ use self::attachment::IncomingTables;
 pub(crate) use self::decode::decode_payload;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
-use crate::{Node, Reference};
+use crate::{Node, NodeId, Reference};
 
 /// The start of every `Result::Err`: a map of one entry, and its key.
 const ERR_PREFIX: &[u8] = b"\x81\xa3Err";
@@ -43,12 +44,21 @@ impl Encoded {
 
     /// Fails unless `node` holds every reference and each has a valid grant. Lends them to the partition of `node`.
     #[inline]
-    pub(crate) fn prepare_gifts(mut self, node: &Node) -> Result<Self, String> {
+    pub(crate) fn prepare_gifts_for(
+        mut self,
+        node: &Node,
+        find_recipient: impl FnOnce() -> Option<NodeId>,
+    ) -> Result<Self, String> {
         if let Some(attachments) = &mut self.attachments {
             attachments.check_references(node)?;
-            attachments.references.iter_mut().for_each(|reference| reference.lend_to(node));
+            let recipient = LazyCell::new(find_recipient);
+            attachments.references.iter_mut().for_each(|reference| reference.lend_to(node, || *recipient));
         }
         Ok(self)
+    }
+
+    pub(crate) fn prepare_gifts(self, node: &Node) -> Result<Self, String> {
+        self.prepare_gifts_for(node, || None)
     }
 
     /// Returns the message. [`Attachments::start_streams`] must follow, without the node's lock.
