@@ -99,10 +99,13 @@ pub(super) enum ExportFrame<'a> {
     HostFailed(NodeId),
     /// To a draining host: all certificates that were issued in the session.
     Issued(IssuedCertificates),
+    /// To the giver of a promise whose callee has refused the gift. Without it, the giver sends no `Resolve` for a
+    /// result that the callee hosts.
+    RequestResolve(PlaceholderNumber),
 }
 
 impl ExportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 1..=11;
+    const TAGS: RangeInclusive<u8> = 1..=12;
 }
 
 wire_enum!(ExportFrame<'a> {
@@ -117,6 +120,7 @@ wire_enum!(ExportFrame<'a> {
     9 => KeepOpen(is_kept_open),
     10 => HostFailed(host),
     11 => Issued(certificates),
+    12 => RequestResolve(placeholder),
 });
 
 /// From the host or giver of a reference to its holder.

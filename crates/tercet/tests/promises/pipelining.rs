@@ -1,7 +1,7 @@
 //! Calls on a pending result need no round trip and are never relayed.
 
 use tercet::CallError::NotExecuted;
-use tercet::Remote;
+use tercet::{Grant, ReferenceError, Remote};
 
 use crate::network::Conditions;
 use crate::peer::{Peer, wait_until};
@@ -116,4 +116,13 @@ async fn gift_of_a_pending_result_on_a_third_node_runs_once_and_can_be_revoked()
         assert_matches!(gift.append(3).await, Err(NotExecuted(_)));
         assert_eq!((host.get_entries(), callee.get_entries()), (vec![1, 2], vec![]));
     }
+}
+
+#[tokio::test]
+async fn refused_gift_of_a_pending_result_fails_with_the_hosts_error() {
+    let [host, giver, recipient, next_recipient] = Peer::start_group().await;
+    let gift = recipient.redeem_gift(&giver.connect_to(&host).await.restrict(Grant::new().no_onward_gifts())).await;
+    gift.ready().await.unwrap();
+    recipient.connect_to(&next_recipient).await.save_reference(gift.create_child(1).pipeline()).await.unwrap();
+    assert_eq!(next_recipient.take_reference().await.ready().await, Err(ReferenceError::OnwardGiftForbidden));
 }

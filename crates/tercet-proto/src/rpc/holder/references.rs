@@ -102,8 +102,8 @@ impl Reference {
         self.speculation.is_some()
     }
 
-    pub fn is_placeholder(&self) -> bool {
-        self.placeholder.is_some()
+    pub fn placeholder(&self) -> Option<(SessionKey, PlaceholderNumber)> {
+        self.placeholder
     }
 
     pub fn is_unused(&self) -> bool {

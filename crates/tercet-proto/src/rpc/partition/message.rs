@@ -25,6 +25,7 @@ pub(in crate::rpc) enum SessionMessage {
     Resolve(PlaceholderNumber, Box<Offer>),
     RemoveImport(ReferenceNumber),
     RemovePlaceholder(PlaceholderNumber),
+    RequestResolve(PlaceholderNumber),
     ReleaseRevoker(RevokerId),
     SendRevocation {
         revoker: RevokerId,

@@ -176,7 +176,9 @@ impl Tables {
 
     /// Handles the end of the session that was to resolve a placeholder.
     pub fn fail_placeholder(&mut self, id: ReferenceId, error: &ReferenceError) {
-        let Some(reference) = self.references.get(id).filter(|reference| reference.is_placeholder()) else { return };
+        let Some(reference) = self.references.get(id).filter(|reference| reference.placeholder().is_some()) else {
+            return;
+        };
         let has_callee = reference.route().is_some() || reference.capability().is_some();
         self.references.set_placeholder(id, None);
         if has_callee {

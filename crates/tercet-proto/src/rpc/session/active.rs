@@ -82,6 +82,7 @@ impl<'a> ActiveSession<'a> {
             }
             SessionMessage::RemoveImport(number) => self.imports.remove(context, number),
             SessionMessage::RemovePlaceholder(number) => drop(self.imports.remove_placeholder(number)),
+            SessionMessage::RequestResolve(number) => self.imports.request_resolve(context, number),
             SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer().remove_revoker(context, revoker),
             SessionMessage::SendRevocation { revoker, last_expiry } => {
                 context.send(&ExportFrame::Revoke { revoker, last_expiry });

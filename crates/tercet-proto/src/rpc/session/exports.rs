@@ -28,8 +28,7 @@ pub(in crate::rpc) struct Exports {
     table: ExportTable,
     dispatcher: Dispatcher,
     ledger: Ledger,
-    /// The gifts that this node must resolve, with the rights that their objects inherit if it hosts them.
-    placeholders: LazyBox<BTreeMap<PlaceholderNumber, Rights>>,
+    placeholders: LazyBox<BTreeMap<PlaceholderNumber, Placeholder>>,
     /// Gifts of promises whose calls have not arrived yet.
     early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
     last_holder_number: ReferenceNumber,
@@ -40,6 +39,13 @@ pub(in crate::rpc) struct Exports {
     redeemed_count: u64,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
+}
+
+/// A gift that this node must resolve.
+struct Placeholder {
+    /// What its object inherits if this node hosts it.
+    rights: Rights,
+    is_requested: bool,
 }
 
 /// An authentic certificate, on its way to the session that issued it.
@@ -115,6 +121,14 @@ impl Exports {
             ExportFrame::Issued(certificates) => {
                 let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
                 self.awaited_certificates = Some(Box::new(IssuedCertificates { last_expiry, ..certificates }));
+            }
+            ExportFrame::RequestResolve(placeholder) => {
+                match self.placeholders.get_mut(&placeholder) {
+                    Some(pending) => pending.is_requested = true,
+                    // The peer ignores this if another `Resolve` is under way.
+                    None => drop(context.send(&ImportFrame::Resolve { placeholder, descriptor: Descriptor::Promise })),
+                }
+                self.placeholders.free_if_empty();
             }
             ExportFrame::HostFailed(host) => context.tables.outbox.broadcast(|| HolderMessage::ProbeHost(host)),
         }
@@ -407,7 +421,7 @@ impl Exports {
             Offer::Deferred { gift, promise } => {
                 let (placeholder, (promise, certificate)) =
                     (PlaceholderNumber(self.allocate_number()), promise.unzip());
-                self.placeholders.insert(placeholder, rights.clone());
+                self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
                 context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
                 Descriptor::Placeholder { number: placeholder, certificate }
@@ -424,7 +438,9 @@ impl Exports {
         offer: Offer,
     ) {
         match self.placeholders.remove(&placeholder) {
-            Some(rights) => {
+            // The recipient learns this from the callee's confirmation.
+            Some(Placeholder { is_requested: false, .. }) if matches!(offer, Offer::Promise) => {}
+            Some(Placeholder { rights, .. }) => {
                 let descriptor = self.describe(context, offer, &rights);
                 context.send(&ImportFrame::Resolve { placeholder, descriptor });
             }

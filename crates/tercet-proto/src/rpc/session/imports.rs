@@ -30,6 +30,8 @@ pub(in crate::rpc) struct Imports {
     last_number: ReferenceNumber,
     unconfirmed_count: usize,
     placeholders: LazyBox<BTreeMap<PlaceholderNumber, ReferenceId>>,
+    /// Some placeholder depends on the peer's `Resolve`, and not on a callee. Cleared with the last placeholder.
+    awaits_resolve: bool,
     credit: SessionCredit,
     issuer: CertificateIssuer,
     /// What the holders of the references were last told.
@@ -170,7 +172,13 @@ impl Imports {
     pub(super) fn remove_placeholder(&mut self, number: PlaceholderNumber) -> Option<ReferenceId> {
         let id = self.placeholders.remove(&number);
         self.placeholders.free_if_empty();
+        self.awaits_resolve &= !self.placeholders.is_empty();
         id
+    }
+
+    pub(super) fn request_resolve(&mut self, context: &mut Context<'_>, number: PlaceholderNumber) {
+        self.awaits_resolve = !self.placeholders.is_empty();
+        context.send(&ExportFrame::RequestResolve(number));
     }
 
     pub(super) fn issuer(&mut self) -> &mut CertificateIssuer {
@@ -348,7 +356,8 @@ impl Imports {
     fn handle_resolve(&mut self, context: &mut Context<'_>, placeholder: PlaceholderNumber, descriptor: Descriptor) {
         let references = &mut context.tables.references;
         let id = self.remove_placeholder(placeholder);
-        let Some(id) = id.filter(|&id| references.get(id).is_some_and(|reference| reference.is_placeholder())) else {
+        let Some(id) = id.filter(|&id| references.get(id).is_some_and(|reference| reference.placeholder().is_some()))
+        else {
             return refuse_descriptor(context, descriptor);
         };
         references.set_placeholder(id, None);
@@ -387,6 +396,7 @@ impl Imports {
             }
             Descriptor::Placeholder { number, certificate } if !self.placeholders.contains_key(&number) => {
                 self.placeholders.insert(number, id);
+                self.awaits_resolve |= certificate.is_none();
                 references.set_placeholder(id, Some((giver, number)));
                 references.start_handoff(outbox, id);
                 if let Some(certificate) = certificate {
@@ -413,7 +423,12 @@ impl Imports {
                 tables.references.set_certificate(&mut tables.outbox, id, certificate, giver, false);
             }
             Some(Speculation::Fallback(Err(error))) => tables.fail_unrouted(id, error),
-            _ => drop(tables.references.replace_speculation(id, Some(Speculation::Refused(error)))),
+            _ => {
+                tables.references.replace_speculation(id, Some(Speculation::Refused(error)));
+                if let Some((giver, number)) = tables.references[id].placeholder() {
+                    tables.outbox.post_local(giver, SessionMessage::RequestResolve(number));
+                }
+            }
         }
     }
 
@@ -453,7 +468,7 @@ impl Imports {
     }
 
     pub(super) fn is_awaiting_peer(&self) -> bool {
-        self.credit.used_bytes() + self.unconfirmed_count + self.placeholders.len() > 0
+        self.credit.used_bytes() + self.unconfirmed_count > 0 || self.awaits_resolve
     }
 
     pub(super) fn next_deadline(&self) -> Option<Time> {
