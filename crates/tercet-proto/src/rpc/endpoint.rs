@@ -404,12 +404,13 @@ impl Endpoint {
         self.0.tables.streams.create()
     }
 
-    /// Returns how many bytes [`Endpoint::write_stream`] accepts now.
+    /// Returns how many bytes [`Endpoint::write_stream`] accepts now. Other streams of the session wait for that write, or
+    /// for [`Endpoint::reserve_stream_capacity`].
     pub fn poll_stream_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {
         apply_to_stream!(self.0, poll_capacity(id))
     }
 
-    /// Charges the buffer into which the stream's source reads, until the next write.
+    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
     pub fn reserve_stream_capacity(&mut self, id: StreamId, byte_count: usize) {
         self.0.update_stream_session(id, |session| {
             session.context.with_streams(|streams, context| streams.reserve(context, id, byte_count));

@@ -1,6 +1,6 @@
 //! The exports of one session, with the totals and indexes that derive from them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use super::call_queue::IncomingCall;
 use super::export::{Export, Source};
@@ -9,12 +9,13 @@ use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
 use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::rpc::small_map::SmallMap;
 use crate::{Limit, LimitError};
 
 /// An export changes only through [`Self::update`].
 #[derive(Default)]
 pub(super) struct ExportTable {
-    entries: BTreeMap<ReferenceNumber, Box<Entry>>,
+    entries: SmallMap<ReferenceNumber, Box<Entry>>,
     usage: Usage,
     /// The exports that may have a call to start, in the order in which they are served. The first needs no allocation.
     first_ready: Option<ReferenceNumber>,
@@ -40,8 +41,8 @@ impl ExportTable {
         self.entries.get(&number).map(|entry| &entry.export)
     }
 
-    pub fn last(&self) -> Option<&Export> {
-        self.entries.values().next_back().map(|entry| &entry.export)
+    pub fn first(&self) -> Option<&Export> {
+        self.entries.values().next().map(|entry| &entry.export)
     }
 
     pub fn has_ready(&self) -> bool {
@@ -114,7 +115,7 @@ impl ExportTable {
     }
 
     pub fn update_all<'a>(&mut self, context: &mut Context<'a>, change: impl Fn(&mut Export, &mut Context<'a>)) {
-        for number in self.entries.keys().copied().collect::<Vec<_>>() {
+        for number in self.entries.iter().map(|(&number, _)| number).collect::<Vec<_>>() {
             self.update(context, number, &change);
         }
     }
@@ -126,7 +127,9 @@ impl ExportTable {
         if !self.later_ready.is_empty() {
             self.first_ready = self.later_ready.pop_front();
         }
-        self.entries.entry(number).and_modify(|entry| entry.is_listed_as_ready = false);
+        if let Some(entry) = self.entries.get_mut(&number) {
+            entry.is_listed_as_ready = false;
+        }
         Some(number)
     }
 
@@ -136,7 +139,7 @@ impl ExportTable {
 
     pub fn audit(&self) -> Result<(), String> {
         let mut usage = Usage::default();
-        for (number, entry) in &self.entries {
+        for (number, entry) in self.entries.iter() {
             let (export, queue) = (&entry.export, entry.export.queue());
             let calls = queue.queued().iter().map(|queued| &queued.call).chain(queue.running());
             compare_counts("bytes of an export's calls", queue.charged_bytes(), calls.map(|call| call.charge).sum())?;

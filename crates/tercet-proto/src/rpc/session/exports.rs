@@ -480,7 +480,7 @@ impl Exports {
     }
 
     pub fn prefetch(&self) {
-        self.table.last().map(crate::prefetch::prefetch_value);
+        self.table.first().map(crate::prefetch::prefetch_value);
     }
 
     pub(super) fn count_ledger_bytes(&self) -> usize {

@@ -15,6 +15,7 @@ use crate::rpc::ids::{CallName, PlaceholderNumber, ReferenceNumber, Route};
 use crate::rpc::message::{Descriptor, Message, Payload, compute_charge};
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::rpc::partition::{SessionMessage, Task};
+use crate::rpc::small_map::SmallMap;
 use crate::{
     CallError, CallId, Certificate, IncomingMessage, Limit, NodeId, ReferenceError, ReferenceId, ReferenceState,
     RejectReason, SessionError, StreamError, Time, UnknownReason,
@@ -26,7 +27,7 @@ const START_WINDOW_DIVISOR: u32 = 4;
 
 #[derive(Default)]
 pub(in crate::rpc) struct Imports {
-    entries: BTreeMap<ReferenceNumber, Box<Import>>,
+    entries: SmallMap<ReferenceNumber, Box<Import>>,
     last_number: ReferenceNumber,
     unconfirmed_count: usize,
     placeholders: LazyBox<BTreeMap<PlaceholderNumber, ReferenceId>>,
@@ -388,7 +389,7 @@ impl Imports {
                 references.set_certificate(outbox, id, certificate, Some(giver), is_lazy);
             }
             Descriptor::Hosted { reference, object_number }
-                if reference.is_allocated_by_host() && !self.entries.contains_key(&reference) =>
+                if reference.is_allocated_by_host() && self.entries.get(&reference).is_none() =>
             {
                 references.start_handoff(outbox, id);
                 references.set_object(id, context.peer.create_object_id(object_number));

@@ -1,0 +1,73 @@
+//! A map that holds one entry without an allocation. Most sessions have one reference.
+
+use std::collections::BTreeMap;
+
+use crate::lazy_box::LazyBox;
+
+pub(super) struct SmallMap<K, V> {
+    inline: Option<(K, V)>,
+    others: LazyBox<BTreeMap<K, V>>,
+}
+
+impl<K, V> Default for SmallMap<K, V> {
+    fn default() -> Self {
+        Self { inline: None, others: LazyBox::default() }
+    }
+}
+
+impl<K: Copy + Ord + 'static, V: 'static> SmallMap<K, V> {
+    pub fn len(&self) -> usize {
+        usize::from(self.inline.is_some()) + self.others.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        match &self.inline {
+            Some((inline_key, value)) if inline_key == key => Some(value),
+            _ => self.others.get(key),
+        }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        match &mut self.inline {
+            Some((inline_key, value)) if inline_key == key => Some(value),
+            _ if self.others.is_empty() => None,
+            _ => self.others.get_mut(key),
+        }
+    }
+
+    /// The order is deterministic, but not that of the keys.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.inline.iter().map(|(key, value)| (key, value)).chain(self.others.iter())
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    /// `key` must be absent.
+    pub fn insert(&mut self, key: K, value: V) {
+        debug_assert!(self.get(&key).is_none());
+        match self.inline {
+            None => self.inline = Some((key, value)),
+            Some(_) => drop(self.others.insert(key, value)),
+        }
+    }
+
+    /// Keeps the allocation while an entry remains, since a giver's session often gains and loses a second one.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let value = match self.inline.take_if(|entry| entry.0 == *key) {
+            Some((_, value)) => Some(value),
+            None if self.others.is_empty() => None,
+            None => self.others.remove(key),
+        };
+        if self.inline.is_none() {
+            self.others.free_if_empty();
+        }
+        value
+    }
+}
