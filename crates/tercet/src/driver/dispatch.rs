@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::event::{Notification, convert_event};
 use super::overload::WaitingCall;
-use super::request::{self, BLOCKING_THRESHOLD, Continuation, HandlerName, Outcome};
+use super::request::{self, BLOCKING_THRESHOLD, Continuation, Invocation, Outcome};
 use super::watchdog::Heartbeat;
 use crate::Node;
 use crate::node::WeakNode;
@@ -80,7 +80,7 @@ impl Dispatcher {
     fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
         let (mut node, mut slice_end) = (None, None);
         let mut outcome: Option<Outcome> = None;
-        let mut running: Option<(HandlerName, Time)> = None;
+        let mut running: Option<(Invocation, Time)> = None;
         loop {
             let (mut state, now) = shared.lock_and_set_time();
             let continuation = outcome.take().and_then(|outcome| outcome.submit(&mut state, &mut self.notifications));
@@ -111,8 +111,8 @@ impl Dispatcher {
 
             let has_woken_tasks = !self.notifications.is_empty() || continuation.is_some();
             self.notifications.drain(..).for_each(|notification| notification.deliver(&self.node));
-            if let (Some((name, start)), Some(node)) = (running.take(), &node) {
-                self.finish_first_poll(node, name, now - start, continuation);
+            if let (Some((invocation, start)), Some(node)) = (running.take(), &node) {
+                self.finish_first_poll(node, invocation, now - start, continuation);
             }
             if admission.is_none() && released_object.is_none() {
                 return has_more_work;
@@ -126,8 +126,9 @@ impl Dispatcher {
                     if !request.message.references.is_empty() {
                         self.yield_count = REFERENCE_YIELD_COUNT;
                     }
-                    let (name, _) = running.insert((HandlerName { object, method: request.method.clone() }, now));
-                    outcome = Some(request::start_request(node, request, &name.object));
+                    let (invocation, _) = running
+                        .insert((Invocation { object, method: request.method.clone(), caller: request.caller }, now));
+                    outcome = Some(request::start_request(node, request, &invocation.object));
                 }
                 (Some(request), Some(Admission::Refuse(delay))) => {
                     outcome = Some(request::refuse_request(node, request, delay))
@@ -146,8 +147,14 @@ impl Dispatcher {
     }
 
     #[inline]
-    fn finish_first_poll(&mut self, node: &Node, name: HandlerName, duration: Duration, next: Option<Continuation>) {
-        name.check_duration(node, duration);
+    fn finish_first_poll(
+        &mut self,
+        node: &Node,
+        invocation: Invocation,
+        duration: Duration,
+        next: Option<Continuation>,
+    ) {
+        invocation.check_duration(node, duration);
         if node.shared().runtime.thread_count() > 1 {
             // The limit keeps one preemption from starting helpers.
             let sample = duration.min(4 * PARALLEL_HANDLER_DURATION);
@@ -155,7 +162,7 @@ impl Dispatcher {
         }
         match next {
             Some(Continuation::StartStreams(attachments)) => attachments.start_streams(node.shared()),
-            Some(Continuation::SpawnHandler(id, future)) => request::spawn_handler(node, id, future, name),
+            Some(Continuation::SpawnHandler(id, future)) => request::spawn_handler(node, id, future, invocation),
             None => {}
         }
     }

@@ -15,7 +15,7 @@ use super::event::Notification;
 use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, describe_panic};
 use crate::payload::{Attachments, Received};
 use crate::shared::{Phase, Shared, State};
-use crate::{Node, RequestError};
+use crate::{Node, NodeId, RequestError};
 
 /// User code that holds its thread for this long is logged.
 pub(super) const BLOCKING_THRESHOLD: Duration = Duration::from_millis(250);
@@ -37,21 +37,22 @@ pub(super) struct Reply {
     result: HandlerResult,
 }
 
-/// The object and method of a handler.
-pub(super) struct HandlerName {
+/// What the driver keeps of a request while its handler runs.
+pub(super) struct Invocation {
     pub object: Arc<HostedObject>,
     pub method: MethodName,
+    pub caller: NodeId,
 }
 
 #[inline]
 pub(super) fn start_request(node: &Node, request: Request, object: &HostedObject) -> Outcome {
-    let id = request.id;
+    let Request { id, caller, .. } = request;
     let mut cancellation = request.is_cancelled.then(CancellationToken::new).inspect(CancellationToken::cancel);
     let mut handler = match catch_panic(|| object.start(node, request, &mut cancellation)).flatten() {
         Ok(handler) => handler,
         Err(error) => return Outcome::Finished(Reply { id, result: Err(error) }),
     };
-    match poll_handler(node, &mut handler.future, &mut Context::from_waker(Waker::noop())) {
+    match poll_handler(node, caller, &mut handler.future, &mut Context::from_waker(Waker::noop())) {
         Poll::Ready(result) => Outcome::Finished(Reply { id, result }),
         Poll::Pending => Outcome::Suspended { id, handler, cancellation },
     }
@@ -69,19 +70,19 @@ pub(super) fn drop_object(object: Arc<HostedObject>) {
 }
 
 /// Polls a suspended handler to its end on a task of its own, and sends its reply.
-pub(super) fn spawn_handler(node: &Node, id: RequestId, mut future: HandlerFuture, name: HandlerName) {
+pub(super) fn spawn_handler(node: &Node, id: RequestId, mut future: HandlerFuture, invocation: Invocation) {
     let (shared, node) = (node.shared(), node.clone());
     shared.spawn(async move {
         let shared = node.shared();
         let result = poll_fn(|context| {
             ready!(poll_reply_capacity(shared, id, context.waker()));
             let start = shared.now();
-            let result = poll_handler(&node, &mut future, context);
-            name.check_duration(&node, shared.now() - start);
+            let result = poll_handler(&node, invocation.caller, &mut future, context);
+            invocation.check_duration(&node, shared.now() - start);
             result
         });
         let reply = Reply { id, result: result.await };
-        drop(name);
+        drop(invocation);
         let attachments = shared.update(|state| {
             let attachments = reply.submit(state);
             shared.reply_pressure.update(&state.endpoint);
@@ -144,7 +145,7 @@ impl Reply {
     }
 }
 
-impl HandlerName {
+impl Invocation {
     /// Logs the handler if `duration`, for which it has held its thread, is too long.
     #[inline]
     pub fn check_duration(&self, node: &Node, duration: Duration) {
@@ -167,9 +168,17 @@ pub(super) fn log_blocking(node: &Node, interface: &str, method: &str, duration:
 }
 
 #[inline]
-fn poll_handler(node: &Node, future: &mut HandlerFuture, context: &mut Context<'_>) -> Poll<HandlerResult> {
+fn poll_handler(
+    node: &Node,
+    caller: NodeId,
+    future: &mut HandlerFuture,
+    context: &mut Context<'_>,
+) -> Poll<HandlerResult> {
     catch_panic(|| {
-        future.as_mut().poll(context).map(|result| result?.prepare_gifts(node).map_err(RequestError::InvalidResult))
+        future
+            .as_mut()
+            .poll(context)
+            .map(|result| result?.prepare_gifts_for(node, || Some(caller)).map_err(RequestError::InvalidResult))
     })?
 }
 

@@ -10,7 +10,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use super::Executor;
 
 /// A timer that would fire earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
-const MAX_LEAD: Duration = Duration::from_millis(100);
+const MAX_LEAD: Duration = Duration::from_millis(1);
 
 pub(super) struct Timer {
     sleep: Pin<Box<Sleep>>,
