@@ -132,7 +132,9 @@ impl Simulation {
         let duration = random.draw_duration(shortest..=3 * lease);
         let is_power_loss = random.draw_bool(0.5);
         match self.world.scenario.profile {
-            Profile::MaskedFaults => random.choose_item([Fault::TcpReset, Fault::UdpBlock { peer, duration }]),
+            Profile::MaskedFaults => {
+                random.choose_item([Fault::TcpReset, Fault::TcpCorruption, Fault::UdpBlock { peer, duration }])
+            }
             Profile::SingleFault | Profile::LargeReplies => {
                 let duration = lease * random.choose_item([5, 30, 70, 90, 99]) / 100;
                 let pause = Fault::Pause { duration };
@@ -179,6 +181,7 @@ impl Simulation {
     /// Returns the end of a fault that starts now and lasts for `duration`.
     fn extend_fault_period(&mut self, duration: Duration) -> Duration {
         let end = self.world.timeline.now + duration;
+        self.world.ledger.fault_times.extend([self.world.timeline.now, end]);
         self.fault_period_end = self.fault_period_end.max(end);
         end
     }

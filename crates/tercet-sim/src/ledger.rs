@@ -74,6 +74,10 @@ pub struct Ledger {
     pub outages: Vec<tercet_check::Outage>,
     /// The caller and the host of each call that was made on a confirmed reference.
     pub confirmed_calls: FxHashMap<CallId, [usize; 2]>,
+    /// The start and the end of each fault.
+    pub fault_times: Vec<Duration>,
+    /// When a call on each reference last started, ran, returned, or moved a chunk of a stream.
+    pub progress_times: FxHashMap<ReferenceId, Duration>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
@@ -144,6 +148,10 @@ impl Ledger {
     /// Makes every later failure an error, in any profile.
     pub fn require_success(&mut self) {
         self.final_failure_count = Some(self.failures.len());
+    }
+
+    pub fn is_success_required(&self) -> bool {
+        self.final_failure_count.is_some()
     }
 
     /// Checks that each failure has a cause in the program or in the faults of `profile`.

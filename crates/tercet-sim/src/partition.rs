@@ -82,9 +82,8 @@ impl Partition {
         while self.handshakes.len() < MAX_RUNNING_HANDSHAKES
             && let Some(job) = self.endpoint().poll_handshake()
         {
-            // The shortest `handoff_timeout` covers a stall in only one of a handshake's three jobs.
-            let may_stall = job.is_incoming() || world.scenario.timeouts().handoff_timeout >= Duration::from_secs(1);
-            let duration_us = world.random.choose_item([0, 150, 150, 2_000, if may_stall { 120_000 } else { 0 }]);
+            let stall_us = if world.ledger.is_success_required() { 0 } else { 120_000 };
+            let duration_us = world.random.choose_item([0, 150, 150, 2_000, stall_us]);
             let mut end = world.timeline.now + Duration::from_micros(duration_us);
             // Half of the nodes have one core, on which a stall delays the incoming handshakes behind it.
             if job.is_incoming() && self.node.is_multiple_of(2) {

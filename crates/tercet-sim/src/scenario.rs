@@ -66,7 +66,7 @@ impl Scenario {
         ]);
         let mut config = Config::default();
         if profile.has_all_faults() && random.draw_bool(0.5) {
-            config.handoff_timeout = Duration::from_secs(random.choose_item([1, 10, 40]));
+            config.handoff_timeout = Duration::from_millis(random.choose_item([250, 1_000, 10_000, 40_000]));
             config.certificate_ttl = Duration::from_secs(random.choose_item([1, 5, 30]));
             config.lease_duration = Duration::from_secs(random.choose_item([2, 10, 60]));
             config.call_timeout = Duration::from_secs(random.choose_item([5, 30, 90]));
@@ -85,16 +85,12 @@ impl Scenario {
             },
             fault_probability: random.choose_item([0.005, 0.015, 0.04]),
         };
-        if profile == MaskedFaults {
-            scenario.prevent_pool_overload();
-        }
         if profile == LargeReplies {
             scenario.nodes.iter_mut().for_each(|node| node.config.max_buffered_bytes_per_peer = 128 * KIB);
             let program = &mut scenario.program;
             (program.large_reply, program.slow_handler, program.concurrent_handler) = (0.8, 0.75, 0.0);
             (program.large_message, program.stream, program.flood) = (0.0, 0.0, 0.0);
         }
-        scenario.shorten_handoff_timeout();
         scenario
     }
 
@@ -124,26 +120,6 @@ impl Scenario {
     /// Converts a duration on any node's clock to an upper bound in milliseconds of true time.
     pub fn to_bound_ms(&self, duration: Duration) -> u32 {
         self.scale_to_slowest_clock(duration).as_millis() as u32 + 1
-    }
-
-    /// A `handoff_timeout` of 250 ms covers the TCP fallback and a 120 ms handshake, unless latency is high or a clock
-    /// is fast.
-    fn shorten_handoff_timeout(&mut self) {
-        if self.timeouts().handoff_timeout == Duration::from_secs(1)
-            && self.network.max_latency < Duration::from_millis(1)
-            && self.nodes.iter().all(|node| node.clock_percent <= 105)
-        {
-            self.nodes.iter_mut().for_each(|node| node.config.handoff_timeout /= 4);
-        }
-    }
-
-    /// Without UDP, each exchange of each session needs a turn of several round trips in the pool. On a slow
-    /// network, one or two connections cannot give every session its turns within `handoff_timeout`.
-    fn prevent_pool_overload(&mut self) {
-        let lacks_udp = self.nodes.iter().any(|node| node.is_udp_blocked || node.config.paths == Paths::TcpOnly);
-        if lacks_udp && self.network.max_latency > Duration::from_millis(10) {
-            self.nodes.iter_mut().for_each(|node| node.config.max_connections += 2);
-        }
     }
 }
 

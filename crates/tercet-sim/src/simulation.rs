@@ -39,6 +39,10 @@ impl World {
         settings.is_dialable.then(|| text.parse().expect("the address is well-formed")).into_iter().collect()
     }
 
+    pub fn record_progress(&mut self, call: tercet_check::CallId) {
+        self.ledger.progress_times.insert(call.reference, self.timeline.now);
+    }
+
     /// Appends `event` to the history of the current process of `node`.
     pub fn record_event(&mut self, node: usize, event: tercet_check::Event) {
         self.timeline.write_trace(node, format_args!("{event:?}"));
@@ -131,6 +135,8 @@ impl Simulation {
         let caller = (host + self.world.random.draw_integer(1..=self.processes.len() - 1)) % self.processes.len();
         while self.run_step(self.world.timeline.now)? {}
         self.world.ledger.require_success();
+        // A fallback to TCP takes several round trips, on a clock that may run twice as fast.
+        self.world.network.limit_latency(self.world.scenario.timeouts().handoff_timeout / 250);
         self.run_command(host, 0, Application::publish_object);
         self.run_command(caller, self.world.scenario.nodes[caller].partition_count - 1, |application, world| {
             application.connect_node(world, host);

@@ -14,6 +14,8 @@ use crate::simulation::World;
 
 /// The methods differ only in the grants that allow them.
 pub const METHODS: [&str; 3] = ["read", "write", "delete"];
+/// The longest transfer of a large payload, with 40% loss.
+const MAX_PAYLOAD_DURATION: Duration = Duration::from_secs(15);
 
 impl Application {
     pub fn call_each_reference(&mut self, world: &mut World) {
@@ -44,6 +46,7 @@ impl Application {
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
+        assert_bounded_stall(world, call, result.is_ok());
         let detached_deadline = self.detached_calls.remove(&call);
         if result.is_err() && detached_deadline.is_some_and(|deadline| deadline <= world.timeline.now) {
             // A detached call that expires breaks its reference.
@@ -86,6 +89,7 @@ impl Application {
             world.random.draw_bool(program.pipelining).then(|| ReferenceId(world.ledger.allocate_id()));
         let call = self.create_call(world, name, pipelined_name);
         self.recent_reference = Some(target.name);
+        world.record_progress(name);
         if let Some(host) = self.find_host(world, target.id).filter(|_| target.is_confirmed()) {
             world.ledger.confirmed_calls.insert(name, [self.node, host]);
         }
@@ -154,5 +158,18 @@ impl Application {
         let outcome = convert_outcome(result.map(|message| compute_digest(&message.payload)));
         world.record_event(self.node, Event::End { call, outcome });
         self.record_outcome(world, Operation::Call(call), result.map(|_| ()));
+    }
+}
+
+/// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
+/// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults.
+fn assert_bounded_stall(world: &mut World, call: tercet_check::CallId, has_result: bool) {
+    let (now, scenario) = (world.timeline.now, &world.scenario);
+    let fault_times = world.ledger.fault_times.iter().copied().filter(|&time| time <= now);
+    let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
+    let bound = scenario.scale_to_slowest_clock(scenario.timeouts().call_timeout + MAX_PAYLOAD_DURATION);
+    assert!(stall <= bound, "{call} ended after {stall:?} without progress; its bound is {bound:?}");
+    if has_result {
+        world.record_progress(call);
     }
 }

@@ -62,6 +62,7 @@ impl Application {
         let (digest, reply_digest) = (compute_digest(&request.message.payload), Some(compute_digest(&reply.payload)));
         world.record_event(self.node, Event::Run { call, object, digest, reply_digest });
 
+        world.record_progress(call);
         let is_slow = world.random.draw_bool(program.slow_handler);
         let awaits_streams = world.random.draw_bool(0.8);
         let stream_count = if awaits_streams { request.message.streams.len() } else { 0 };
@@ -123,6 +124,7 @@ impl Application {
         }
         world.timeline.write_trace(self.node, format_args!("{} returns {} bytes", call, reply.payload.len()));
         record_large_payload(world, call, &reply.payload);
+        world.record_progress(call);
         let streams = reply.streams.clone();
         self.endpoint.finish_request(id, Ok(reply));
         self.release_adopted_references();

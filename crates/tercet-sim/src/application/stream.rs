@@ -71,6 +71,9 @@ impl Application {
                 }
                 Direction::Incoming { .. } => stream.read_chunk(&mut self.endpoint, id),
             };
+            if progress.is_ready() {
+                world.record_progress(stream.call);
+            }
             match progress {
                 Poll::Pending => return,
                 Poll::Ready(Ok(Progress::Chunk)) if world.random.draw_bool(0.1) => {

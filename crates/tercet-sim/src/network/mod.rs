@@ -78,6 +78,10 @@ impl Network {
         Self { settings, interfaces, links, last_replay_time: Duration::ZERO, sockets: Vec::new(), random }
     }
 
+    pub fn limit_latency(&mut self, max_latency: Duration) {
+        self.links.iter_mut().flatten().for_each(|link| link.latency = link.latency.min(max_latency));
+    }
+
     pub fn send_datagram(&mut self, timeline: &mut Timeline, sender: usize, destination: SocketAddr, bytes: &[u8]) {
         let Some(node) = self.find_node(destination) else { return };
         let (link, impairments) = (&self.links[sender][node], self.settings.impairments);
