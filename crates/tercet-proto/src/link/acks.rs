@@ -15,9 +15,9 @@ use crate::wire::Wire;
 /// The longest that a receiver waits for data to carry an acknowledgement.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
 /// The same, after `DeferAck`.
-pub(super) const MAX_ACK_DEFERRAL: Duration = Duration::from_millis(750);
-/// Unacknowledged bytes that end the delay.
-const DATAGRAM_ACK_BYTES: u32 = 2 << 10;
+pub(super) const MAX_ACK_DEFERRAL: Duration = Duration::from_secs(3);
+/// Unacknowledged bytes that end the delay. A sender with a smaller window asks with `ImmediateAck`.
+pub(super) const DATAGRAM_ACK_BYTES: u32 = 32 << 10;
 /// Twice the usual interval of stream credits, so that those carry the acknowledgements.
 const CONNECTION_ACK_BYTES: u32 = 2 << 20;
 const MAX_GAP_REPEATS: u8 = 8;
@@ -75,6 +75,10 @@ impl AckScheduler {
 
     pub fn record_ping(&mut self, token: u64) {
         (self.pong, self.is_urgent, self.path) = (Some(token), true, PathKind::Datagram);
+    }
+
+    pub fn record_size_probe(&mut self, token: u64) {
+        self.pong.get_or_insert(token);
     }
 
     pub fn record_data(&mut self, now: Time, path: PathKind, length: usize, is_peer_timer_running: bool) {

@@ -56,6 +56,11 @@ impl PacketCipher {
         self.receive_keys.drop_cached_key();
     }
 
+    /// Leaves a gap that the receiver does not take for a loss, whether or not the next packet arrives.
+    pub fn skip_numbers(&mut self) {
+        self.next_number += 2;
+    }
+
     /// Appends the header of the next packet.
     pub fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
         let (number, start) = (self.send_keys.ratchet(self.next_number, now), buffer.len());

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::liveness::{CONTROL_RETRY_INTERVAL, PROBE_INTERVAL};
+use crate::lazy_box::{Empty, LazyBox};
 use crate::transport::SessionKey;
 use crate::transport::packet::ConnectionSignal;
 use crate::transport::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
@@ -41,18 +42,16 @@ enum State {
     Validated(ConnectionId),
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Ping {
-    #[default]
     None,
     Due,
     Unanswered,
 }
 
 /// Whether an `ImmediateAck` frame follows the latest stream bytes.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum AckRequest {
-    #[default]
     Sent,
     Possible,
     Due,
@@ -61,11 +60,16 @@ enum AckRequest {
 #[derive(Default)]
 pub(super) struct ConnectionPath {
     is_initiator: bool,
-    state: State,
     /// `None` for a peer that cannot be dialled.
     address: Option<SocketAddr>,
     /// An earlier dial to `address` reached the peer.
     is_address_proven: bool,
+    activity: LazyBox<Activity>,
+}
+
+/// The part that most links never need.
+struct Activity {
+    state: State,
     next_dial_at: Time,
     dial_failure_count: u8,
     /// The initiator's latest dial failed.
@@ -87,13 +91,42 @@ pub(super) struct ConnectionPath {
     stall_count: u8,
 }
 
+impl Activity {
+    const QUIET: Self = Self {
+        state: State::Absent,
+        next_dial_at: Time::ZERO,
+        dial_failure_count: 0,
+        has_dial_failed: false,
+        signal: None,
+        peer_signal: None,
+        signal_at: None,
+        signal_count: 0,
+        wait_start: None,
+        is_packet_due: false,
+        ping: Ping::None,
+        ack_request: AckRequest::Sent,
+        stall_at: None,
+        stall_count: 0,
+    };
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self::QUIET
+    }
+}
+
+impl Empty for Activity {
+    const EMPTY: &'static Self = &Self::QUIET;
+}
+
 impl ConnectionPath {
     pub fn new(is_initiator: bool, address: Option<SocketAddr>, is_address_proven: bool) -> Self {
         Self { is_initiator, address, is_address_proven, ..Self::default() }
     }
 
     pub fn id(&self) -> Option<ConnectionId> {
-        match self.state {
+        match self.activity.state {
             State::Absent | State::Queued(_) | State::Granted(..) => None,
             State::Dialing(id, _) | State::Connected(id, _) | State::Validated(id) => Some(id),
         }
@@ -108,35 +141,41 @@ impl ConnectionPath {
     }
 
     pub fn is_validated(&self) -> bool {
-        matches!(self.state, State::Validated(_))
+        matches!(self.activity.state, State::Validated(_))
     }
 
     pub fn is_connected(&self) -> bool {
-        matches!(self.state, State::Connected(..) | State::Validated(_))
+        matches!(self.activity.state, State::Connected(..) | State::Validated(_))
     }
 
     /// A granted dial does not wait to be accepted, so bulk data follows its first packet at once.
     pub fn carries_bulk(&self) -> bool {
-        self.is_validated() || (matches!(self.state, State::Connected(_, SlotKind::BulkDial)) && !self.has_dial_failed)
+        self.is_validated()
+            || (matches!(self.activity.state, State::Connected(_, SlotKind::BulkDial))
+                && !self.activity.has_dial_failed)
     }
 
     pub fn has_dial_failed(&self) -> bool {
-        self.has_dial_failed
+        self.activity.has_dial_failed
     }
 
     /// Whether bulk data must use datagrams.
     pub fn is_unavailable(&self) -> bool {
-        self.has_dial_failed && self.wait_start.is_none()
+        self.activity.has_dial_failed && self.activity.wait_start.is_none()
     }
 
     /// Returns since when the link has waited for a slot of either node.
     pub fn wait_start(&self) -> Option<Time> {
-        self.wait_start
+        self.activity.wait_start
     }
 
     /// Returns the peer's `max_connections` if the link waits for one of its slots.
     pub fn peer_limit(&self) -> Option<usize> {
-        if let Some(ConnectionSignal::SlotQueued { limit }) = self.peer_signal { Some(limit as usize) } else { None }
+        if let Some(ConnectionSignal::SlotQueued { limit }) = self.activity.peer_signal {
+            Some(limit as usize)
+        } else {
+            None
+        }
     }
 
     pub fn set_address(&mut self, address: SocketAddr) {
@@ -145,14 +184,18 @@ impl ConnectionPath {
 
     /// Returns when `update` has work. A signal that is already due waits for a path, not for a timer.
     pub fn deadline(&self, now: Time, demand: Demand) -> Time {
-        let state_deadline = match self.state {
-            State::Absent if now < self.next_dial_at && (demand > Demand::None || self.peer_signal.is_some()) => {
-                self.next_dial_at
+        let state_deadline = match self.activity.state {
+            State::Absent
+                if now < self.activity.next_dial_at
+                    && (demand > Demand::None || self.activity.peer_signal.is_some()) =>
+            {
+                self.activity.next_dial_at
             }
             State::Granted(_, expiry) => expiry,
-            _ => self.stall_at.unwrap_or(Time::MAX),
+            _ => self.activity.stall_at.unwrap_or(Time::MAX),
         };
-        self.signal_at
+        self.activity
+            .signal_at
             .filter(|&deadline| deadline > now)
             .map_or(state_deadline, |deadline| deadline.min(state_deadline))
     }
@@ -160,8 +203,15 @@ impl ConnectionPath {
     /// Requests, keeps or releases a slot, and chooses the signal for the peer.
     #[inline]
     pub fn update(&mut self, context: &mut Context, key: SessionKey, demand: Demand, round_trip: Duration) {
-        let is_quiet = self.signal.or(self.peer_signal).is_none() && self.wait_start.is_none();
-        if !(is_quiet && demand == Demand::None && matches!(self.state, State::Absent)) {
+        let is_quiet = matches!(
+            *self.activity,
+            Activity { state: State::Absent, signal: None, peer_signal: None, signal_at: None, wait_start: None, .. }
+        );
+        if is_quiet && demand == Demand::None {
+            if self.activity.next_dial_at <= context.now {
+                self.activity = LazyBox::default();
+            }
+        } else {
             self.update_slot(context, key, demand, round_trip);
             self.update_signal(context, demand);
         }
@@ -170,61 +220,68 @@ impl ConnectionPath {
     /// Dials with a slot, or keeps it for the peer's dial.
     pub fn use_slot(&mut self, context: &mut Context, key: SessionKey, slot: Slot, round_trip: Duration) {
         let kind = slot.kind();
-        self.state = match self.address.filter(|_| kind != SlotKind::Accept) {
+        self.activity.state = match self.address.filter(|_| kind != SlotKind::Accept) {
             Some(address) => State::Dialing(context.pool.dial(context.now, slot, key, address, round_trip), kind),
             None => State::Granted(slot, context.now + CONNECTION_TIMEOUT + 2 * round_trip),
         };
-        self.peer_signal = None;
+        self.activity.peer_signal = None;
     }
 
     /// Records the signal of the peer's latest datagram.
     pub fn set_peer_signal(&mut self, signal: Option<ConnectionSignal>) {
-        self.peer_signal = signal;
-        match (signal, &self.state) {
+        if self.activity.peer_signal != signal {
+            self.activity.peer_signal = signal;
+        }
+        match (signal, &self.activity.state) {
             (None, _) => {}
             // The peer may have lost a connection that still looks open here.
-            (Some(_), State::Validated(_)) if self.ping == Ping::None => self.ping = Ping::Due,
-            (Some(ConnectionSignal::DialFailed), _) => self.has_dial_failed = !self.is_validated(),
+            (Some(_), State::Validated(_)) if self.activity.ping == Ping::None => self.activity.ping = Ping::Due,
+            (Some(ConnectionSignal::DialFailed), _) => self.activity.has_dial_failed = !self.is_validated(),
             (Some(_), _) => {}
         }
     }
 
     pub fn is_signal_due(&self, now: Time) -> bool {
-        self.signal_at.is_some_and(|deadline| deadline <= now)
+        self.activity.signal_at.is_some_and(|deadline| deadline <= now)
     }
 
     /// Returns the signal for a datagram, and whether that datagram must ask for an answer.
     pub fn poll_signal(&mut self, context: &mut Context, round_trip: Duration) -> (Option<ConnectionSignal>, bool) {
-        if self.signal_at.take_if(|deadline| *deadline <= context.now).is_none() {
-            return (self.signal, false);
+        if !self.is_signal_due(context.now) {
+            return (self.activity.signal, false);
         }
-        let awaits_answer = matches!(self.signal, Some(ConnectionSignal::SlotRequest | ConnectionSignal::SlotGrant));
+        self.activity.signal_at = None;
+        let awaits_answer =
+            matches!(self.activity.signal, Some(ConnectionSignal::SlotRequest | ConnectionSignal::SlotGrant));
         if awaits_answer {
             let interval = CONTROL_RETRY_INTERVAL + 2 * round_trip;
-            self.signal_at = Some(context.now + context.compute_backoff(interval, self.signal_count, PROBE_INTERVAL));
-            self.signal_count = self.signal_count.saturating_add(1);
+            self.activity.signal_at =
+                Some(context.now + context.compute_backoff(interval, self.activity.signal_count, PROBE_INTERVAL));
+            self.activity.signal_count = self.activity.signal_count.saturating_add(1);
         }
-        (self.signal, awaits_answer && self.signal_count > 1)
+        (self.activity.signal, awaits_answer && self.activity.signal_count > 1)
     }
 
     pub fn handle_connected(&mut self) {
-        if let State::Dialing(id, kind) = self.state {
-            (self.state, self.is_packet_due, self.ping) = (State::Connected(id, kind), true, Ping::Due);
+        if let State::Dialing(id, kind) = self.activity.state {
+            (self.activity.state, self.activity.is_packet_due, self.activity.ping) =
+                (State::Connected(id, kind), true, Ping::Due);
         }
     }
 
     /// Records a fresh packet on connection `id`. Any other connection must have been detached.
     pub fn validate(&mut self, pool: &mut Pool, id: ConnectionId) {
-        match self.state {
+        match self.activity.state {
             State::Validated(_) => {}
             State::Dialing(..) | State::Connected(..) => self.is_address_proven = true,
-            _ => self.is_packet_due = true,
+            _ => self.activity.is_packet_due = true,
         }
         self.release_slot(pool);
-        (self.state, self.dial_failure_count, self.next_dial_at) = (State::Validated(id), 0, Time::ZERO);
-        (self.peer_signal, self.has_dial_failed) = (None, false);
-        if self.ping == Ping::Unanswered {
-            self.ping = Ping::None;
+        (self.activity.state, self.activity.dial_failure_count, self.activity.next_dial_at) =
+            (State::Validated(id), 0, Time::ZERO);
+        (self.activity.peer_signal, self.activity.has_dial_failed) = (None, false);
+        if self.activity.ping == Ping::Unanswered {
+            self.activity.ping = Ping::None;
         }
     }
 
@@ -232,98 +289,103 @@ impl ConnectionPath {
     pub fn detach(&mut self, context: &mut Context, round_trip: Duration) {
         if !self.is_validated() {
             let limit = PROBE_INTERVAL.min(context.config.lease_duration / 16);
-            self.next_dial_at = context.now + context.compute_backoff(DIAL_BACKOFF, self.dial_failure_count, limit);
-            self.dial_failure_count = self.dial_failure_count.saturating_add(1);
-            self.has_dial_failed |= self.is_initiator;
+            self.activity.next_dial_at =
+                context.now + context.compute_backoff(DIAL_BACKOFF, self.activity.dial_failure_count, limit);
+            self.activity.dial_failure_count = self.activity.dial_failure_count.saturating_add(1);
+            self.activity.has_dial_failed |= self.is_initiator;
         } else if !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
-            self.next_dial_at = context.now + 3 * round_trip + Duration::from_millis(2);
+            self.activity.next_dial_at = context.now + 3 * round_trip + Duration::from_millis(2);
         }
-        (self.state, self.stall_at, self.is_packet_due, self.ping) = (State::Absent, None, false, Ping::None);
+        (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
+            (State::Absent, None, false, Ping::None);
     }
 
     /// Leaves the queue, or returns a granted slot.
     pub fn release_slot(&mut self, pool: &mut Pool) {
-        match std::mem::take(&mut self.state) {
+        match std::mem::take(&mut self.activity.state) {
             State::Queued(ticket) => pool.cancel_request(ticket),
             State::Granted(slot, _) => pool.release_slot(slot),
-            state => self.state = state,
+            state => self.activity.state = state,
         }
     }
 
     pub fn request_packet(&mut self) {
-        self.is_packet_due = true;
+        self.activity.is_packet_due = true;
     }
 
     pub fn request_ping(&mut self) {
-        self.ping = Ping::Due;
+        self.activity.ping = Ping::Due;
     }
 
     pub fn request_ack(&mut self, has_unsent_data: bool) {
-        if has_unsent_data || self.ack_request == AckRequest::Possible {
-            self.ack_request = AckRequest::Due;
+        if has_unsent_data || self.activity.ack_request == AckRequest::Possible {
+            self.activity.ack_request = AckRequest::Due;
         }
     }
 
     pub fn record_stream_data(&mut self) {
-        if self.ack_request == AckRequest::Sent {
-            self.ack_request = AckRequest::Possible;
+        if self.activity.ack_request == AckRequest::Sent {
+            self.activity.ack_request = AckRequest::Possible;
         }
     }
 
     /// Returns whether the next packet must ask for an immediate acknowledgement.
     pub fn poll_ack_request(&mut self) -> bool {
-        let is_due = self.ack_request == AckRequest::Due;
+        let is_due = self.activity.ack_request == AckRequest::Due;
         if is_due {
-            self.ack_request = AckRequest::Sent;
+            self.activity.ack_request = AckRequest::Sent;
         }
         is_due
     }
 
     pub fn has_control_frame(&self) -> bool {
-        self.is_packet_due || self.ping == Ping::Due || (self.ack_request == AckRequest::Due && self.carries_bulk())
+        self.activity.is_packet_due
+            || self.activity.ping == Ping::Due
+            || (self.activity.ack_request == AckRequest::Due && self.carries_bulk())
     }
 
     /// Returns whether the next packet opens the connection or answers a ping.
     pub fn poll_packet(&mut self) -> bool {
-        std::mem::take(&mut self.is_packet_due)
+        std::mem::take(&mut self.activity.is_packet_due)
     }
 
     /// Returns whether the next packet must ask for an answer.
     pub fn poll_ping(&mut self) -> bool {
-        let is_due = self.ping == Ping::Due;
+        let is_due = self.activity.ping == Ping::Due;
         if is_due {
-            self.ping = Ping::Unanswered;
+            self.activity.ping = Ping::Unanswered;
         }
         is_due
     }
 
     /// The timeout doubles with each stall, so that a slow path still makes progress.
     pub fn update_stall_timer(&mut self, context: &Context, bytes_in_flight: usize, round_trip: Duration) {
-        if self.carries_bulk() && (bytes_in_flight > 0 || self.ping == Ping::Unanswered) {
+        if self.carries_bulk() && (bytes_in_flight > 0 || self.activity.ping == Ping::Unanswered) {
             let timeout = CONNECTION_TIMEOUT.min(context.config.lease_duration / 8) + 2 * round_trip;
-            self.stall_at.get_or_insert(context.now + timeout * (1 << self.stall_count));
+            let deadline = context.now + timeout * (1 << self.activity.stall_count);
+            self.activity.stall_at.get_or_insert(deadline);
         } else {
-            self.stall_at = None;
+            self.activity.stall_at = None;
         }
     }
 
     pub fn record_progress(&mut self, is_all_acknowledged: bool) {
-        self.stall_at = None;
+        self.activity.stall_at = None;
         if is_all_acknowledged {
-            self.stall_count = 0;
+            self.activity.stall_count = 0;
         }
     }
 
-    /// Returns the connection if it has stalled.
+    /// Returns the connection if it has stalled. The caller must detach it.
     pub fn poll_stall(&mut self, now: Time) -> Option<ConnectionId> {
-        self.stall_at.take_if(|deadline| *deadline <= now)?;
-        self.stall_count = (self.stall_count + 1).min(4);
+        self.activity.stall_at.filter(|&deadline| deadline <= now)?;
+        self.activity.stall_count = (self.activity.stall_count + 1).min(4);
         self.id()
     }
 
     fn update_slot(&mut self, context: &mut Context, key: SessionKey, demand: Demand, round_trip: Duration) {
-        let current_kind = match &self.state {
+        let current_kind = match &self.activity.state {
             State::Queued(ticket) => Some(ticket.kind()),
             State::Granted(slot, expiry) if context.now < *expiry => Some(slot.kind()),
             State::Absent | State::Granted(..) => None,
@@ -336,7 +398,7 @@ impl ConnectionPath {
         self.release_slot(&mut context.pool);
         match kind.map(|kind| context.pool.request_slot(context.now, kind, key)) {
             Some(Ok(slot)) => self.use_slot(context, key, slot, round_trip),
-            Some(Err(ticket)) => self.state = State::Queued(ticket),
+            Some(Err(ticket)) => self.activity.state = State::Queued(ticket),
             None => {}
         }
     }
@@ -344,19 +406,20 @@ impl ConnectionPath {
     fn select_slot_kind(&self, now: Time, demand: Demand, current: Option<SlotKind>) -> Option<SlotKind> {
         use ConnectionSignal::{DialFailed, DialRequest, SlotGrant, SlotQueued, SlotRequest};
 
-        let can_dial = self.address.is_some() && now >= self.next_dial_at;
-        if can_dial && (demand == Demand::Fallback || self.peer_signal == Some(DialRequest)) {
+        let can_dial = self.address.is_some() && now >= self.activity.next_dial_at;
+        if can_dial && (demand == Demand::Fallback || self.activity.peer_signal == Some(DialRequest)) {
             return Some(SlotKind::FallbackDial);
         }
         if self.is_initiator {
             // A link that waits for this node has had its position in the peer's queue, so it needs no second grant.
             let was_granted = current == Some(SlotKind::BulkDial) && demand > Demand::None;
-            return (was_granted || (can_dial && self.peer_signal == Some(SlotGrant))).then_some(SlotKind::BulkDial);
+            return (was_granted || (can_dial && self.activity.peer_signal == Some(SlotGrant)))
+                .then_some(SlotKind::BulkDial);
         }
-        match self.peer_signal {
+        match self.activity.peer_signal {
             Some(SlotRequest) => Some(SlotKind::Accept),
             Some(SlotQueued { .. }) => None,
-            None if current == Some(SlotKind::Accept) && matches!(self.state, State::Granted(..)) => current,
+            None if current == Some(SlotKind::Accept) && matches!(self.activity.state, State::Granted(..)) => current,
             _ if demand != Demand::Bulk => None,
             Some(DialFailed) => can_dial.then_some(SlotKind::BulkDial),
             _ => Some(SlotKind::Accept),
@@ -364,30 +427,31 @@ impl ConnectionPath {
     }
 
     fn update_signal(&mut self, context: &Context, demand: Demand) {
-        let signal = match self.state {
+        let signal = match self.activity.state {
             State::Queued(_) => {
                 Some(ConnectionSignal::SlotQueued { limit: context.pool.limit().try_into().unwrap_or(u32::MAX) })
             }
             State::Granted(..) => Some(ConnectionSignal::SlotGrant),
             State::Absent if !self.is_initiator => {
-                let cannot_dial = self.address.is_none() || self.dial_failure_count > 0;
+                let cannot_dial = self.address.is_none() || self.activity.dial_failure_count > 0;
                 (demand == Demand::Fallback && cannot_dial).then_some(ConnectionSignal::DialRequest)
             }
-            State::Absent if context.now < self.next_dial_at => {
+            State::Absent if context.now < self.activity.next_dial_at => {
                 (demand > Demand::None).then_some(ConnectionSignal::DialFailed)
             }
             State::Absent => (demand == Demand::Bulk).then_some(ConnectionSignal::SlotRequest),
             State::Dialing(..) | State::Connected(..) | State::Validated(_) => None,
         };
-        let is_waiting = matches!(self.state, State::Queued(_)) || (self.peer_limit().is_some() && self.id().is_none());
-        let has_wait_ended = self.wait_start.is_some() && !is_waiting;
-        self.wait_start = is_waiting.then(|| self.wait_start.unwrap_or(context.now));
-        let is_changed = std::mem::replace(&mut self.signal, signal) != signal;
+        let is_waiting =
+            matches!(self.activity.state, State::Queued(_)) || (self.peer_limit().is_some() && self.id().is_none());
+        let has_wait_ended = self.activity.wait_start.is_some() && !is_waiting;
+        self.activity.wait_start = is_waiting.then(|| self.activity.wait_start.unwrap_or(context.now));
+        let is_changed = std::mem::replace(&mut self.activity.signal, signal) != signal;
         if is_waiting && signal == Some(ConnectionSignal::SlotRequest) {
-            self.signal_at = None;
+            self.activity.signal_at = None;
         } else if is_changed || has_wait_ended {
             // A connection tells the peer by itself that the negotiation has ended.
-            (self.signal_at, self.signal_count) = (self.id().is_none().then_some(context.now), 0);
+            (self.activity.signal_at, self.activity.signal_count) = (self.id().is_none().then_some(context.now), 0);
         }
     }
 }

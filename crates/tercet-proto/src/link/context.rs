@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 
 use super::acks::MAX_ACK_DELAY;
 use super::round_trip::RoundTripEstimator;
-use crate::transport::packet::Segment;
+use crate::transport::packet::{BASE_DATAGRAM_BYTES, Segment};
 use crate::transport::pool::Pool;
 use crate::transport::{SessionKey, TransportEvent};
 use crate::{Config, Counters, DatagramError, SessionError, Time};
@@ -21,6 +21,8 @@ const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
 const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
 /// The network counts as lossy for this long after a datagram to this node was lost.
 const LOSSY_PERIOD: Duration = Duration::from_secs(30);
+/// New links stop probing for jumbo frames after this many probes without a success.
+const MAX_JUMBO_PROBES: u8 = 32;
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
 
 /// Work for `Transport::poll_event`, in order of arrival.
@@ -45,6 +47,7 @@ pub(crate) struct Context {
     /// Combines the samples of all links.
     round_trip: RoundTripEstimator,
     lossy_until: Time,
+    remaining_jumbo_probes: u8,
     /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
     datagram_errors: HashMap<SocketAddr, (Time, DatagramError)>,
 }
@@ -62,6 +65,7 @@ impl Context {
             rng,
             round_trip: RoundTripEstimator::default(),
             lossy_until: Time::ZERO,
+            remaining_jumbo_probes: 1,
             datagram_errors: HashMap::new(),
         }
     }
@@ -112,6 +116,18 @@ impl Context {
         self.round_trip.add_sample(sample);
     }
 
+    /// Returns whether a new link may probe for jumbo frames.
+    pub(super) fn take_jumbo_probe(&mut self) -> bool {
+        self.remaining_jumbo_probes.checked_sub(1).inspect(|&count| self.remaining_jumbo_probes = count).is_some()
+    }
+
+    /// Records that a datagram of `size` has crossed some path.
+    pub(super) fn record_datagram_size(&mut self, size: usize) {
+        if size > 2 * BASE_DATAGRAM_BYTES {
+            self.remaining_jumbo_probes = MAX_JUMBO_PROBES;
+        }
+    }
+
     pub(super) fn record_loss(&mut self) {
         self.lossy_until = self.now + LOSSY_PERIOD;
     }
@@ -123,7 +139,8 @@ impl Context {
     /// On a lossy network a probe does not wait for a delayed acknowledgement. That repairs a loss about five times sooner,
     /// and costs two datagrams for each call that is not answered at once.
     fn add_ack_delay(&self, round_trip: Duration) -> Duration {
-        let ack_delay = if self.now < self.lossy_until { Duration::ZERO } else { MAX_ACK_DELAY + TIMER_GRANULARITY };
+        let ack_delay =
+            if self.now < self.lossy_until { Duration::ZERO } else { MAX_ACK_DELAY + 2 * TIMER_GRANULARITY };
         round_trip + TIMER_GRANULARITY + ack_delay
     }
 }

@@ -110,6 +110,13 @@ impl DatagramPath {
         self.allowance = self.allowance.map(|allowance| allowance.saturating_add(AMPLIFICATION_FACTOR * length as u32));
     }
 
+    pub fn record_arrival_size(&mut self, context: &mut Context, length: usize) {
+        if length > self.datagram_bytes() {
+            self.mtu.record_arrival(length.min(context.config.max_datagram_bytes));
+            context.record_datagram_size(length);
+        }
+    }
+
     pub fn validate_address(&mut self) {
         self.allowance = None;
     }
@@ -129,18 +136,21 @@ impl DatagramPath {
     }
 
     /// Returns the size and the ping token of a probe to send now.
-    pub fn poll_size_probe(&mut self, max_bytes: usize) -> Option<(usize, u64)> {
-        let size = self.is_proven().then(|| self.mtu.poll_probe(max_bytes))??;
+    pub fn poll_size_probe(&mut self, context: &mut Context) -> Option<(usize, u64)> {
+        let size = self
+            .is_proven()
+            .then(|| self.mtu.poll_probe(context.config.max_datagram_bytes, || context.take_jumbo_probe()))??;
         Some((size, self.challenge ^ size as u64))
     }
 
     /// Returns whether the pong has proven the path.
-    pub fn handle_pong(&mut self, token: u64, max_bytes: usize) -> bool {
+    pub fn handle_pong(&mut self, context: &mut Context, token: u64) -> bool {
         let was_proven = self.is_proven();
         if token == self.challenge {
             (self.allowance, self.is_blocked, self.challenge_count) = (None, false, 0);
-        } else if token ^ self.challenge == self.mtu.probe_bytes(max_bytes) as u64 {
-            self.mtu.confirm_probe(max_bytes);
+        } else {
+            self.mtu.confirm_probe(token ^ self.challenge);
+            context.record_datagram_size(self.datagram_bytes());
         }
         self.is_proven() && !was_proven
     }

@@ -29,6 +29,8 @@ pub(super) struct Liveness {
     awaiting_since: Option<Time>,
     probe: Option<Probe>,
     is_suspect: bool,
+    /// The session has no references, so a pause that ends it loses nothing.
+    is_unused: bool,
 }
 
 /// A series of pings, which any fresh packet ends.
@@ -52,6 +54,7 @@ impl Liveness {
             awaiting_since: None,
             probe: None,
             is_suspect: false,
+            is_unused: false,
         }
     }
 
@@ -92,6 +95,10 @@ impl Liveness {
 
     pub fn set_probe_interval(&mut self, interval: Duration) {
         self.probe_interval = interval;
+    }
+
+    pub fn set_unused(&mut self, is_unused: bool) {
+        self.is_unused = is_unused;
     }
 
     pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {
@@ -164,12 +171,11 @@ impl Liveness {
             return probe.next_ping_at;
         }
         // Renewals are rounded down by up to a 32nd of their interval, so that one wake-up serves many idle links.
-        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval);
+        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval) * if self.is_unused { 2 } else { 1 };
         let granularity_bits = (interval.as_nanos() as u64 / 32).max(1).ilog2();
         let nanos = (self.last_arrival + interval - Time::ZERO).as_nanos() as u64;
         let renewal = Time::ZERO + Duration::from_nanos(nanos >> granularity_bits << granularity_bits);
-        let waiting_since = self.awaiting_since.into_iter().chain(self.unacknowledged_since).min();
-        waiting_since.map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval))
+        self.awaiting_since.map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval))
     }
 }
 

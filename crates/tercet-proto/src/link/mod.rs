@@ -29,14 +29,14 @@ pub(crate) use self::liveness::PROBE_INTERVAL;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 
-use self::acks::{AckScheduler, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
+use self::acks::{AckScheduler, DATAGRAM_ACK_BYTES, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
 use self::cipher::{Freshness, PacketCipher, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
 use self::liveness::Liveness;
 use self::receiver::Receiver;
-use self::recovery::{INITIAL_WINDOW_BYTES, Recovery, Retransmission};
+use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
 use self::send_channel::MIN_SHARED_BYTES;
 use self::sender::BULK_BYTES;
@@ -60,7 +60,7 @@ use crate::{
 };
 
 /// Room for the control frames, an `Ack` and the header of a `Data` frame.
-const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES;
+const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES + 1;
 /// The kernel's limit for one batch of datagrams.
 const MAX_BATCH_BYTES: usize = 65_000;
 /// A smaller segment is copied into its record packet; a larger one is encrypted from its buffer.
@@ -89,7 +89,7 @@ pub(crate) struct Link {
     liveness: Liveness,
     datagram: DatagramPath,
     connection: ConnectionPath,
-    stream_tokens: TokenBucket,
+    tokens: TokenBucket,
     /// This node holds references to the peer's objects.
     may_give: bool,
     /// The messages received since the link was last silent for a renewal interval.
@@ -136,7 +136,7 @@ impl Link {
             liveness: Liveness::new(context, info.lease_duration, is_initiator),
             datagram: DatagramPath::new(context, datagram_address, has_connection),
             connection: ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
-            stream_tokens: TokenBucket::new(),
+            tokens: TokenBucket::new(),
             may_give: false,
             recent_message_count: 0,
             closing: None,
@@ -262,6 +262,10 @@ impl Link {
         self.may_give = may_give;
     }
 
+    pub fn set_unused(&mut self, is_unused: bool) {
+        self.liveness.set_unused(is_unused && self.is_initiator);
+    }
+
     pub fn start_probe(&mut self, now: Time) {
         self.liveness.start_probe(now);
     }
@@ -341,6 +345,9 @@ impl Link {
         if is_fresh {
             self.record_source(context, source, length);
             self.record_timestamp(context, &timestamp);
+            if header.path == PathKind::Datagram {
+                self.datagram.record_arrival_size(context, length);
+            }
         }
         while !plaintext.is_empty() {
             match Frame::decode_or_skip(&mut plaintext)? {
@@ -494,7 +501,7 @@ impl Link {
             Frame::Ping(_) if path == PathKind::Connection => self.connection.request_packet(),
             Frame::Ping(token) => self.acks.record_ping(token),
             Frame::Pong(token) => {
-                if self.datagram.handle_pong(token, context.config.max_datagram_bytes) {
+                if self.datagram.handle_pong(context, token) {
                     self.recovery.expire_backoff(context.now);
                 }
                 self.liveness.set_probe_interval(PROBE_INTERVAL);
@@ -504,6 +511,7 @@ impl Link {
                 let deferral = context.add_jitter(self.compute_ack_deferral() * 3 / 4);
                 self.acks.defer_until(context.now + deferral);
             }
+            Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::ImmediateAck => self.acks.mark_urgent(),
             Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),
             Frame::KeepAlive(interval) => self.liveness.set_keep_alive_interval(Some(interval)),
@@ -574,7 +582,7 @@ impl Link {
             Demand::None
         } else if !self.datagram.is_working() && awaits_answer() {
             Demand::Fallback
-        } else if self.has_bulk_streams() || self.sender.messages().backlog().unsent >= BULK_BYTES || repeats_dial {
+        } else if self.has_bulk_streams() || self.has_bulk_messages() || repeats_dial {
             Demand::Bulk
         } else if self.is_idle() {
             Demand::None
@@ -583,8 +591,13 @@ impl Link {
         }
     }
 
+    fn has_bulk_messages(&self) -> bool {
+        let unsent_bytes = self.sender.messages().backlog().unsent;
+        unsent_bytes >= BULK_BYTES && !self.tokens.covers(unsent_bytes)
+    }
+
     fn has_bulk_streams(&self) -> bool {
-        self.sender.has_bulk_streams() || !self.stream_tokens.covers(self.sender.stream_backlog().unsent)
+        self.sender.has_bulk_streams() || !self.tokens.covers(self.sender.stream_backlog().unsent)
     }
 
     /// Whether evicting the connection would interrupt nothing.
@@ -673,6 +686,10 @@ impl Link {
 
     fn retransmit(&mut self, context: &mut Context, retransmission: &Retransmission) {
         context.counters.retransmissions += 1;
+        // Pings continue when retransmissions have backed off.
+        if self.recovery.failing_since().is_some_and(|since| context.now - since >= PROBE_INTERVAL / 2) {
+            self.liveness.start_probe(context.now);
+        }
         let datagram_bytes = self.datagram.datagram_bytes();
         let error = self.find_datagram_error(context);
         let is_too_big = matches!(error, Some(DatagramError::TooBig { max_bytes }) if max_bytes < datagram_bytes);
@@ -735,25 +752,11 @@ impl Link {
         max_segments: usize,
     ) -> Option<Transmit> {
         self.update_connection(context);
-        let (destination, mut segment_size) = (self.datagram.address()?, self.datagram.datagram_bytes());
-        let (batch_start, unsent_stream_bytes) = (buffer.len(), self.sender.stream_backlog().unsent);
-        for _ in 0..max_segments {
-            let (start, capacity) = (buffer.len(), self.datagram.allowance().unwrap_or(usize::MAX).min(segment_size));
-            if start - batch_start + segment_size > MAX_BATCH_BYTES || !self.has_datagram(context.now, capacity) {
-                break;
-            }
-            self.write_datagram(context, buffer, start + capacity);
-            self.datagram.record_departure(buffer.len() - start);
-            if buffer.len() - start < segment_size {
-                break;
-            }
-        }
-        if buffer.len() == batch_start {
-            segment_size = self.write_size_probe(context, buffer)?;
-        }
-        if self.sender.stream_backlog().unsent < unsent_stream_bytes {
-            context.emit(TransportEvent::BacklogReduced(self.key));
-        }
+        let (destination, batch_start) = (self.datagram.address()?, buffer.len());
+        let has_large_backlog =
+            self.sender.backlog().unsent > self.datagram.datagram_bytes() && self.has_datagram_data();
+        let probe_size = has_large_backlog.then(|| self.write_size_probe(context, buffer)).flatten();
+        let segment_size = probe_size.or_else(|| self.write_batch(context, buffer, max_segments))?;
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
         Some(Transmit {
@@ -778,11 +781,11 @@ impl Link {
     }
 
     fn update_connection(&mut self, context: &mut Context) {
-        if self.sender.has_streams() {
-            self.stream_tokens.refill(context.now);
+        if self.sender.has_streams() || self.sender.has_message_backlog() {
+            self.tokens.refill(context.now);
             // Otherwise a link would leave the queue whenever its tokens covered its backlog, and never reach the front.
             if self.has_bulk_streams() && !self.connection.carries_bulk() {
-                self.stream_tokens.pause();
+                self.tokens.pause();
             }
         }
         self.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
@@ -851,15 +854,36 @@ impl Link {
             && fits_path
             && backlog.unsent > 0
             && backlog.on_connection() == 0
-            && backlog.unacknowledged < self.recovery.window().min(INITIAL_WINDOW_BYTES)
+            && backlog.unacknowledged < self.recovery.window().min(DATAGRAM_ACK_BYTES as usize)
             && self.recovery.allows_deferral()
             && self.datagram.is_working()
             // A giver's unacknowledged bytes count against the limit of a wormhole.
             && !(self.may_give || self.sender.has_streams() || self.closing.is_some())
     }
 
+    /// Returns the size of each datagram but the last, or `None` if there is nothing to send.
+    fn write_batch(&mut self, context: &mut Context, buffer: &mut Vec<u8>, max_segments: usize) -> Option<usize> {
+        let (batch_start, size) = (buffer.len(), self.datagram.datagram_bytes());
+        let unsent_stream_bytes = self.sender.stream_backlog().unsent;
+        for _ in 0..max_segments {
+            let (start, capacity) = (buffer.len(), self.datagram.allowance().unwrap_or(size).min(size));
+            if start - batch_start + size > MAX_BATCH_BYTES || !self.has_datagram(context.now, capacity) {
+                break;
+            }
+            self.write_datagram(context, buffer, start + capacity);
+            self.datagram.record_departure(buffer.len() - start);
+            if buffer.len() - start < size {
+                break;
+            }
+        }
+        if self.sender.stream_backlog().unsent < unsent_stream_bytes {
+            context.emit(TransportEvent::BacklogReduced(self.key));
+        }
+        (buffer.len() > batch_start).then_some(size)
+    }
+
     fn write_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>, end: usize) {
-        let (now, frames_end) = (context.now, end - TAG_BYTES);
+        let (now, frames_end, bytes_in_flight) = (context.now, end - TAG_BYTES, self.sender.backlog().in_datagrams);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
@@ -875,8 +899,8 @@ impl Link {
         if self.uses_datagrams() && !defers_ack {
             self.write_acks(now, buffer, frames_end);
         }
-        // A deferral needs room for an `Ack` and a `DeferAck` frame.
-        let data_end = frames_end - if defers_ack { MAX_FRAME_HEADER_BYTES + 1 } else { 0 };
+        // The datagram may end with `ImmediateAck`, or with an `Ack` and `DeferAck`.
+        let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
             && let Some(segment) = self.take_datagram_segment(data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
         {
@@ -890,7 +914,9 @@ impl Link {
                 self.recovery.set_ack_deferred(true);
             }
         }
-        self.recovery.record_datagram(self.sender.backlog().in_datagrams);
+        if self.recovery.record_datagram(bytes_in_flight, self.sender.backlog().in_datagrams) {
+            Frame::ImmediateAck.encode(buffer);
+        }
         // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
         if self.has_datagram_data() || (is_challenge && !self.datagram.is_working()) {
             buffer.resize(frames_end, 0);
@@ -898,12 +924,13 @@ impl Link {
         self.cipher.seal_packet(packet, buffer);
     }
 
-    /// Returns the size of the probe, if one is due.
+    /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
     fn write_size_probe(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> Option<usize> {
-        let (size, token) = self.datagram.poll_size_probe(context.config.max_datagram_bytes)?;
+        let (size, token) = self.datagram.poll_size_probe(context)?;
         let frames_end = buffer.len() + size - TAG_BYTES;
+        self.cipher.skip_numbers();
         let packet = self.begin_datagram(context, buffer);
-        Frame::Ping(token).encode(buffer);
+        Frame::SizeProbe(token).encode(buffer);
         buffer.resize(frames_end, 0);
         self.cipher.seal_packet(packet, buffer);
         Some(size)
@@ -931,11 +958,12 @@ impl Link {
         if !self.has_datagram_data() {
             return None;
         }
-        self.sender.take_message_segment(PathKind::Datagram, max_length).or_else(|| {
-            let segment = self.sender.take_stream_segment(PathKind::Datagram, max_length)?;
-            self.stream_tokens.consume(segment.length);
-            Some(segment)
-        })
+        let segment = self.sender.take_message_segment(PathKind::Datagram, max_length);
+        let segment = segment.or_else(|| self.sender.take_stream_segment(PathKind::Datagram, max_length))?;
+        if segment.channel != ChannelId::MESSAGES || self.sender.has_message_backlog() {
+            self.tokens.consume(segment.length);
+        }
+        Some(segment)
     }
 
     fn write_acks(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {

@@ -13,7 +13,7 @@ use crate::transport::packet::BASE_DATAGRAM_BYTES;
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
-pub(super) const INITIAL_WINDOW_BYTES: usize = 10 * BASE_DATAGRAM_BYTES;
+const INITIAL_WINDOW_BYTES: usize = 14_720;
 const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
 
 /// What a timeout retransmits.
@@ -91,10 +91,11 @@ impl Recovery {
         self.round_trip.add_sample(sample);
     }
 
-    /// Records a datagram, after which `bytes_in_flight` are unacknowledged.
-    pub fn record_datagram(&mut self, bytes_in_flight: usize) {
+    /// Takes the bytes in flight `before` and `after` a datagram. Returns whether that datagram fills the window.
+    pub fn record_datagram(&mut self, before: usize, after: usize) -> bool {
         self.is_repair_due = false;
-        self.is_window_limited |= bytes_in_flight >= self.window;
+        self.is_window_limited |= after >= self.window;
+        after >= self.window && after > before
     }
 
     /// Records whether a new packet defers its acknowledgement. The timer restarts unless it stays short.
@@ -177,7 +178,7 @@ mod tests {
     fn grow_the_window_only_while_it_limits_the_sender() {
         for (bytes_in_flight, expected) in [(1000, INITIAL_WINDOW_BYTES), (20_000, INITIAL_WINDOW_BYTES + 1000)] {
             let mut recovery = Recovery::new();
-            recovery.record_datagram(bytes_in_flight);
+            recovery.record_datagram(0, bytes_in_flight);
             recovery.handle_ack(Time::ZERO, 1000);
             assert_eq!(recovery.window(), expected);
         }

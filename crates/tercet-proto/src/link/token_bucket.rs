@@ -1,4 +1,4 @@
-//! The stream bytes that a link may send in datagrams. Short and slow streams fit, so they need no connection.
+//! The bytes of streams and message backlogs that a link may send in datagrams. Short and slow ones need no connection.
 
 use crate::Time;
 

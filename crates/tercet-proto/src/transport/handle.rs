@@ -161,6 +161,14 @@ impl LinkHandle<'_> {
         }
     }
 
+    /// Records whether the session has no references, calls or streams. Its initiator then closes it before any renewal.
+    #[inline]
+    pub fn set_unused(&mut self, is_unused: bool) {
+        if let Some(link) = self.sessions.link_mut(self.key) {
+            link.set_unused(is_unused);
+        }
+    }
+
     /// Pings the peer until it answers, or until the session ends.
     pub fn probe(&mut self) {
         if let Some(link) = self.sessions.schedule(self.key) {

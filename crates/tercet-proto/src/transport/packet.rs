@@ -110,6 +110,8 @@ pub(crate) enum Frame {
     DeferAck,
     /// The sender waits for the pending acknowledgements.
     ImmediateAck,
+    /// A padded ping whose `Pong` waits for the next packet.
+    SizeProbe(u64),
 }
 
 /// An upper bound of an encoded `Data` or `Ack` frame, without the data.
@@ -126,6 +128,7 @@ wire_enum!(Frame {
     7 => Close(error),
     8 => DeferAck,
     9 => ImmediateAck,
+    10 => SizeProbe(token),
 });
 
 impl Frame {

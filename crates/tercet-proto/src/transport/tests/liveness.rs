@@ -102,10 +102,26 @@ fn cache_packet_keys_only_while_a_session_is_in_regular_use() {
         node.transport.sessions.link(node.keys[&CLIENT]).unwrap().receive_key().is_some()
     };
     let mut network = Network::create_pair(100);
-    network.call_and_run(2000);
+    network.call_and_run(4000);
     assert!(!has_key(&network));
-    (0..3).for_each(|_| network.call_and_run(2000));
+    (0..3).for_each(|_| network.call_and_run(4000));
     assert!(has_key(&network));
     network.run_for(10_000);
     assert!(!has_key(&network));
+}
+
+#[test]
+fn send_no_renewal_while_an_unused_session_lingers() {
+    let mut network = Network::create_pair(0);
+    network.link(CLIENT, HOST).set_unused(true);
+    network.run_for(Config::default().session_linger.as_millis() as u64);
+    assert_eq!(network.datagram_count, 0);
+}
+
+#[test]
+fn suspect_a_peer_that_does_not_acknowledge_a_large_reply() {
+    let mut network = Network::create_pair(0);
+    network.nodes[CLIENT].is_paused = true;
+    network.send_message(HOST, CLIENT, 50_000);
+    assert!(network.run_until(|network| network.link(HOST, CLIENT).is_suspect()) < 2600);
 }

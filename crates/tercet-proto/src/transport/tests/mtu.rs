@@ -27,12 +27,12 @@ fn find_the_largest_size_without_losing_data() {
 fn lose_only_a_few_probes_on_an_ordinary_path() {
     let mut network = create_probed_network(1472);
     (20..1000).for_each(|_| network.call_and_run(3));
-    assert_eq!((network.oversized_count, network.nodes[CLIENT].message_bytes), (3, 1000 * REPLY_BYTES));
+    assert_eq!((network.oversized_count, network.nodes[CLIENT].message_bytes), (4, 1000 * REPLY_BYTES));
 }
 
 #[test]
-fn reduce_the_size_when_the_path_shrinks() {
-    for (is_reported, max_elapsed_ms) in [(false, 70), (true, 30)] {
+fn reduce_the_size_after_two_timeouts_or_after_one_and_a_report() {
+    for (is_reported, max_elapsed_ms) in [(false, 80), (true, 30)] {
         let mut network = create_probed_network(9000);
         network.max_datagram_bytes = Some(1392);
         network.send_message(HOST, CLIENT, REPLY_BYTES);
@@ -59,4 +59,23 @@ fn unblock_an_idle_path_that_returns_with_a_smaller_mtu() {
         let statistics = network.peer_statistics(HOST, CLIENT);
         assert_eq!((statistics.uses_datagrams, statistics.datagram_bytes), (expected, 1232));
     }
+}
+
+#[test]
+fn enable_jumbo_frames_in_both_directions_with_one_extra_datagram() {
+    let mut network = Network::create_pair(REPLY_BYTES);
+    (0..2).for_each(|_| network.call_and_run(100));
+    network.send_message(CLIENT, HOST, REPLY_BYTES);
+    network.run_for(100);
+    // Three calls, the probe, a reply of the base size and two jumbo replies.
+    assert_eq!((network.datagram_count, network.nodes[CLIENT].message_bytes), (3 + 1 + 8 + 2, 3 * REPLY_BYTES));
+}
+
+#[test]
+fn stop_probing_new_links_on_a_network_without_jumbo_frames() {
+    let mut network = Network::create_star(&crate::Config::default(), 10);
+    network.max_datagram_bytes = Some(1472);
+    (1..=10).for_each(|client| _ = network.send_message(HOST, client, REPLY_BYTES));
+    network.run_for(100);
+    assert_eq!(network.oversized_count, 1);
 }

@@ -8,7 +8,7 @@ fn use_two_datagrams_for_each_sparse_call_and_one_final_acknowledgement() {
     let mut network = Network::create_pair(100);
     (0..10).for_each(|_| network.call_and_run(300));
     assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (20, 100));
-    network.run_for(2000);
+    network.run_for(4000);
     assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (21, 0));
 }
 
@@ -59,7 +59,7 @@ fn probe_for_a_lost_tail_sooner_once_the_network_is_known_to_be_lossy() {
         network.lost_indexes = vec![network.datagram_count + 1];
         network.send_message(CLIENT, HOST, 4);
         let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == expected_bytes);
-        network.run_for(1000);
+        network.run_for(4000);
         elapsed_ms
     });
     assert!(first_ms > 20 && second_ms < 10, "first_ms={first_ms}, second_ms={second_ms}");
