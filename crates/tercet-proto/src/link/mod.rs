@@ -605,7 +605,7 @@ impl Link {
         !(self.sender.has_streams() || self.receiver.has_streams() || self.sender.messages().has_data())
     }
 
-    fn min_round_trip(&self) -> Duration {
+    pub fn min_round_trip(&self) -> Duration {
         self.recovery.round_trip().minimum()
     }
 }

@@ -208,6 +208,10 @@ impl LinkHandle<'_> {
         self.link().map_or(self.now(), Link::last_arrival)
     }
 
+    pub fn min_round_trip(&self) -> Duration {
+        self.link().map_or(Duration::ZERO, Link::min_round_trip)
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.link().map_or(Duration::ZERO, Link::round_trip)
     }
