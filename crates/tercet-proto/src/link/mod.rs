@@ -183,7 +183,8 @@ impl Link {
         Status {
             is_suspect: self.liveness.is_suspect(),
             has_connection: self.connection.carries_bulk(),
-            slot_wait_start: self.connection.wait_start(),
+            // A slot would not help a link whose peer has failed.
+            slot_wait_start: self.connection.wait_start().filter(|_| !self.liveness.is_suspect()),
         }
     }
 

@@ -191,7 +191,7 @@ impl LinkHandle<'_> {
         self.status().has_connection
     }
 
-    /// Returns since when the link has waited for a connection slot of either node.
+    /// Returns since when the link has waited for a connection slot of either node, unless the peer is suspect.
     pub fn slot_wait_start(&self) -> Option<Time> {
         self.status().slot_wait_start
     }

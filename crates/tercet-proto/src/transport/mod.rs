@@ -18,6 +18,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
@@ -75,6 +77,9 @@ pub(crate) struct Transport {
     node_key: NodeKey,
     addresses: Vec<Address>,
     context: Context,
+    partition_index: usize,
+    /// Shared by the node's partitions.
+    partition_count: Arc<AtomicUsize>,
     sessions: SessionTable,
     handshakes: Handshakes,
     loopback: Loopback,
@@ -92,13 +97,18 @@ impl Transport {
     /// Creates another partition of the same incarnation.
     pub fn create_partition(&mut self, index: u8) -> Self {
         let handshakes = self.handshakes.create_partition(index);
-        Self::from_handshakes(
-            self.node_key.clone(),
-            self.addresses.clone(),
-            handshakes,
-            self.context.config.clone(),
-            self.now(),
-        )
+        self.partition_count.fetch_max(usize::from(index) + 1, Relaxed);
+        Self {
+            partition_index: index.into(),
+            partition_count: self.partition_count.clone(),
+            ..Self::from_handshakes(
+                self.node_key.clone(),
+                self.addresses.clone(),
+                handshakes,
+                self.context.config.clone(),
+                self.now(),
+            )
+        }
     }
 
     fn from_handshakes(
@@ -112,6 +122,8 @@ impl Transport {
             node_key,
             addresses,
             context: Context::new(config, rand::SeedableRng::from_seed(handshakes.generate_secret()), now),
+            partition_index: 0,
+            partition_count: Arc::new(1.into()),
             sessions: SessionTable::new(),
             handshakes,
             loopback: Loopback::default(),
@@ -482,6 +494,7 @@ impl Transport {
 
     fn handle_packet(&mut self, source: Source, mut packet: &mut [u8]) -> Result<(), Malformed> {
         if Header::is_handshake(packet) {
+            self.check_partition(packet)?;
             let length = self.update_handshakes(|handshakes, now| handshakes.handle_packet(now, source, packet))?;
             packet = &mut packet[length..];
             if packet.is_empty() {
@@ -499,6 +512,12 @@ impl Transport {
         }
     }
 
+    /// Another partition may have the session that `packet` names, or may have answered a copy of it.
+    fn check_partition(&self, packet: &[u8]) -> Result<(), Malformed> {
+        let index = io::select_partition(packet, self.partition_count.load(Relaxed));
+        if index == Some(self.partition_index) { Ok(()) } else { Err(Malformed) }
+    }
+
     fn handle_sealed(
         &mut self,
         source: Source,
@@ -512,6 +531,7 @@ impl Transport {
                 self.sessions.link_mut(key).and_then(|link| link.open_packet(header.number, packet, header_length));
             return self.handle_plaintext(source, key, header, plaintext.ok_or(Malformed)?, None);
         }
+        self.check_partition(packet)?;
         // A reset must not amplify.
         if packet.len() < SealedHeader::MIN_OVERHEAD_BYTES {
             return Err(Malformed);

@@ -111,3 +111,18 @@ fn dial_the_source_of_a_connection_only_within_allowed_networks() {
         );
     }
 }
+
+#[test]
+fn reset_an_unknown_session_only_in_the_partition_that_its_id_selects() {
+    let mut network = Network::create_pair(0);
+    let mut other_partition = network.nodes[HOST].transport.create_partition(1);
+    for (first_byte, expected) in [(0, [true, false]), (1, [false, true]), (7, [false, true])] {
+        let header = SealedHeader { session: SessionId(first_byte << 56 | 9), path: PathKind::Datagram, number: 9 };
+        let (mut packet, source) = (forge_packet(&mut network, header, &[]), network.nodes[CLIENT].address);
+        let actual = [&mut network.nodes[HOST].transport, &mut other_partition].map(|transport| {
+            transport.handle_datagram(source, None, &mut packet);
+            transport.poll_datagram(&mut Vec::new(), 1).is_some()
+        });
+        assert_eq!(actual, expected);
+    }
+}

@@ -151,3 +151,13 @@ fn pace_grants_without_waiting_for_failed_peers() {
     assert_eq!(network.statistics(HOST).queued_connection_count, 200 - 128);
     assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES) < 60);
 }
+
+#[test]
+fn report_no_wait_for_a_slot_of_a_suspect_peer() {
+    let mut network = create_small_host(3);
+    (1..=3).rev().for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
+    network.link(CLIENT, HOST).set_awaiting(true);
+    network.run_until(|network| network.link(CLIENT, HOST).slot_wait_start().is_some());
+    network.nodes[HOST].is_paused = true;
+    assert!(network.run_until(|network| network.link(CLIENT, HOST).slot_wait_start().is_none()) < 2600);
+}
