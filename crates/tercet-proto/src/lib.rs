@@ -36,7 +36,7 @@ pub use crypto::Entropy;
 pub use error::*;
 pub use handshake::{HandshakeJob, HandshakeOutput, PeerFilter};
 pub use identity::{NodeId, NodeKey, ObjectId};
-pub use log::LogLimiter;
+pub use log::*;
 #[cfg(feature = "fuzzing")]
 pub use rpc::fuzzing;
 pub use rpc::public::*;
