@@ -4,10 +4,11 @@ use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tercet::Config;
 use tercet::platform::{BoxFuture, Platform, Sockets, StreamSocket};
@@ -125,7 +126,7 @@ impl Environment for Process {
 
     /// All nodes share the thread, so the time passes for all of them.
     fn occupy_cpu(&self, duration: Duration) {
-        _ = pin!(tokio::time::advance(duration)).poll(&mut Context::from_waker(Waker::noop()));
+        tokio::time::advance(duration).now_or_never();
     }
 
     fn record_event(&self, event: Event) {

@@ -3,24 +3,45 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, ReferenceState, Remote, Revoker, Uri};
+use tercet::{CallError, Certificate, Grant, ReferenceState, Remote, Revoker, Uri};
 use tercet_check::{CallId, Event, GiftId, NodeName, ReferenceId};
 
 use super::plan::{to_address, to_key};
-use super::review::{Dependencies, Operation, OperationKind};
-use super::service::{Reply, ServiceRef, Work, select_content};
+use super::review::{Dependencies, MAX_SUSPICION_DELAY, Operation, OperationKind};
+use super::service::{Header, Reply, ServiceRef, Work, select_content};
 use super::{Application, Observation, PUBLISHED_NAME};
 use crate::content::{MAX_INLINE_BYTES, compute_digest, convert_outcome};
+
+/// The bit indexes of the methods in the history.
+const EXECUTE_METHOD: u8 = 0;
+const CREATE_METHOD: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Gift {
     pub id: GiftId,
-    service: ServiceRef,
+    carrier: Carrier,
     host: usize,
     dependencies: Dependencies,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Carrier {
+    Reference(ServiceRef),
+    Certificate(String),
+}
+
+pub enum GiftKind {
+    Plain,
+    Lazy,
+    Revocable,
+    /// Also excludes the method `create`.
+    Restricted(Grant),
+    /// An explicit certificate, which the giver also presents, and its recipient presents twice.
+    Certificate,
 }
 
 pub struct Holder {
@@ -35,11 +56,18 @@ pub struct Holder {
 
 impl Holder {
     /// Takes over `gift`, and records the outcome of its handoff in the background.
-    pub fn receive(application: &Arc<Application>, Gift { id, service, host, mut dependencies }: Gift) -> Arc<Self> {
+    pub fn receive(application: &Arc<Application>, Gift { id, carrier, host, mut dependencies }: Gift) -> Arc<Self> {
         dependencies.nodes.push(application.index);
+        let (service, certificate) = match carrier {
+            Carrier::Reference(service) => (service, None),
+            Carrier::Certificate(text) => {
+                let certificate: Certificate = text.parse().expect("a certificate's text form parses");
+                (application.node.redeem(certificate.clone()), Some(certificate))
+            }
+        };
         let holder = Self::new(application, service, host, dependencies);
         application.environment.record_event(Event::Receive { gift: id, reference: holder.id });
-        application.spawn_task(holder.clone().observe_handoff(id));
+        application.spawn_task(holder.clone().observe_handoff(id, certificate));
         holder
     }
 
@@ -55,14 +83,29 @@ impl Holder {
         let operation = self.start_operation(if is_bulk { OperationKind::Transfer } else { OperationKind::Call });
         let mut call_count = self.call_count.lock();
         let payload = select_content(CallId { reference: self.id, position: !*call_count }, request_length);
-        let call = self.record_send(&mut call_count, compute_digest(&payload), timeout, is_bulk);
-        let mut pending = self.service.execute(call, payload, work);
+        let call = self.record_send(&mut call_count, EXECUTE_METHOD, compute_digest(&payload), timeout, is_bulk);
+        let deadline = operation.period.start + timeout.unwrap_or(self.application.node.config().call_timeout);
+        let header = Header { call, caller: self.application.node.id(), deadline };
+        let mut pending = self.service.execute(header, payload, work);
         if let Some(timeout) = timeout {
             pending = pending.timeout(timeout);
         }
-        let application = self.application.clone();
+        let (application, holder) = (self.application.clone(), Arc::downgrade(self));
         async move {
-            let result = pending.await;
+            let result = match tokio::time::timeout(MAX_SUSPICION_DELAY, &mut pending).await {
+                Ok(result) => result,
+                Err(_) => {
+                    if let Some(state) = holder.upgrade().map(|holder| holder.service.state()) {
+                        let result = if state == ReferenceState::Healthy { Ok(()) } else { Err(state) };
+                        finish_operation(
+                            &application,
+                            Operation { kind: OperationKind::StateQuery, ..operation.clone() },
+                            result,
+                        );
+                    }
+                    pending.await
+                }
+            };
             let expected_payload = select_content(call, reply_length);
             let digest = result
                 .as_ref()
@@ -77,7 +120,7 @@ impl Holder {
         let (application, operation) = (self.application.clone(), self.start_operation(OperationKind::Call));
         let gift = GiftId(application.allocate_id());
         let mut call_count = self.call_count.lock();
-        let call = self.record_send(&mut call_count, 0, None, false);
+        let call = self.record_send(&mut call_count, CREATE_METHOD, 0, None, false);
         let pending = self.service.create(call, gift, to_name(application.index));
         let holder = Self::new(&application, pending.pipeline(), self.host, operation.dependencies.clone());
         application.environment.record_event(Event::Pipeline { gift, reference: holder.id, call });
@@ -90,17 +133,35 @@ impl Holder {
     }
 
     /// Prepares a gift. Calls on this reference that are made before it is sent only raise its fence.
-    pub fn create_gift(&self, recipient: usize, is_revocable: bool) -> (Gift, Option<Revoker>) {
-        let (id, _call_count) = (GiftId(self.application.allocate_id()), self.call_count.lock());
-        self.application.environment.record_event(Event::Give {
-            gift: id,
-            reference: self.id,
-            recipient: to_name(recipient),
-        });
-        let (service, revoker) = is_revocable.then(|| self.service.revocable()).unzip();
+    pub fn create_gift(&self, recipient: usize, kind: GiftKind) -> (Gift, Option<Revoker>) {
+        let (gift, _call_count) = (GiftId(self.application.allocate_id()), self.call_count.lock());
+        let record_event = |event| self.application.environment.record_event(event);
+        record_event(Event::Give { gift, reference: self.id, recipient: to_name(recipient) });
         let mut dependencies = self.start_operation(OperationKind::Handoff).dependencies;
-        dependencies.is_revocable |= is_revocable;
-        (Gift { id, service: service.unwrap_or_else(|| self.service.clone()), host: self.host, dependencies }, revoker)
+        dependencies.is_restricted |= matches!(kind, GiftKind::Revocable | GiftKind::Restricted(_));
+        let (revocable, revoker) = matches!(kind, GiftKind::Revocable).then(|| self.service.revocable()).unzip();
+        let carrier = match kind {
+            GiftKind::Restricted(grant) => {
+                let lifetime_ms = grant.max_lifetime().map(|lifetime| lifetime.as_millis() as u32);
+                let onward_gifts = grant.allows_onward_gifts();
+                record_event(Event::Restrict { gift, methods: 1 << EXECUTE_METHOD, lifetime_ms, onward_gifts });
+                Carrier::Reference(self.service.restrict(grant.methods(["execute"])))
+            }
+            GiftKind::Lazy => Carrier::Reference(self.service.lazy()),
+            GiftKind::Certificate
+                if let Some(Ok(certificate)) =
+                    self.service.issue_certificate(to_key(recipient).id()).now_or_never() =>
+            {
+                self.application.spawn_task(present_certificate(self.application.clone(), gift, certificate.clone()));
+                Carrier::Certificate(certificate.to_string())
+            }
+            _ => Carrier::Reference(revocable.unwrap_or_else(|| self.service.clone())),
+        };
+        (Gift { id: gift, carrier, host: self.host, dependencies }, revoker)
+    }
+
+    pub fn is_broken(&self) -> bool {
+        matches!(self.service.state(), ReferenceState::Broken(_))
     }
 
     pub fn start_operation(&self, kind: OperationKind) -> Operation {
@@ -114,7 +175,7 @@ impl Holder {
         Arc::new(Self { application: application.clone(), service, id, host, dependencies, call_count: Mutex::new(0) })
     }
 
-    async fn observe_handoff(self: Arc<Self>, gift: GiftId) {
+    async fn observe_handoff(self: Arc<Self>, gift: GiftId, certificate: Option<Certificate>) {
         let operation = self.start_operation(OperationKind::Handoff);
         let result = self.service.ready().await;
         let confirmed = !matches!(self.service.state(), ReferenceState::Failed(_));
@@ -122,14 +183,24 @@ impl Holder {
         if finish_operation(&self.application, operation, result).is_some() {
             // A confirmed reference does not depend on its givers.
             self.dependencies.lock().nodes = vec![self.application.index, self.host];
+            if let Some(certificate) = certificate {
+                present_certificate(self.application.clone(), gift, certificate).await;
+            }
         }
     }
 
-    fn record_send(&self, call_count: &mut u32, digest: u32, timeout: Option<Duration>, streaming: bool) -> CallId {
+    fn record_send(
+        &self,
+        call_count: &mut u32,
+        method: u8,
+        digest: u32,
+        timeout: Option<Duration>,
+        streaming: bool,
+    ) -> CallId {
         let call = CallId { reference: self.id, position: *call_count };
         *call_count += 1;
         let deadline_ms = timeout.unwrap_or(self.application.node.config().call_timeout).as_millis() as u32;
-        self.application.environment.record_event(Event::Send { call, method: 0, digest, deadline_ms, streaming });
+        self.application.environment.record_event(Event::Send { call, method, digest, deadline_ms, streaming });
         call
     }
 }
@@ -149,12 +220,12 @@ impl Roots {
     pub async fn connect(&self, application: &Arc<Application>, host: usize) -> Option<Arc<Holder>> {
         let cached = self.0.lock().get(&host).cloned();
         if let Some(holder) = cached
-            && holder.service.ready().await.is_ok()
+            && !holder.is_broken()
         {
             return Some(holder);
         }
         let start = application.environment.elapsed();
-        let dependencies = Dependencies { nodes: vec![application.index, host], since: start, is_revocable: false };
+        let dependencies = Dependencies { nodes: vec![application.index, host], since: start, is_restricted: false };
         let operation = Operation {
             kind: OperationKind::Connect,
             reference: ReferenceId(0),
@@ -192,6 +263,11 @@ pub fn finish_operation<T>(
     operation.error = result.as_ref().err().map(|error| format!("{error:?}"));
     application.environment.record_observation(Observation::Operation(operation));
     result.ok()
+}
+
+async fn present_certificate(application: Arc<Application>, gift: GiftId, certificate: Certificate) {
+    let accepted = application.node.redeem::<ServiceRef>(certificate).ready().await.is_ok();
+    application.environment.record_event(Event::Present { gift, accepted });
 }
 
 fn record_end(application: &Application, call: CallId, result: Result<u32, &CallError>) {

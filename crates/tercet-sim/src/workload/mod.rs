@@ -57,6 +57,10 @@ impl Application {
         self.environment.spawn_task(Box::pin(async { _ = task.await }));
     }
 
+    fn record_violation(&self, message: String) {
+        self.environment.record_observation(Observation::Violation(format!("n{}: {message}", self.index)));
+    }
+
     async fn sleep_until(&self, time: Duration) {
         if let Some(duration) = time.checked_sub(self.environment.elapsed()) {
             tokio::time::sleep(duration).await;

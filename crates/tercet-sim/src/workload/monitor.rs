@@ -11,14 +11,14 @@ const MAX_BYTES_PER_HUNG_CALL: usize = 4096;
 
 /// Returns at the end of the run.
 pub async fn monitor_node(application: &Application) {
-    let (Application { environment, index, node, .. }, end) = (application, application.plan.drain_end());
+    let (Application { environment, node, .. }, end) = (application, application.plan.drain_end());
     let mut result = Ok(());
     while environment.elapsed() < end {
         result = result.and_then(|()| check_limits(application));
         tokio::time::sleep(INTERVAL).await;
     }
     if let Err(message) = result.and_then(|()| check_drained(application)) {
-        environment.record_observation(Observation::Violation(format!("n{index}: {message}")));
+        application.record_violation(message);
     }
     let counters = node.statistics().counters;
     for (name, count) in [

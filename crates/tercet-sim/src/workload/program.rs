@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet::{ByteStream, Revoker};
+use tercet::{ByteStream, Grant, Revoker};
 use tercet_check::{Event, GiftId};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::Application;
-use super::holder::{Gift, Holder, finish_operation};
+use super::holder::{Gift, GiftKind, Holder, finish_operation};
 use super::plan::{LOAD_START, Role};
 use super::review::OperationKind;
 use super::service::{COMPUTE_DURATION, Work, verify_stream};
@@ -62,6 +62,8 @@ async fn assign_job(application: Arc<Application>) -> Option<()> {
     for _ in 0..shard_count {
         shards.extend(application.roots.connect(&application, choose_node(&application, &[Role::Shard])).await);
     }
+    // A reference can break while the job waits for another shard.
+    shards.retain(|shard| !shard.is_broken());
     let prepare_gift = |shard: Arc<Holder>| {
         let is_fresh = application.random().draw_bool(0.3);
         create_gift(&if is_fresh { shard.create_object() } else { shard }, recipient)
@@ -74,8 +76,15 @@ fn create_gift(holder: &Arc<Holder>, recipient: usize) -> Gift {
     let application = &holder.application;
     let call_count = application.random().choose_item([0, 0, 1, 3]);
     (0..call_count).for_each(|_| application.spawn_task(start_random_call(holder, Duration::ZERO)));
-    let is_revocable = application.random().draw_bool(0.1);
-    let (gift, revoker) = holder.create_gift(recipient, is_revocable);
+    let kind = match application.random().draw_integer(0..=19) {
+        0 | 1 => GiftKind::Revocable,
+        2 => GiftKind::Restricted(Grant::new().lifetime(Duration::from_millis(500))),
+        3 => GiftKind::Restricted(Grant::new().no_onward_gifts()),
+        4 => GiftKind::Lazy,
+        5 if recipient != application.index => GiftKind::Certificate,
+        _ => GiftKind::Plain,
+    };
+    let (gift, revoker) = holder.create_gift(recipient, kind);
     if let Some(revoker) = revoker {
         application.spawn_task(revoke_gift(holder.clone(), gift.id, revoker));
     }
@@ -115,6 +124,9 @@ async fn run_job(holder: Arc<Holder>) -> Option<()> {
     if application.random().draw_bool(0.15) {
         application.spawn_task(pass_gift(holder.clone()));
     }
+    if application.random().draw_bool(0.1) {
+        application.spawn_task(start_random_call(&holder.create_object(), Duration::ZERO));
+    }
     first_call.await?;
     let (call_count, delay, length) = {
         let mut random = application.random();
@@ -150,7 +162,8 @@ fn start_random_call(
         true => Work::Sleep(handler_duration),
         false => Work::Reply { length: random.draw_integer(8..=max_length) },
     };
-    holder.start_call(random.draw_integer(8..=max_length), work, None)
+    let timeout = random.choose_item([None, None, None, Some(6), Some(40)]).map(Duration::from_secs);
+    holder.start_call(random.draw_integer(8..=max_length), work, timeout)
 }
 
 /// Uploads or downloads `length` bytes, almost none of them during `slow_seconds`.

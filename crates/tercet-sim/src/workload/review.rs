@@ -5,16 +5,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tercet::Config;
 use tercet_check::{Event, History, Options, Outage, ReferenceId, Verdict};
 
-use super::plan::{LOAD_START, Plan, Role, Scenario};
+use super::plan::{FaultKind, LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
 use super::service::COMPUTE_DURATION;
 use crate::Coverage;
 
 /// The time after a fault in which operations of its node may still fail.
 const RECOVERY_DURATION: Duration = Duration::from_secs(5);
+/// A caller notices a killed host, and suspects a silent one, within these times.
+const MAX_DETECTION_DELAY: Duration = Duration::from_secs(2);
+pub const MAX_SUSPICION_DELAY: Duration = Duration::from_secs(3);
 const MAX_LIGHT_CLIENT_P99: Duration = Duration::from_millis(50);
+/// The time that the supervisor of real processes may need to inject a fault.
+const FAULT_DELAY: Duration = Duration::from_millis(200);
 const MAX_LISTED_FAILURES: usize = 8;
 
 /// What a process records besides its history.
@@ -25,7 +31,7 @@ pub enum Observation {
     Counter(String, u64),
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Operation {
     pub kind: OperationKind,
     pub reference: ReferenceId,
@@ -42,6 +48,8 @@ pub enum OperationKind {
     Transfer,
     Handoff,
     Revocation,
+    /// Succeeds if the reference of a call that is overdue is still healthy.
+    StateQuery,
 }
 
 /// An operation must succeed if `nodes` are well-behaved, and have no fault between `since` and its end.
@@ -49,7 +57,7 @@ pub enum OperationKind {
 pub struct Dependencies {
     pub nodes: Vec<usize>,
     pub since: Duration,
-    pub is_revocable: bool,
+    pub is_restricted: bool,
 }
 
 impl fmt::Display for Operation {
@@ -75,8 +83,7 @@ impl Operation {
     fn is_affected(&self, plan: &Plan) -> bool {
         let Dependencies { nodes, since, .. } = &self.dependencies;
         // A session with a worker is idle between jobs, so only the next assignment finds that it has ended.
-        let is_stale = !self.has_role(plan, &[Role::Shard])
-            && self.error.as_ref().is_some_and(|error| error.contains("BrokenReference(Session("));
+        let is_stale = !self.has_role(plan, &[Role::Shard]) && self.has_lost_session();
         let mut faults =
             plan.faults.iter().filter(|fault| nodes.contains(&fault.node) && fault.period.start <= self.period.end);
         faults.any(|fault| *since <= fault.period.end + RECOVERY_DURATION || (is_stale && fault.ends_sessions()))
@@ -84,8 +91,14 @@ impl Operation {
     }
 
     fn has_failed(&self) -> bool {
-        let is_revocation = |error: &str| self.dependencies.is_revocable && error.to_lowercase().contains("revoked");
-        self.error.as_deref().is_some_and(|error| !is_revocation(error))
+        // A restricted gift refuses `create`, and with it the calls on its pipelined result.
+        let causes = ["revoked", "giftexpired", "lifetime", "onwardgiftforbidden", "notgranted", "pipelinefailed"];
+        let is_restriction = |error: &str| causes.iter().any(|cause| error.to_lowercase().contains(cause));
+        self.error.as_deref().is_some_and(|error| !(self.dependencies.is_restricted && is_restriction(error)))
+    }
+
+    fn has_lost_session(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.contains("BrokenReference(Session("))
     }
 }
 
@@ -114,7 +127,10 @@ impl Recording {
         if plan.scenario == Scenario::Overload {
             review.check_overload(&operations);
         }
-        operations.iter().for_each(|operation| review.check_isolation(operation));
+        for operation in operations {
+            review.check_isolation(operation);
+            review.check_detection(operation);
+        }
         let Review { coverage, mut failures, .. } = review;
         if let Some(omitted_count @ 1..) = failures.len().checked_sub(MAX_LISTED_FAILURES) {
             failures.splice(MAX_LISTED_FAILURES.., [format!("and {omitted_count} more")]);
@@ -183,6 +199,7 @@ impl Review<'_> {
             ("gifts", counts.gifts),
             ("gifts failed", counts.failed_gifts),
             ("order races", counts.order_races),
+            ("improper presentations", counts.presentations),
             ("revocations", counts.revocations),
         ] {
             self.add_count(name.to_owned(), count);
@@ -191,7 +208,7 @@ impl Review<'_> {
 
     fn insert_pauses(&self, history: &mut History) {
         let faults = self.plan.faults.iter().filter(|fault| fault.node == history.node.identity as usize);
-        for period in faults.filter(|fault| fault.kind == super::plan::FaultKind::Pause).map(|fault| &fault.period) {
+        for period in faults.filter(|fault| fault.kind == FaultKind::Pause).map(|fault| &fault.period) {
             let [time_us, duration_us] = [period.end, period.end - period.start].map(|time| time.as_micros() as u64);
             let index = history.records.partition_point(|record| record.time_us < time_us);
             if index < history.records.len() {
@@ -210,6 +227,45 @@ impl Review<'_> {
         if !is_affected && (operation.has_failed() || is_late) {
             self.failures.push(format!("isolation: {operation}"));
         }
+    }
+
+    /// Checks what a call on a confirmed reference learns about its host's faults.
+    fn check_detection(&mut self, operation: &Operation) {
+        let [holder, host] = operation.dependencies.nodes[..] else { return };
+        let Range { start, end } = operation.period;
+        let list_faults =
+            |node| self.plan.faults.iter().filter(move |fault| fault.node == node && fault.period.start <= end);
+        let faults: Vec<_> = list_faults(holder).chain(list_faults(host)).collect();
+        let silence: Duration = faults.iter().map(|fault| fault.period.end - fault.period.start).sum();
+        if !faults.is_empty()
+            && silence < Config::default().lease_duration
+            && !faults.iter().any(|fault| fault.ends_sessions())
+        {
+            self.check_rule(
+                "an outage shorter than the lease breaks nothing",
+                !operation.has_lost_session(),
+                operation,
+            );
+        }
+        if faults.iter().any(|fault| fault.node == holder && start <= fault.period.end + RECOVERY_DURATION) {
+            return;
+        }
+        let Some(fault) = faults.iter().find(|fault| fault.node == host && start < fault.period.end) else { return };
+        let deadline = start.max(fault.period.start) + MAX_DETECTION_DELAY;
+        match operation.kind {
+            OperationKind::StateQuery if fault.period.start + FAULT_DELAY <= start && end <= fault.period.end => {
+                self.check_rule("a silent host is suspect", operation.error.is_some(), operation);
+            }
+            OperationKind::Call if fault.kind == FaultKind::Kill => {
+                self.check_rule("a killed host is noticed", end <= deadline, operation);
+            }
+            _ => {}
+        }
+    }
+
+    fn check_rule(&mut self, rule: &str, holds: bool, operation: &Operation) {
+        self.add_count(format!("rule: {rule}"), 1);
+        self.failures.extend((!holds).then(|| format!("expected that {rule}: {operation}")));
     }
 
     fn check_overload(&mut self, operations: &[&Operation]) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tercet::ByteStream;
+use tercet::{ByteStream, Context, NodeId};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, ReferenceId};
 
 use super::holder::Gift;
@@ -15,13 +15,23 @@ use crate::content::{compute_digest, slice_content};
 
 /// The CPU time of a [`Work::Compute`] call.
 pub const COMPUTE_DURATION: Duration = Duration::from_micros(500);
+const CLOCK_RESOLUTION: Duration = Duration::from_micros(10);
 
 #[tercet::interface]
 pub trait Service {
     async fn identify(&self) -> ObjectId;
-    async fn execute(&self, call: CallId, payload: Bytes, work: Work) -> Result<Reply, String>;
+    async fn execute(&self, context: Context, header: Header, payload: Bytes, work: Work) -> Result<Reply, String>;
     /// Returns a new object as the gift `gift`.
     async fn create(&self, call: CallId, gift: GiftId, recipient: NodeName) -> ServiceRef;
+}
+
+/// The ID of a call, and what its `Context` must report.
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub call: CallId,
+    pub caller: NodeId,
+    /// Since the start of the run.
+    pub deadline: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,11 +72,25 @@ impl Service for Object {
         self.id
     }
 
-    async fn execute(&self, call: CallId, payload: Bytes, work: Work) -> Result<Reply, String> {
+    async fn execute(
+        &self,
+        context: Context,
+        Header { call, caller, deadline }: Header,
+        payload: Bytes,
+        work: Work,
+    ) -> Result<Reply, String> {
         let Application { environment, plan, index, .. } = &*self.application;
         let mut reply = Reply { payload: select_content(call, work.reply_length()), stream: None };
         let (digest, reply_digest) = (compute_digest(&payload), Some(compute_digest(&reply.payload)));
         environment.record_event(Event::Run { call, object: self.id, digest, reply_digest });
+        let seen_deadline =
+            context.deadline().map(|time| time - tokio::time::Instant::now().into_std() + environment.elapsed());
+        if context.caller() != caller || seen_deadline.is_some_and(|seen| seen + CLOCK_RESOLUTION < deadline) {
+            self.application.record_violation(format!(
+                "{call} has the deadline {deadline:?}, but its handler sees {seen_deadline:?} and the caller {}",
+                context.caller()
+            ));
+        }
         match work {
             Work::Reply { .. } => {}
             Work::Sleep(duration) => tokio::time::sleep(duration).await,
@@ -126,8 +150,7 @@ pub async fn verify_stream(
             tokio::time::sleep(step).await;
         }
     }
-    let message =
-        format!("n{}: a stream differs from its source, {} bytes before the end", application.index, expected.len());
-    application.environment.record_observation(super::Observation::Violation(message.clone()));
+    let message = format!("a stream differs from its source, {} bytes before the end", expected.len());
+    application.record_violation(message.clone());
     Err(message)
 }
