@@ -1,5 +1,7 @@
 //! Rate-limited log lines, for events that peers can cause at any rate.
 
+use std::cell::{Cell, RefCell};
+use std::marker::PhantomData;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -15,13 +17,81 @@ const MAX_LINES_PER_WINDOW: u32 = 20;
 macro_rules! log_limited {
     ($level:ident, $($fields:tt)+) => {{
         static LIMITER: $crate::LogLimiter = $crate::LogLimiter::new();
-        if ::tracing::event_enabled!(target: "tercet", ::tracing::Level::$level)
+        if ::tracing::level_enabled!(::tracing::Level::$level)
             && let Some(count) = LIMITER.admit_line(::std::time::Instant::now())
         {
             let suppressed_count = (count > 0).then_some(count);
-            ::tracing::event!(target: "tercet", ::tracing::Level::$level, suppressed_count, $($fields)+);
+            $crate::log_line!($level, [suppressed_count,] $($fields)+);
         }
     }};
+}
+
+/// Logs an event of the target `tercet`, at the end of this thread's [`LogDeferral`] if it has one.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! log_line {
+    // Each step copies the value of one field, and moves the field into the brackets.
+    ($level:ident, [$($done:tt)*] $message:literal) => {
+        $crate::LogDeferral::submit(move || ::tracing::event!(target: "tercet", ::tracing::Level::$level, $($done)* $message))
+    };
+    ($level:ident, [$($done:tt)*] $name:ident = %$value:expr, $($rest:tt)+) => {{
+        let $name = $value.to_string();
+        $crate::log_line!($level, [$($done)* %$name,] $($rest)+)
+    }};
+    ($level:ident, [$($done:tt)*] $name:ident = ?$value:expr, $($rest:tt)+) => {
+        $crate::log_line!($level, [$($done)*] $name = %format_args!("{:?}", $value), $($rest)+)
+    };
+    ($level:ident, [$($done:tt)*] $name:ident = $value:expr, $($rest:tt)+) => {{
+        let $name = $value.to_owned();
+        $crate::log_line!($level, [$($done)* $name,] $($rest)+)
+    }};
+    ($level:ident, [$($done:tt)*] $name:ident, $($rest:tt)+) => {
+        $crate::log_line!($level, [$($done)*] $name = $name, $($rest)+)
+    };
+    ($level:ident, [$($done:tt)*] $sigil:tt $name:ident, $($rest:tt)+) => {
+        $crate::log_line!($level, [$($done)*] $name = $sigil $name, $($rest)+)
+    };
+    ($level:ident, $($fields:tt)+) => {
+        if ::tracing::level_enabled!(::tracing::Level::$level) {
+            $crate::log_line!($level, [] $($fields)+);
+        }
+    };
+}
+
+thread_local! {
+    /// The length of `DEFERRED_LINES` while the thread has a deferral. Unlike that, it needs no destructor.
+    static DEFERRED_COUNT: Cell<Option<usize>> = const { Cell::new(None) };
+    static DEFERRED_LINES: RefCell<Vec<Box<dyn FnOnce()>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Holds back this thread's log lines until it is dropped. A subscriber is user code, which may block or call the node,
+/// so it must not run under a driver's lock.
+#[doc(hidden)]
+pub struct LogDeferral(PhantomData<*const ()>);
+
+impl LogDeferral {
+    #[inline]
+    pub fn start() -> Self {
+        DEFERRED_COUNT.set(Some(0));
+        Self(PhantomData)
+    }
+
+    pub fn submit(write_line: impl FnOnce() + 'static) {
+        let Some(count) = DEFERRED_COUNT.get() else { return write_line() };
+        // The queue is gone only while the thread exits.
+        if DEFERRED_LINES.try_with(|lines| lines.borrow_mut().push(Box::new(write_line))).is_ok() {
+            DEFERRED_COUNT.set(Some(count + 1));
+        }
+    }
+}
+
+impl Drop for LogDeferral {
+    #[inline]
+    fn drop(&mut self) {
+        if DEFERRED_COUNT.take() > Some(0) {
+            DEFERRED_LINES.take().into_iter().for_each(|write_line| write_line());
+        }
+    }
 }
 
 /// The state of one call site of [`log_limited`]. It uses the system's clock, and has no effect on the protocol.

@@ -116,8 +116,8 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 /// that to every method. Calls on different references are independent. A handler that awaits a call behind its own in
 /// the same order deadlocks until that call times out.
 ///
-/// Until it first waits, a handler can run on the task that serves the node's sockets. It must not block the thread,
-/// not even with `block_in_place`; use `spawn_blocking`.
+/// A handler should not block its thread; use `spawn_blocking`. One that does is logged, and stops the node only if the
+/// runtime has no other thread.
 ///
 /// # Evolution
 ///

@@ -57,10 +57,6 @@ impl Encoded {
         Ok(self)
     }
 
-    pub(crate) fn prepare_gifts(self, node: &Node) -> Result<Self, String> {
-        self.prepare_gifts_for(node, || None)
-    }
-
     /// Returns the message. [`Attachments::start_streams`] must follow, without the node's lock.
     #[inline]
     pub(crate) fn into_message(mut self, endpoint: &mut Endpoint) -> (OutgoingMessage, Option<Box<Attachments>>) {
