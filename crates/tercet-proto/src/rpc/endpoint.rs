@@ -596,6 +596,9 @@ impl Endpoint {
 
     /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+        while let Some(key) = self.0.tables.unsealed_sessions.pop() {
+            self.0.update_session(key, |session| session.imports.complete_first_message(&mut session.context));
+        }
         self.0.transport.poll_handshake()
     }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::certificate::Claims;
-use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber};
+use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
@@ -75,7 +75,7 @@ pub(super) enum ExportFrame<'a> {
         publication: Tag,
         proof: Secret,
     },
-    Redeem(RedeemFrame<'a>),
+    Redeem(RedeemFrame),
     Call(CallFrame<'a>),
     UpdateCall {
         call: CallName,
@@ -102,10 +102,16 @@ pub(super) enum ExportFrame<'a> {
     /// To the giver of a promise whose callee has refused the gift. Without it, the giver sends no `Resolve` for a
     /// result that the callee hosts.
     RequestResolve(PlaceholderNumber),
+    /// The wormhole of an earlier `Redeem`.
+    Wormhole {
+        reference: ReferenceNumber,
+        serial: Serial,
+        bytes: &'a [u8],
+    },
 }
 
 impl ExportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 1..=12;
+    const TAGS: RangeInclusive<u8> = 1..=13;
 }
 
 wire_enum!(ExportFrame<'a> {
@@ -121,6 +127,7 @@ wire_enum!(ExportFrame<'a> {
     10 => HostFailed(host),
     11 => Issued(certificates),
     12 => RequestResolve(placeholder),
+    13 => Wormhole { reference, serial, bytes },
 });
 
 /// From the host or giver of a reference to its holder.
@@ -185,16 +192,15 @@ wire_enum!(ImportFrame<'a> {
     25 => Draining,
 });
 
-pub(super) struct RedeemFrame<'a> {
+pub(super) struct RedeemFrame {
     pub reference: ReferenceNumber,
     pub claims: Box<Claims>,
     pub mac: Secret,
-    pub wormhole: &'a [u8],
     /// Until the certificate is this old, the host may start calls without an `Accept`.
     pub start_window: Duration,
 }
 
-wire_struct!(RedeemFrame<'a> { reference, claims, mac, wormhole, start_window });
+wire_struct!(RedeemFrame { reference, claims, mac, start_window });
 
 pub(super) struct CallFrame<'a> {
     pub reference: ReferenceNumber,

@@ -1,13 +1,12 @@
 //! Random calls, gifts, releases and revocations under random faults, judged by the history checker.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tercet::{Bytes, CallError, Config, Paths, ReferenceError, Remote, Revoker};
+use tercet::{Bytes, CallError, Config, Paths, ReferenceState, RejectReason, Remote, Revoker};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Options, Outcome, Recorder, ReferenceId, Verdict};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -53,17 +52,11 @@ struct Holding {
     holder: usize,
     next_call: CallId,
     reference: RecordedRef,
-    has_result: Arc<AtomicBool>,
 }
 
 impl Holding {
     fn new(holder: usize, id: u64, reference: RecordedRef) -> Self {
-        Self {
-            holder,
-            next_call: CallId { reference: ReferenceId(id), position: 0 },
-            reference,
-            has_result: Arc::default(),
-        }
+        Self { holder, next_call: CallId { reference: ReferenceId(id), position: 0 }, reference }
     }
 }
 
@@ -131,14 +124,13 @@ impl<'a> Workload<'a> {
         self.recorders[holder].record(Event::Send { call, method: 0, digest, deadline_ms, streaming: false });
         let reply = reference.run_call(call, create_padding(digest.into())).timeout(TIMEOUT);
         self.holdings[index].next_call.position += 1;
-        let has_result = self.holdings[index].has_result.clone();
         self.spawn_operation(holder, async move {
             let outcome = match reply.await {
                 Ok(reply_digest) => Outcome::Result(reply_digest),
+                Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
                 Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
                 Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
             };
-            has_result.fetch_or(matches!(outcome, Outcome::Result(_)), Ordering::Relaxed);
             Some(Event::End { call, outcome })
         });
     }
@@ -164,17 +156,9 @@ impl<'a> Workload<'a> {
         let (holder, id, reference) = (holding.holder, holding.next_call.reference, holding.reference.clone());
         let gift = GiftId(id.0);
         self.recorders[holder].record(Event::Receive { gift, reference: id });
-        let has_result = holding.has_result.clone();
         self.spawn_operation(holder, async move {
-            let confirmed = match reference.ready().await {
-                // These can also follow a confirmation before this task runs. The calls, which end now, tell.
-                Err(ReferenceError::Revoked | ReferenceError::Session(_)) => {
-                    sleep(Duration::from_millis(100)).await;
-                    assert_matches!(reference.as_reference().describe().await, Err(CallError::NotExecuted(_)));
-                    has_result.load(Ordering::Relaxed)
-                }
-                result => result.is_ok(),
-            };
+            _ = reference.ready().await;
+            let confirmed = !matches!(reference.state(), ReferenceState::Failed(_));
             Some(Event::Settle { gift, confirmed })
         });
         self.holdings.push(holding);

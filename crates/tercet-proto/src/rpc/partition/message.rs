@@ -2,7 +2,7 @@
 
 use crate::crypto::Tag;
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer};
-use crate::rpc::ids::{ExportAddress, PlaceholderNumber, Position, ReferenceNumber, SessionAddress};
+use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Confirmation, Fork, Redemption};
 use crate::transport::SessionKey;
@@ -20,6 +20,11 @@ pub(in crate::rpc) enum SessionMessage {
     Export(ReferenceNumber, ExportMessage),
     /// From a recipient's session to its giver's.
     Redeem(Redemption),
+    Wormhole {
+        fence: CallName,
+        serial: Serial,
+        bytes: Vec<u8>,
+    },
     /// One export has acknowledged the peer's revocation.
     Revoked(RevokerId),
     Resolve(PlaceholderNumber, Box<Offer>),

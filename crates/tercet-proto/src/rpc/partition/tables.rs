@@ -24,6 +24,8 @@ pub(in crate::rpc) struct Tables {
     pub streams: StreamTable,
     pub timers: TimerSet<TimerKey>,
     pub spare_queues: SpareQueues,
+    /// The sessions that have wormholes to add to their first handshake message.
+    pub unsealed_sessions: Vec<SessionKey>,
     pub outbox: Outbox,
     pub node: Arc<NodeState>,
     pub phase: Phase,
@@ -69,6 +71,7 @@ impl Tables {
             streams: StreamTable::default(),
             timers: TimerSet::new(),
             spare_queues: SpareQueues::default(),
+            unsealed_sessions: Vec::new(),
             arrival_time: outbox.now(),
             outbox,
             node,

@@ -76,6 +76,9 @@ impl<'a> ActiveSession<'a> {
         match message {
             SessionMessage::Export(number, message) => self.exports.handle_message(context, number, message),
             SessionMessage::Redeem(redemption) => self.exports.redeem(context, redemption),
+            SessionMessage::Wormhole { fence, serial, bytes } => {
+                self.exports.receive_wormhole(context, fence, serial, bytes)
+            }
             SessionMessage::Revoked(revoker) => self.exports.acknowledge_revocation(context, revoker),
             SessionMessage::Resolve(placeholder, offer) => {
                 self.exports.resolve_placeholder(context, placeholder, *offer)
@@ -332,8 +335,9 @@ impl<'a> ActiveSession<'a> {
 
     /// Closes a session that has been idle for long enough. Returns when to check again.
     fn update_idleness(&mut self) -> Time {
-        let context = &self.context;
+        let context = &mut self.context;
         let is_idle = self.imports.is_idle() && self.exports.is_idle() && context.streams.len() == 0;
+        context.link.set_unused(is_idle);
         if !is_idle || context.is_loopback() || context.peer.is_ended() {
             self.control.idle_since = None;
             return Time::MAX;

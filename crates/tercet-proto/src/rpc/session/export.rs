@@ -133,6 +133,10 @@ impl Export {
         &self.rights
     }
 
+    pub fn parent(&self) -> Option<&Parent> {
+        self.parent.as_deref()
+    }
+
     pub fn quota(&self) -> Option<&Quota> {
         self.permit.as_ref().map(Permit::quota)
     }

@@ -15,7 +15,7 @@ use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, RedeemFrame, Violation};
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
-use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber};
+use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
@@ -51,7 +51,6 @@ struct Placeholder {
 /// An authentic certificate, on its way to the session that issued it.
 pub(in crate::rpc) struct Redemption {
     claims: Box<Claims>,
-    wormhole: Vec<u8>,
     fork: Fork,
     /// The recipient's session has refused it. That is proof only once the serial is consumed.
     refusal: Option<LimitError>,
@@ -130,6 +129,12 @@ impl Exports {
                 }
                 self.placeholders.free_if_empty();
             }
+            ExportFrame::Wormhole { reference, serial, bytes } => {
+                if let Some(&Parent { address, fence, .. }) = self.table.get(reference).and_then(Export::parent) {
+                    let fence = CallName { reference: address.number, position: fence };
+                    context.post(address.session, SessionMessage::Wormhole { fence, serial, bytes: bytes.to_vec() });
+                }
+            }
             ExportFrame::HostFailed(host) => context.tables.outbox.broadcast(|| HolderMessage::ProbeHost(host)),
         }
         Ok(())
@@ -156,8 +161,8 @@ impl Exports {
         Ok(())
     }
 
-    fn start_redemption(&mut self, context: &mut Context<'_>, frame: RedeemFrame<'_>) {
-        let RedeemFrame { reference, claims, mac, wormhole, start_window } = frame;
+    fn start_redemption(&mut self, context: &mut Context<'_>, frame: RedeemFrame) {
+        let RedeemFrame { reference, claims, mac, start_window } = frame;
         let issuer = match context.tables.node.issuers.verify(context.peer.node_id(), &claims, &mac, context.now()) {
             Ok(issuer) => issuer,
             Err(error) => {
@@ -170,8 +175,7 @@ impl Exports {
         let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
         let source = Source::Certificate { parent, start_deadline };
         let refusal = self.table.insert(context, reference, source, Some(&issuer.quota)).err();
-        let redemption =
-            Redemption { claims, wormhole: wormhole.to_vec(), fork: create_fork(context, reference), refusal };
+        let redemption = Redemption { claims, fork: create_fork(context, reference), refusal };
         context.post(issuer.address, SessionMessage::Redeem(redemption));
     }
 
@@ -214,6 +218,13 @@ impl Exports {
             context.tables.outbox.post_to_export(fork, ExportMessage::Refuse { error: Box::new(error), is_proof });
         } else {
             context.link.counters().certificates_accepted += 1;
+        }
+    }
+
+    /// Applies a copy of the peer's bytes, unless the calls before `fence` have arrived.
+    pub(super) fn receive_wormhole(&self, context: &mut Context<'_>, fence: CallName, serial: Serial, bytes: Vec<u8>) {
+        if self.table.get(fence.reference).is_none_or(|parent| parent.queue().next_position() < fence.position) {
+            context.link.receive_wormhole(serial.0, bytes);
         }
     }
 
@@ -287,9 +298,9 @@ impl Exports {
         context: &mut Context<'_>,
         redemption: Redemption,
     ) -> Result<(), ReferenceError> {
-        let Redemption { claims, wormhole, fork, refusal } = redemption;
+        let Redemption { claims, fork, refusal } = redemption;
         self.redeemed_count += 1;
-        let (names_promise, Claims { object, reference, serial, fence, issued_at, grant, revokers, .. }) =
+        let (names_promise, Claims { object, reference, fence, issued_at, grant, revokers, .. }) =
             (claims.names_promise(), *claims);
         let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
         let admission =
@@ -297,10 +308,6 @@ impl Exports {
         let admission = admission.and(refusal.map_or(Ok(()), |error| Err(error.into())));
         let request = ForkRequest { fork, fence, rights };
 
-        let parent = self.table.get(reference);
-        if !wormhole.is_empty() && parent.is_none_or(|parent| parent.queue().next_position() < fence.end) {
-            context.link.receive_wormhole(serial.0, wormhole);
-        }
         if names_promise && reference > self.last_holder_number && !context.peer.is_ended() {
             admission?;
             self.early_forks.insert((reference, fork.address), request);

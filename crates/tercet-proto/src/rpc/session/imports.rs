@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::context::{StreamOwner, create_stream_terms};
 use super::credit::SessionCredit;
 use super::import::{Import, Stage};
+use super::wormholes::Wormholes;
 use super::{CertificateIssuer, Context};
 use crate::lazy_box::LazyBox;
 use crate::rpc::compare_counts;
@@ -33,6 +34,7 @@ pub(in crate::rpc) struct Imports {
     placeholders: LazyBox<BTreeMap<PlaceholderNumber, ReferenceId>>,
     /// Some placeholder depends on the peer's `Resolve`, and not on a callee. Cleared with the last placeholder.
     awaits_resolve: bool,
+    wormholes: Wormholes,
     credit: SessionCredit,
     issuer: CertificateIssuer,
     /// What the holders of the references were last told.
@@ -77,9 +79,10 @@ impl Imports {
                 });
             }
             Capability::Certificate(certificate) => {
-                let Certificate { claims, mac, ref wormhole, .. } = *certificate;
-                let claims = Box::new(claims);
-                context.send(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, wormhole, start_window }));
+                let Certificate { claims, mac, wormhole, .. } = *certificate;
+                let (serial, claims) = (claims.serial, Box::new(claims));
+                context.send(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, start_window }));
+                self.wormholes.push(context, reference, serial, wormhole);
             }
         }
         context.link.extend_handshake();
@@ -476,6 +479,10 @@ impl Imports {
         self.credit.next_deadline()
     }
 
+    pub fn complete_first_message(&mut self, context: &mut Context<'_>) {
+        self.wormholes.fill_first_message(context);
+    }
+
     /// The session's credit has grown, and streams can be opened.
     pub(super) fn handle_established(&mut self, context: &mut Context<'_>) {
         self.entries.values().for_each(|import| context.tables.outbox.schedule_reference(import.reference()));
@@ -485,6 +492,10 @@ impl Imports {
     pub(super) fn advance(&mut self, context: &mut Context<'_>) {
         if let Some(reference) = self.credit.poll_waiter(context.now()) {
             context.tables.outbox.schedule_reference(reference);
+        }
+        if context.peer.info().is_some() {
+            self.wormholes
+                .send_if(context, |number| self.entries.get(&number).is_some_and(|import| import.is_unconfirmed()));
         }
         if self.is_suspect != context.link.is_suspect() {
             self.is_suspect = !self.is_suspect;

@@ -20,6 +20,7 @@ mod ledger;
 mod peer;
 mod throttle;
 mod usage;
+mod wormholes;
 
 pub(super) use self::active::ActiveSession;
 pub(super) use self::call_queue::SpareQueues;
