@@ -46,7 +46,7 @@ impl<'a> ActiveSession<'a> {
     }
 
     pub fn handle_established(&mut self, info: Box<SessionInfo>) {
-        tracing::debug!(peer = ?self.context.peer.node_id(), "session established");
+        crate::log_line!(DEBUG, peer = ?self.context.peer.node_id(), "session established");
         self.context.peer.set_info(info);
         self.imports.handle_established(&mut self.context);
         self.exports.handle_established(&mut self.context);
@@ -155,7 +155,7 @@ impl<'a> ActiveSession<'a> {
         if !self.context.peer.mark_ended() {
             return;
         }
-        tracing::debug!(peer = ?self.context.peer.node_id(), %error, "session ended");
+        crate::log_line!(DEBUG, peer = ?self.context.peer.node_id(), %error, "session ended");
         let config = self.context.config();
         // A live giver is never silent for half of the lease, so it issued no certificate later.
         let mut last_expiry = self.context.now().min(last_arrival + config.lease_duration / 2) + config.certificate_ttl;
