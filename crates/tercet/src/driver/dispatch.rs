@@ -20,8 +20,13 @@ use crate::shared::{Shared, State};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
 const TIME_SLICE: Duration = Duration::from_micros(500);
+/// Destructors come after calls, except for this part of each slice, so that they keep up with a busy node.
+const DESTRUCTOR_TIME: Duration = Duration::from_micros(125);
 /// On a multi-threaded runtime, handlers that compute for longer on average are shared with other threads.
 const PARALLEL_HANDLER_DURATION: Duration = Duration::from_micros(25);
+/// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
+/// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
+const REFERENCE_YIELD_COUNT: usize = 2;
 
 pub(super) struct Dispatcher {
     node: WeakNode,
@@ -78,7 +83,7 @@ impl Dispatcher {
 
     /// Returns whether work remains.
     fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
-        let (mut node, mut slice_end) = (None, None);
+        let (mut node, mut slice_start) = (None, None);
         let mut outcome: Option<Outcome> = None;
         let mut running: Option<(Invocation, Time)> = None;
         loop {
@@ -88,11 +93,11 @@ impl Dispatcher {
             if is_current && matches!(self.role, Role::Driver(_)) && shared.mailbox.take_notification() {
                 shared.mailbox.receive_messages(&mut state.endpoint);
             }
-            // Destructors come last, but one starts each slice, so that none starves.
-            let is_slice_start = slice_end.is_none();
-            let has_time = now < *slice_end.get_or_insert_with(|| now + TIME_SLICE) && is_current;
             self.collect_events(&mut state, Endpoint::poll_ready_event);
-            let takes_request = has_time && (!is_slice_start || state.handlers.released_objects.is_empty());
+            let slice_start = *slice_start.get_or_insert(now);
+            let has_time = is_current && now < slice_start + TIME_SLICE;
+            let takes_request =
+                has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
             let mut request = if takes_request { state.endpoint.poll_request() } else { None };
             let mut released_object = None;
             if request.is_none() {
@@ -217,10 +222,6 @@ fn run_destructor(node: &Node, object: Arc<HostedObject>, start: Time) {
         request::log_blocking(node, &interface, "Drop::drop", duration);
     }
 }
-
-/// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
-/// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
-const REFERENCE_YIELD_COUNT: usize = 2;
 
 fn count_yields(event: &Event) -> usize {
     match event {

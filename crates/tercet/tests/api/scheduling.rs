@@ -191,6 +191,24 @@ fn blocked_handler_delays_neither_a_revocation_nor_a_shutdown() -> Result<()> {
     })
 }
 
+/// Connections that never name their partition keep neither datagram peers nor other connections out.
+#[test]
+fn partitioned_host_routes_gifts_and_connections_beside_silent_ones() -> Result<()> {
+    run_with_threaded_host(async |host| {
+        let address = host.local_address().unwrap();
+        let _silent_connections = try_join_all((0..100).map(|_| tokio::net::TcpStream::connect(address))).await?;
+        let service: ServiceRef = start_node().await.connect(&publish_server(&host)).await?;
+        for (index, paths) in [Paths::Auto, Paths::TcpOnly].repeat(8).into_iter().enumerate() {
+            let recipient = start_node_with(Config { paths, ..Config::default() }).await;
+            service.append(0).detach()?;
+            let gift: ServiceRef = recipient.redeem(service.issue_certificate(recipient.id()).await?);
+            assert_eq!(gift.append(1).await?, 2 * index + 2);
+            assert!(read_to_end(gift.download(300_000).await?).await? == generate_bytes(300_000));
+        }
+        Ok(())
+    })
+}
+
 #[tercet::interface]
 trait Tally {
     async fn increment(&self);
