@@ -1,15 +1,16 @@
 //! The state that a node's handles share with the driver of one partition.
 //!
-//! System calls, serde, handlers and drops of user values happen without the lock. So do drops of references, streams
-//! and calls, because they take it. No thread holds the locks of two partitions.
+//! System calls, serde, handlers, logging and drops of user values happen without the lock. So do drops of references,
+//! streams and calls, because they take it. No thread holds the locks of two partitions.
 
 use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tercet_proto::{ConnectionId, Endpoint, StreamId, Time};
+use tercet_proto::{ConnectionId, Endpoint, LogDeferral, StreamId, Time};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -95,13 +96,13 @@ impl Shared {
 
     /// Locks the state without advancing the endpoint's clock or waking the driver.
     #[inline]
-    pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock()
+    pub(crate) fn lock(&self) -> StateGuard<'_> {
+        StateGuard { state: self.state.lock(), _log_deferral: LogDeferral::start() }
     }
 
     /// Locks the state, advances the endpoint's clock and returns the time.
     #[inline]
-    pub(crate) fn lock_and_set_time(&self) -> (MutexGuard<'_, State>, Time) {
+    pub(crate) fn lock_and_set_time(&self) -> (StateGuard<'_>, Time) {
         let mut state = self.lock();
         let now = self.now();
         state.endpoint.set_time(now);
@@ -157,5 +158,25 @@ impl Shared {
 
     pub(crate) fn to_instant(&self, time: Time) -> Instant {
         self.runtime.to_instant(time)
+    }
+}
+
+/// The locked state. Its fields are dropped in order, so the endpoint's log lines reach the subscriber without the lock.
+pub(crate) struct StateGuard<'a> {
+    state: MutexGuard<'a, State>,
+    _log_deferral: LogDeferral,
+}
+
+impl Deref for StateGuard<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.state
+    }
+}
+
+impl DerefMut for StateGuard<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.state
     }
 }

@@ -2,13 +2,12 @@
 
 use std::task::Waker;
 
-use parking_lot::MutexGuard;
 use tercet_proto::Event;
 use tokio_util::sync::CancellationToken;
 
 use super::request::drop_object;
 use crate::node::WeakNode;
-use crate::shared::State;
+use crate::shared::{State, StateGuard};
 use crate::waiters;
 
 pub(super) enum Notification {
@@ -44,7 +43,7 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
 
 /// Does the driver's work for a stopped node, so that each operation ends in its error and no object is retained.
 #[cold]
-pub(crate) fn deliver_final_events(node: &WeakNode, mut state: MutexGuard<'_, State>) {
+pub(crate) fn deliver_final_events(node: &WeakNode, mut state: StateGuard<'_>) {
     let mut notifications = Vec::new();
     while let Some(event) = state.endpoint.poll_event() {
         notifications.extend(convert_event(&mut state, event));
