@@ -10,8 +10,8 @@ use super::datagram::SendQueue;
 use super::platform::DatagramSocket;
 use crate::shared::Shared;
 
-/// Waking a thread costs about as much as one job, and starting one as much as four.
-const DRIVER_BATCH_SIZE: usize = 4;
+/// A smaller burst is finished before another thread could help.
+const DRIVER_BATCH_SIZE: usize = 8;
 const THREAD_BATCH_SIZE: usize = 2;
 
 /// Runs the jobs of one partition. No job waits for a thread: those that wait stay in the endpoint, which orders them
@@ -47,7 +47,11 @@ impl HandshakeRunner {
         if is_busy || jobs.len() == DRIVER_BATCH_SIZE {
             self.start_thread();
         }
-        self.run_batch(jobs, 0);
+        // The first messages leave while later ones are computed.
+        let mut jobs = jobs.into_iter();
+        while jobs.len() > 0 {
+            self.run_batch(jobs.by_ref().take(THREAD_BATCH_SIZE).collect(), 0);
+        }
     }
 
     fn start_thread(self: &Arc<Self>) {
