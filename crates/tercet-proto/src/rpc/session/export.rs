@@ -488,6 +488,13 @@ impl Export {
         self.queue.push(&mut context.tables.spare_queues, queued);
     }
 
+    /// A truncated queue must not move, or a fence would seem to have passed the calls that were discarded.
+    pub fn skip_to(&mut self, position: Position) {
+        if self.accepts_calls() {
+            self.queue.skip_to(position);
+        }
+    }
+
     pub fn update_call(&mut self, context: &mut Context<'_>, position: Position, update: CallUpdate) {
         let is_cancelled = matches!(update, CallUpdate::Cancel | CallUpdate::Expire);
         let apply = |call: &mut IncomingCall| match update {

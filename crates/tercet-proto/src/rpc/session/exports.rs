@@ -107,7 +107,7 @@ impl Exports {
                 return Err(Violation("position is out of range"));
             }
             ExportFrame::Skip(call) => {
-                self.table.update(context, call.reference, |export, _| export.queue_mut().skip_to(call.position));
+                self.table.update(context, call.reference, |export, _| export.skip_to(call.position));
             }
             ExportFrame::Release { reference, certificates } => {
                 let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);

@@ -146,3 +146,21 @@ fn attach_a_wormhole_soon_after_a_large_reply_to_the_host() {
     network.endpoints[CALLER].start_call(target, OutgoingCall::default()).unwrap();
     assert!(!network.issue_certificate(target).wormhole.is_empty());
 }
+
+#[test]
+fn fail_a_gift_behind_a_refused_detached_call_and_a_skipped_one() {
+    let host_config = Config { max_message_bytes: 1024, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let giver = &mut network.endpoints[CALLER];
+    let (refused_call, _) = giver.start_call(reference, create_call(vec![0; 2000])).unwrap();
+    giver.detach_call(refused_call);
+    giver
+        .start_call(reference, OutgoingCall { timeout: Some(Duration::ZERO), ..create_call(vec![0; 9 << 20]) })
+        .unwrap();
+    giver.handle_timeout();
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Err(ReferenceError::FenceNotReached)));
+}
