@@ -52,6 +52,7 @@ pub(crate) trait StreamLink {
     fn now(&self) -> Time;
     fn config(&self) -> &Config;
     fn round_trip(&self) -> Duration;
+    fn min_round_trip(&self) -> Duration;
     fn is_suspect(&self) -> bool;
     /// Present while the link waits for a connection slot.
     fn slot_limit(&self) -> Option<LimitError>;
@@ -87,6 +88,10 @@ impl StreamLink for LinkHandle<'_> {
 
     fn round_trip(&self) -> Duration {
         self.round_trip()
+    }
+
+    fn min_round_trip(&self) -> Duration {
+        self.min_round_trip()
     }
 
     fn is_suspect(&self) -> bool {

@@ -347,7 +347,7 @@ impl RecvStream {
         let (now, config) = (context.link.now(), context.link.config());
         let demand = reader.window.compute_demand(&WindowInputs {
             now,
-            round_trip: context.link.round_trip(),
+            min_round_trip: context.link.min_round_trip(),
             credit_lifetime: context.compute_credit_lifetime(),
             sent_bytes: self.received.max(*self.initial_end.get_or_insert(self.received)),
         });

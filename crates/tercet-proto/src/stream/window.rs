@@ -29,7 +29,8 @@ pub(super) struct Window {
 /// What a window's size depends on, apart from its reader.
 pub(super) struct WindowInputs {
     pub now: Time,
-    pub round_trip: Duration,
+    /// The smoothed one includes the queue that the window itself fills.
+    pub min_round_trip: Duration,
     pub credit_lifetime: Duration,
     pub sent_bytes: u64,
 }
@@ -67,7 +68,7 @@ impl Window {
     /// Returns the size that the stream can use.
     pub fn compute_demand(&self, inputs: &WindowInputs) -> usize {
         let elapsed = inputs.now - self.resized_at;
-        let is_window_limited = self.was_drained && elapsed < 2 * inputs.round_trip;
+        let is_window_limited = self.was_drained && elapsed < 2 * inputs.min_round_trip;
         let earned =
             inputs.sent_bytes.max(MIN_WINDOW_BYTES as u64).saturating_mul(GROWTH_FACTOR).min(BULK_WINDOW_BYTES as u64)
                 as usize;

@@ -53,6 +53,10 @@ impl StreamLink for MockLink {
         Duration::from_millis(1)
     }
 
+    fn min_round_trip(&self) -> Duration {
+        self.round_trip()
+    }
+
     fn is_suspect(&self) -> bool {
         self.is_suspect
     }
