@@ -12,14 +12,16 @@ use crate::transport::packet::Source;
 const AMPLIFICATION_FACTOR: u32 = 3;
 
 pub(super) struct DatagramPath {
-    address: Option<SocketAddr>,
+    /// The peer's address, which is that of a connection unless `has_address` is set.
+    peer_address: SocketAddr,
+    has_address: bool,
     /// The address to which the peer sends, if this node listens on several.
     local_ip: Option<IpAddr>,
     /// The bytes that may still be sent, or `None` once the address is validated.
     allowance: Option<u32>,
     /// Datagrams to the peer appear to be lost, so a connection carries everything.
     is_blocked: bool,
-    /// The token of each ping in a datagram. Its echo proves that datagrams reach `address`.
+    /// The token of each ping in a datagram. Its echo proves that datagrams reach the peer.
     challenge: u64,
     next_challenge_at: Time,
     challenge_count: u8,
@@ -28,9 +30,10 @@ pub(super) struct DatagramPath {
 }
 
 impl DatagramPath {
-    pub fn new(context: &mut Context, address: Option<SocketAddr>, is_blocked: bool) -> Self {
+    pub fn new(context: &mut Context, peer_address: SocketAddr, has_address: bool, is_blocked: bool) -> Self {
         Self {
-            address,
+            peer_address,
+            has_address,
             local_ip: None,
             allowance: None,
             is_blocked,
@@ -43,7 +46,11 @@ impl DatagramPath {
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
-        self.address
+        self.has_address.then_some(self.peer_address)
+    }
+
+    pub fn peer_address(&self) -> SocketAddr {
+        self.peer_address
     }
 
     pub fn local_ip(&self) -> Option<IpAddr> {
@@ -67,7 +74,7 @@ impl DatagramPath {
     }
 
     pub fn is_working(&self) -> bool {
-        self.address.is_some() && !self.is_blocked
+        self.has_address && !self.is_blocked
     }
 
     pub fn is_proven(&self) -> bool {
@@ -94,7 +101,7 @@ impl DatagramPath {
     }
 
     pub fn forget_address(&mut self) {
-        self.address = None;
+        self.has_address = false;
     }
 
     pub fn reduce_datagram_size(&mut self) {
@@ -103,8 +110,8 @@ impl DatagramPath {
 
     /// Records a fresh datagram at a responder. A new address is unvalidated.
     pub fn record_arrival(&mut self, context: &mut Context, source: Source, length: usize) {
-        if self.address != Some(source.address) {
-            *self = Self { allowance: Some(0), ..Self::new(context, Some(source.address), self.is_blocked) };
+        if self.address() != Some(source.address) {
+            *self = Self { allowance: Some(0), ..Self::new(context, source.address, true, self.is_blocked) };
         }
         self.local_ip = source.local_ip;
         self.allowance = self.allowance.map(|allowance| allowance.saturating_add(AMPLIFICATION_FACTOR * length as u32));

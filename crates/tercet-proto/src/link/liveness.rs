@@ -17,11 +17,11 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) struct Liveness {
     lease_duration: Duration,
     /// The silence after which an idle link pings.
-    renewal_interval: Duration,
+    renewal_interval: Millis,
     /// The same, if the peer has asked for a shorter one.
-    keep_alive_interval: Option<Duration>,
+    keep_alive_interval: Option<Millis>,
     /// The silence after which a link that awaits an answer pings.
-    probe_interval: Duration,
+    probe_interval: Millis,
     last_arrival: Time,
     /// Since when the message channel has waited for an acknowledgement.
     unacknowledged_since: Option<Time>,
@@ -31,6 +31,22 @@ pub(super) struct Liveness {
     is_suspect: bool,
     /// The session has no references, so a pause that ends it loses nothing.
     is_unused: bool,
+}
+
+/// A duration in a quarter of the space, rounded up.
+#[derive(Clone, Copy)]
+struct Millis(u32);
+
+impl From<Duration> for Millis {
+    fn from(duration: Duration) -> Self {
+        Self(duration.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX))
+    }
+}
+
+impl Millis {
+    fn to_duration(self) -> Duration {
+        Duration::from_millis(self.0.into())
+    }
 }
 
 /// A series of pings, which any fresh packet ends.
@@ -46,9 +62,9 @@ impl Liveness {
         let interval = if is_initiator { lease_duration / RENEWAL_COUNT } else { lease_duration / 2 };
         Self {
             lease_duration,
-            renewal_interval: context.add_jitter(interval * 3 / 4),
+            renewal_interval: context.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
-            probe_interval: PROBE_INTERVAL,
+            probe_interval: PROBE_INTERVAL.into(),
             last_arrival: context.now,
             unacknowledged_since: None,
             awaiting_since: None,
@@ -72,7 +88,8 @@ impl Liveness {
 
     /// Whether the peer has been silent for so long that only renewals are likely to follow.
     pub fn is_idle(&self, now: Time) -> bool {
-        now > self.last_arrival + self.keep_alive_interval.unwrap_or(self.lease_duration / RENEWAL_COUNT) / 2
+        now > self.last_arrival
+            + self.keep_alive_interval.map_or(self.lease_duration / RENEWAL_COUNT, Millis::to_duration) / 2
     }
 
     pub fn is_probing(&self) -> bool {
@@ -94,7 +111,7 @@ impl Liveness {
     }
 
     pub fn set_probe_interval(&mut self, interval: Duration) {
-        self.probe_interval = interval;
+        self.probe_interval = interval.into();
     }
 
     pub fn set_unused(&mut self, is_unused: bool) {
@@ -102,7 +119,8 @@ impl Liveness {
     }
 
     pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {
-        self.keep_alive_interval = interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval));
+        self.keep_alive_interval =
+            interval.map(|interval| interval.max(PROBE_INTERVAL).min(self.renewal_interval.to_duration()).into());
     }
 
     /// Returns whether the value has changed.
@@ -145,7 +163,8 @@ impl Liveness {
         }
         let probe = self.probe.get_or_insert(Probe::new(now));
         // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
-        let (elapsed, min_interval) = (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval));
+        let (elapsed, min_interval) =
+            (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration()));
         let interval = elapsed.min(PROBE_INTERVAL).max(elapsed / 16).max(min_interval + 2 * round_trip);
         probe.next_ping_at = now + context.add_jitter(interval.min(self.lease_duration / 32));
         probe.ping_count = probe.ping_count.saturating_add(1);
@@ -170,12 +189,11 @@ impl Liveness {
         if let Some(probe) = &self.probe {
             return probe.next_ping_at;
         }
-        // Renewals are rounded down by up to a 32nd of their interval, so that one wake-up serves many idle links.
-        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval) * if self.is_unused { 2 } else { 1 };
-        let granularity_bits = (interval.as_nanos() as u64 / 32).max(1).ilog2();
-        let nanos = (self.last_arrival + interval - Time::ZERO).as_nanos() as u64;
-        let renewal = Time::ZERO + Duration::from_nanos(nanos >> granularity_bits << granularity_bits);
-        self.awaiting_since.map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval))
+        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval).to_duration()
+            * if self.is_unused { 2 } else { 1 };
+        let renewal = align_deadline(self.last_arrival + interval, interval / 8);
+        self.awaiting_since
+            .map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval.to_duration()))
     }
 }
 
@@ -183,4 +201,10 @@ impl Probe {
     fn new(now: Time) -> Self {
         Self { started_at: now, next_ping_at: now, ping_count: 0 }
     }
+}
+
+/// Rounds `deadline` down by less than `tolerance`, so that one wake-up serves many links.
+pub(super) fn align_deadline(deadline: Time, tolerance: Duration) -> Time {
+    let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, (tolerance.as_nanos() as u64).max(1).ilog2());
+    Time::ZERO + Duration::from_nanos(nanos >> bit_count << bit_count)
 }

@@ -34,7 +34,7 @@ use self::cipher::{Freshness, PacketCipher, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
-use self::liveness::Liveness;
+use self::liveness::{Liveness, align_deadline};
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
@@ -74,12 +74,10 @@ pub(crate) struct Link {
     key: SessionKey,
     node_id: NodeId,
     is_initiator: bool,
-    /// The source of the latest fresh packet.
-    remote_address: SocketAddr,
     /// The peer listens at its datagram address, so no NAT mapping can expire on the way.
     is_directly_reachable: bool,
     /// A responder's handshake message, which precedes its packets until one is answered. Then it is empty.
-    response: Bytes,
+    response: Box<[u8]>,
     cipher: PacketCipher,
     clock: PeerClock,
     sender: Sender,
@@ -96,13 +94,14 @@ pub(crate) struct Link {
     recent_message_count: u8,
     /// Why the session is closing, and when it stops waiting for acknowledgements.
     closing: Option<Box<(SessionError, Time)>>,
-    reported_status: Status,
+    /// The flags of the `Status` that was last reported.
+    reported_status: [bool; 3],
     bytes_sent: u64,
     bytes_received: u64,
 }
 
 /// The properties whose changes the RPC layer is told of.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Status {
     pub is_suspect: bool,
     pub has_connection: bool,
@@ -123,9 +122,8 @@ impl Link {
             key,
             node_id,
             is_initiator,
-            remote_address: source.address,
             is_directly_reachable: is_initiator || is_source_advertised,
-            response: Bytes::new(),
+            response: Box::default(),
             cipher: PacketCipher::new(agreement.remote_id, agreement.send_keys, agreement.receive_keys),
             clock: PeerClock::new(context.now, agreement.remote_clock),
             sender,
@@ -134,13 +132,18 @@ impl Link {
             acks: AckScheduler::new(!is_initiator),
             recovery: Recovery::new(),
             liveness: Liveness::new(context, info.lease_duration, is_initiator),
-            datagram: DatagramPath::new(context, datagram_address, has_connection),
+            datagram: DatagramPath::new(
+                context,
+                datagram_address.unwrap_or(source.address),
+                datagram_address.is_some(),
+                has_connection,
+            ),
             connection: ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
             tokens: TokenBucket::new(),
             may_give: false,
             recent_message_count: 0,
             closing: None,
-            reported_status: Status::default(),
+            reported_status: [false; 3],
             bytes_sent: 0,
             bytes_received: 0,
         };
@@ -161,7 +164,7 @@ impl Link {
                 }
             }
             Role::Responder { response, early_bytes, packet_length } => {
-                self.response = response;
+                self.response = Vec::from(response).into();
                 if source.connection.is_none() {
                     self.datagram.record_arrival(context, source, packet_length);
                     self.acks.mark_urgent();
@@ -191,7 +194,7 @@ impl Link {
     pub fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
             node_id: self.node_id,
-            address: self.remote_address.into(),
+            address: self.datagram.peer_address().into(),
             is_suspect: self.liveness.is_suspect(),
             uses_datagrams: self.uses_datagrams(),
             datagram_bytes: self.datagram.datagram_bytes(),
@@ -395,7 +398,7 @@ impl Link {
                 // Having the response no longer proves that the initiator receives at the datagram address.
                 self.datagram.forget_address();
                 context.pool.mark_authorized(context.now, id);
-                context.pool.push_packet(id, self.response.clone());
+                context.pool.push_packet(id, self.response.clone().into());
             }
             None if !self.response.is_empty() && self.datagram.address() == Some(source.address) => {
                 self.datagram.record_arrival(context, source, length);
@@ -413,12 +416,11 @@ impl Link {
     fn record_source(&mut self, context: &mut Context, source: Source, length: usize) {
         let is_first = !self.response.is_empty();
         if is_first {
-            self.response = Bytes::new();
+            self.response = Box::default();
         }
         if self.liveness.is_probing() {
             self.recovery.expire_backoff(context.now);
         }
-        self.remote_address = source.address;
         if source.connection.is_none() {
             self.connection.set_peer_signal(None);
             self.liveness.set_keep_alive_interval(None);
@@ -508,9 +510,8 @@ impl Link {
                 self.liveness.set_probe_interval(PROBE_INTERVAL);
             }
             Frame::DeferAck => {
-                // The jitter spreads the acknowledgements of a job's many hosts.
-                let deferral = context.add_jitter(self.compute_ack_deferral() * 3 / 4);
-                self.acks.defer_until(context.now + deferral);
+                let deferral = self.compute_ack_deferral() * 7 / 8;
+                self.acks.defer_until(align_deadline(context.now + deferral, deferral / 2));
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::ImmediateAck => self.acks.mark_urgent(),
@@ -546,7 +547,7 @@ impl Link {
         if !(was_only_path || is_udp_closed) {
             return Ok(());
         }
-        log_limited!(INFO, peer = %self.node_id, address = %self.remote_address, "the peer's port is closed");
+        log_limited!(INFO, peer = %self.node_id, address = %self.datagram.peer_address(), "the peer's port is closed");
         Err(SessionError::PortClosed(Box::new(PeerDescription::new(self.node_id, self.connection.address()))))
     }
 
@@ -615,7 +616,8 @@ impl Link {
 impl Link {
     /// Returns an error if the lease has expired.
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<(), SessionError> {
-        let (now, round_trip, peer, address) = (context.now, self.min_round_trip(), self.node_id, self.remote_address);
+        let (now, round_trip, peer, address) =
+            (context.now, self.min_round_trip(), self.node_id, self.datagram.peer_address());
         if self.liveness.lease_expiry() <= now {
             let error = self.create_expiry_error(context);
             context.counters.leases_expired += 1;
@@ -661,8 +663,9 @@ impl Link {
                 context.pool.signal_writable(id);
             }
         }
-        if self.status() != self.reported_status {
-            self.reported_status = self.status();
+        let Status { is_suspect, has_connection, slot_wait_start } = self.status();
+        let flags = [is_suspect, has_connection, slot_wait_start.is_some()];
+        if std::mem::replace(&mut self.reported_status, flags) != flags {
             context.emit(TransportEvent::StatusChanged(self.key));
         }
         self.recovery.update_timer(context, backlog.in_datagrams, self.compute_ack_deferral());
@@ -727,7 +730,7 @@ impl Link {
         }
         SessionError::lease_expired(
             self.liveness.lease_duration(),
-            PeerDescription::new(self.node_id, [self.remote_address]),
+            PeerDescription::new(self.node_id, [self.datagram.peer_address()]),
         )
     }
 
@@ -772,7 +775,7 @@ impl Link {
     pub fn create_close_packet(&mut self, now: Time, reason: SessionError) -> Option<(Source, Bytes)> {
         let destination = match self.datagram.address().filter(|_| self.uses_datagrams()) {
             Some(address) => Source { local_ip: self.datagram.local_ip(), ..Source::datagram(address) },
-            None => Source::connection(self.remote_address, self.connection.id()?),
+            None => Source::connection(self.datagram.peer_address(), self.connection.id()?),
         };
         let mut buffer = self.response.to_vec();
         let packet = self.begin_packet(now, destination.path(), &mut buffer);
@@ -992,7 +995,7 @@ impl Link {
                 self.receiver.repeat_acks();
                 self.acks.mark_urgent();
                 if !self.response.is_empty() {
-                    record.push(RecordPacket::Encoded(self.response.clone()));
+                    record.push(RecordPacket::Encoded(self.response.clone().into()));
                 }
             }
             record.push(

@@ -184,7 +184,9 @@ impl SendChannel {
 
     pub(super) fn shrink(&mut self, keeps_small_tail: bool) {
         self.chunks.free_if_empty();
-        if !keeps_small_tail || self.tail.capacity() > 4 * MIN_TAIL_CAPACITY {
+        if !keeps_small_tail && self.tail.len() < MIN_TAIL_CAPACITY {
+            self.tail.shrink_to_fit();
+        } else if self.tail.capacity() > 4 * MIN_TAIL_CAPACITY {
             self.free_empty_tail();
         }
     }

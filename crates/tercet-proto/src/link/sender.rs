@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::send_channel::{Backlog, SendChannel};
 use crate::config::KIB;
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::transport::packet::{Ack, ChannelId, PathKind, SegmentHeader};
 
 /// A backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
@@ -17,14 +17,29 @@ pub(crate) struct Sender {
     messages: SendChannel,
     /// A message backlog that moved to the connection stays there up to this offset.
     message_backlog_end: u64,
-    /// The message offset by which every open stream was announced.
-    announcement_end: u64,
-    streams: LazyBox<BTreeMap<ChannelId, Box<Stream>>>,
+    streams: LazyBox<Streams>,
+}
+
+#[derive(Default)]
+struct Streams {
+    channels: BTreeMap<ChannelId, Box<Stream>>,
     /// Streams with data to send.
-    schedule: LazyBox<VecDeque<ChannelId>>,
-    stream_backlog: Backlog,
+    schedule: VecDeque<ChannelId>,
+    backlog: Backlog,
     /// The unacknowledged bytes of streams that are not finished.
     unfinished_bytes: usize,
+    /// The message offset by which every open stream was announced.
+    announcement_end: u64,
+}
+
+impl Empty for Streams {
+    const EMPTY: &'static Self = &Self {
+        channels: BTreeMap::new(),
+        schedule: VecDeque::new(),
+        backlog: Backlog { unacknowledged: 0, unsent: 0, in_datagrams: 0 },
+        unfinished_bytes: 0,
+        announcement_end: 0,
+    };
 }
 
 #[derive(Default)]
@@ -48,8 +63,8 @@ impl Sender {
 
     /// Opens a channel whose announcement was just written.
     pub fn open(&mut self, channel: ChannelId) {
-        self.streams.insert(channel, Box::default());
-        self.announcement_end = self.messages.end();
+        self.streams.channels.insert(channel, Box::default());
+        self.streams.announcement_end = self.messages.end();
     }
 
     pub fn write(&mut self, channel: ChannelId, bytes: Bytes) {
@@ -62,37 +77,37 @@ impl Sender {
 
     pub fn close(&mut self, channel: ChannelId) {
         self.finish(channel);
-        if let Some(stream) = self.streams.remove(&channel) {
-            self.stream_backlog.replace(stream.channel.backlog(), Backlog::default());
-            self.trim_schedule();
+        if let Some(stream) = self.streams.channels.remove(&channel) {
+            self.streams.backlog.replace(stream.channel.backlog(), Backlog::default());
+            self.streams.trim_schedule();
         }
     }
 
     pub fn stream_backlog(&self) -> Backlog {
-        self.stream_backlog
+        self.streams.backlog
     }
 
     pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
-        self.streams.get(&channel).map(|stream| stream.channel.backlog()).unwrap_or_default()
+        self.streams.channels.get(&channel).map(|stream| stream.channel.backlog()).unwrap_or_default()
     }
 
     pub(super) fn backlog(&self) -> Backlog {
-        let mut total = self.stream_backlog;
+        let mut total = self.streams.backlog;
         total.replace(Backlog::default(), self.messages.backlog());
         total
     }
 
     pub(super) fn has_streams(&self) -> bool {
-        !self.streams.is_empty()
+        !self.streams.channels.is_empty()
     }
 
     pub(super) fn has_stream_data(&self) -> bool {
-        !self.schedule.is_empty()
+        !self.streams.schedule.is_empty()
     }
 
     /// Whether streams of unknown length have a large backlog.
     pub(super) fn has_bulk_streams(&self) -> bool {
-        self.unfinished_bytes >= BULK_BYTES
+        self.streams.unfinished_bytes >= BULK_BYTES
     }
 
     /// Whether messages should use a connection that is open.
@@ -102,7 +117,7 @@ impl Sender {
 
     /// Whether a stream's bytes on the connection could overtake its announcement.
     pub(super) fn has_unreliable_announcement(&self) -> bool {
-        self.has_stream_data() && self.messages.reliable() < self.announcement_end
+        self.has_stream_data() && self.messages.reliable() < self.streams.announcement_end
     }
 
     /// Returns whether `ack` reports a new loss.
@@ -122,7 +137,7 @@ impl Sender {
     }
 
     pub(super) fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
-        let channel = self.has_stream_data().then(|| self.schedule.pop_front())??;
+        let channel = self.has_stream_data().then(|| self.streams.schedule.pop_front())??;
         let (offset, length) = self.update_stream(channel, |stream| {
             stream.is_scheduled = false;
             stream.channel.take(path, max_length)
@@ -132,7 +147,7 @@ impl Sender {
 
     /// Returns the bytes of a segment that was just taken.
     pub(super) fn read(&self, segment: SegmentHeader) -> &[u8] {
-        let channel = self.streams.get(&segment.channel).map_or(&self.messages, |stream| &stream.channel);
+        let channel = self.streams.channels.get(&segment.channel).map_or(&self.messages, |stream| &stream.channel);
         channel.read(segment.offset, segment.length)
     }
 
@@ -150,37 +165,43 @@ impl Sender {
     pub(super) fn repeat_tails(&mut self, length: usize) {
         self.update_all(|channel| channel.repeat_tail(length));
         if self.has_stream_data() {
-            let has_no_tail =
-                |id: &_| self.streams.get(id).is_none_or(|stream| stream.channel.backlog().in_datagrams == 0);
-            self.schedule.make_contiguous().sort_by_cached_key(has_no_tail);
+            let Streams { channels, schedule, .. } = &mut *self.streams;
+            let has_no_tail = |id: &_| channels.get(id).is_none_or(|stream| stream.channel.backlog().in_datagrams == 0);
+            schedule.make_contiguous().sort_by_cached_key(has_no_tail);
         }
     }
 
-    /// Frees empty buffers, except a small one for the next message if `keeps_buffer`.
+    /// Frees spare capacity, except a small buffer for the next message if `keeps_buffer`.
     pub(super) fn shrink(&mut self, keeps_buffer: bool) {
         self.messages.shrink(keeps_buffer);
         if !self.has_streams() {
-            (self.streams, self.schedule) = Default::default();
+            self.streams = LazyBox::default();
         }
     }
 
     fn update_all(&mut self, change: impl Fn(&mut SendChannel)) {
         change(&mut self.messages);
-        for channel in self.streams.keys().copied().collect::<Vec<_>>() {
+        for channel in self.streams.channels.keys().copied().collect::<Vec<_>>() {
             self.update_stream(channel, |stream| change(&mut stream.channel));
         }
     }
 
-    /// Applies `change` to an open stream, and keeps the totals and the schedule consistent.
     fn update_stream<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut Stream) -> T) -> Option<T> {
-        let stream = self.has_streams().then(|| self.streams.get_mut(&channel))??;
+        self.has_streams().then(|| self.streams.update(channel, change))?
+    }
+}
+
+impl Streams {
+    /// Applies `change` to an open stream, and keeps the totals and the schedule consistent.
+    fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut Stream) -> T) -> Option<T> {
+        let stream = self.channels.get_mut(&channel)?;
         let before = stream.channel.backlog();
         self.unfinished_bytes -= stream.count_unfinished_bytes();
         let output = change(stream);
         // Spare capacity is not charged, and a session can have thousands of streams.
         stream.channel.free_empty_tail();
         self.unfinished_bytes += stream.count_unfinished_bytes();
-        self.stream_backlog.replace(before, stream.channel.backlog());
+        self.backlog.replace(before, stream.channel.backlog());
         if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
             self.schedule.push_back(channel);
         }
@@ -191,7 +212,7 @@ impl Sender {
     /// Restores the invariant that the first scheduled stream has data.
     fn trim_schedule(&mut self) {
         while let Some(channel) = self.schedule.front() {
-            match self.streams.get_mut(channel) {
+            match self.channels.get_mut(channel) {
                 Some(stream) if stream.channel.has_data() => return,
                 Some(stream) => stream.is_scheduled = false,
                 None => {}

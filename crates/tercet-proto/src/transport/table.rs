@@ -207,3 +207,11 @@ impl State {
         matches!(self, Self::Connecting(_) | Self::Established(_))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn keep_an_established_link_in_a_small_allocation_class() {
+        assert!(size_of::<super::EstablishedLink>() <= 768, "{}", size_of::<super::EstablishedLink>());
+    }
+}
