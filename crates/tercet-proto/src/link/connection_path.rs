@@ -140,6 +140,10 @@ impl ConnectionPath {
         self.is_address_proven
     }
 
+    pub fn is_absent(&self) -> bool {
+        matches!(self.activity.state, State::Absent)
+    }
+
     pub fn is_validated(&self) -> bool {
         matches!(self.activity.state, State::Validated(_))
     }

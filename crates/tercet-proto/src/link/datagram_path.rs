@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use super::Context;
 use super::liveness::CONTROL_RETRY_INTERVAL;
 use super::mtu::MtuDiscovery;
+use super::recovery::INITIAL_WINDOW_BYTES;
 use crate::Time;
 use crate::transport::packet::Source;
 
@@ -19,6 +20,7 @@ pub(super) struct DatagramPath {
     local_ip: Option<IpAddr>,
     /// The bytes that may still be sent, or `None` once the address is validated.
     allowance: Option<u32>,
+    is_allowance_extended: bool,
     /// Datagrams to the peer appear to be lost, so a connection carries everything.
     is_blocked: bool,
     /// The token of each ping in a datagram. Its echo proves that datagrams reach the peer.
@@ -36,6 +38,7 @@ impl DatagramPath {
             has_address,
             local_ip: None,
             allowance: None,
+            is_allowance_extended: false,
             is_blocked,
             challenge: context.generate_token(),
             next_challenge_at: context.now,
@@ -121,6 +124,12 @@ impl DatagramPath {
         if length > self.datagram_bytes() {
             self.mtu.record_arrival(length.min(context.config.max_datagram_bytes));
             context.record_datagram_size(length);
+        }
+    }
+
+    pub fn extend_allowance(&mut self) {
+        if !std::mem::replace(&mut self.is_allowance_extended, true) {
+            self.allowance = self.allowance.map(|allowance| allowance.saturating_add(INITIAL_WINDOW_BYTES as u32));
         }
     }
 

@@ -270,6 +270,12 @@ impl Link {
         self.liveness.set_unused(is_unused && self.is_initiator);
     }
 
+    pub fn extend_allowance(&mut self) {
+        if !self.is_confirmed() {
+            self.datagram.extend_allowance();
+        }
+    }
+
     pub fn start_probe(&mut self, now: Time) {
         self.liveness.start_probe(now);
     }
@@ -343,7 +349,7 @@ impl Link {
         let (timestamp, freshness) = (Timestamp::decode(&mut plaintext)?, self.cipher.record_number(header));
         let is_fresh = freshness != Freshness::Stale;
         self.bytes_received += length as u64;
-        if freshness == Freshness::FreshAfterLoss {
+        if freshness == Freshness::FreshAfterLoss && self.connection.is_absent() {
             context.record_loss();
         }
         if is_fresh {

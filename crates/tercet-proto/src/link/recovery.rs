@@ -13,7 +13,7 @@ use crate::transport::packet::BASE_DATAGRAM_BYTES;
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
-const INITIAL_WINDOW_BYTES: usize = 14_720;
+pub(super) const INITIAL_WINDOW_BYTES: usize = 14_720;
 const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
 
 /// What a timeout retransmits.

@@ -169,6 +169,14 @@ impl LinkHandle<'_> {
         }
     }
 
+    /// Lets a new session send one initial window beyond the amplification limit, so that its first reply needs no further
+    /// round trip. Call it only for a certificate that was just consumed, which no replay can repeat.
+    pub fn extend_allowance(&mut self) {
+        if let Some(link) = self.sessions.schedule(self.key) {
+            link.extend_allowance();
+        }
+    }
+
     /// Pings the peer until it answers, or until the session ends.
     pub fn probe(&mut self) {
         if let Some(link) = self.sessions.schedule(self.key) {

@@ -126,3 +126,21 @@ fn reset_an_unknown_session_only_in_the_partition_that_its_id_selects() {
         assert_eq!(actual, expected);
     }
 }
+
+#[test]
+fn extend_the_allowance_once_by_an_initial_window() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config::default(), true);
+    network.connect(CLIENT, HOST);
+    network.run_for(1);
+    network.nodes[CLIENT].is_paused = true;
+    network.send_message(HOST, CLIENT, 10_000);
+    for _ in 0..30 {
+        network.link(HOST, CLIENT).extend_allowance();
+        network.run_for(100);
+    }
+    let counters = network.statistics(HOST).counters;
+    assert!(counters.bytes_sent <= 3 * counters.bytes_received + 14_720, "{counters:?}");
+    network.run_node(CLIENT);
+    assert_eq!(network.nodes[CLIENT].message_bytes, 10_000);
+}
