@@ -75,7 +75,8 @@ pub(super) struct Context {
     pub counters: Counters,
     pub actions: VecDeque<HandshakeAction>,
     partition_index: u8,
-    jitter_rng: StdRng,
+    /// Only for values that are public once they are used.
+    rng: StdRng,
     ticket_purge_at: Option<Time>,
 }
 
@@ -84,7 +85,7 @@ impl Context {
         Self {
             node,
             filter: None,
-            jitter_rng: entropy.create_rng(),
+            rng: entropy.create_rng(),
             entropy,
             spare_keys: SpareKeys::default(),
             counters: Counters::default(),
@@ -105,7 +106,7 @@ impl Context {
     /// The first byte is the partition index. The others are unpredictable, because anyone can obtain the reset token
     /// of an unused ID.
     pub fn generate_session_id(&mut self) -> SessionId {
-        let mut bytes = self.entropy.generate_bytes();
+        let mut bytes: [u8; 8] = self.rng.random();
         bytes[0] = self.partition_index;
         SessionId(u64::from_be_bytes(bytes).max(1))
     }
@@ -132,7 +133,7 @@ impl Context {
 
     /// Adds up to 25%.
     pub fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration + duration / 1024 * u32::from(self.jitter_rng.random::<u8>())
+        duration + duration / 1024 * u32::from(self.rng.random::<u8>())
     }
 
     pub fn compute_backoff(&mut self, base: Duration, attempt_count: u32) -> Duration {
