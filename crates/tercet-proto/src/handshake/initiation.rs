@@ -7,12 +7,13 @@ use bytes::Bytes;
 
 use super::PeerFilter;
 use super::context::LocalNode;
+use super::continuation::{CONTINUATION_DATA_BYTES, seal_continuations};
 use super::ephemeral::EphemeralKey;
 use super::noise::{Ephemeral, Mode, Noise, SessionSecrets};
 use super::packet::{Credential, FirstMessage, Header};
 use super::parameters::Answer;
 use super::tickets::Ticket;
-use crate::crypto::KeyPair;
+use crate::crypto::{KeyPair, Secret};
 use crate::transport::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{NodeId, SessionId, Time};
@@ -24,8 +25,26 @@ pub(super) struct InitiationJob {
     pub host: NodeId,
     pub credential: Arc<Credential>,
     pub keys: InitiationKeys,
-    pub payload: Bytes,
+    pub payload: Payload,
     pub destinations: Vec<SocketAddr>,
+}
+
+/// The parameters, the credential proof and the first bytes of the message channel.
+#[derive(Clone)]
+pub(super) struct Payload {
+    pub bytes: Bytes,
+    /// The offset of the message channel's first byte.
+    pub early_start: usize,
+    /// The offset of the first byte that does not fit in the first message.
+    pub continuation_start: usize,
+}
+
+impl Payload {
+    /// Counts the message channel's bytes in the first message and its first `continuation_count` continuations.
+    pub fn count_early_bytes(&self, continuation_count: u8) -> usize {
+        let end = self.continuation_start + usize::from(continuation_count) * CONTINUATION_DATA_BYTES;
+        end.min(self.bytes.len()) - self.early_start
+    }
 }
 
 pub(super) enum InitiationKeys {
@@ -35,6 +54,7 @@ pub(super) enum InitiationKeys {
 
 pub(super) struct SealedMessage {
     pub packet: Bytes,
+    pub continuations: Vec<Bytes>,
     pub exchange: Arc<Exchange>,
     pub destinations: Vec<SocketAddr>,
     /// The bytes that the driver has taken to send by itself.
@@ -58,29 +78,25 @@ impl InitiationJob {
         if filter.is_some_and(|filter| !filter.allows(host)) {
             return Err(SealError::PeerNotAllowed);
         }
-        let nodes = [node.key.id(), host];
+        let (initiator, (first_bytes, later_bytes)) =
+            (node.key.id(), payload.bytes.split_at(payload.continuation_start));
+        let count = later_bytes.len().div_ceil(CONTINUATION_DATA_BYTES) as u8;
+        let seal_message = |key: (Mode, &Secret), ephemeral: &Ephemeral| {
+            FirstMessage::seal(id, [initiator, host], &credential, key, ephemeral, first_bytes, count)
+        };
         let ((packet, noise), key) = match keys {
             InitiationKeys::Full(key) => {
                 let pre_shared_key = node.key.derive_pre_shared_key(host).ok_or(SealError::InvalidKey)?;
                 let key = key.into_key_pair();
-                let sealed = FirstMessage::seal(
-                    id,
-                    nodes,
-                    &credential,
-                    (Mode::Full, &pre_shared_key),
-                    &key.public_key,
-                    &payload,
-                );
-                (sealed, ExchangeKey::Ephemeral(key))
+                (seal_message((Mode::Full, &pre_shared_key), &key.public_key), ExchangeKey::Ephemeral(key))
             }
             InitiationKeys::Resumed { ticket, nonce } => {
-                let sealed =
-                    FirstMessage::seal(id, nodes, &credential, (Mode::Resumed, &ticket.secret), &nonce, &payload);
-                (sealed, ExchangeKey::Ticket { expiry: ticket.expiry })
+                (seal_message((Mode::Resumed, &ticket.secret), &nonce), ExchangeKey::Ticket { expiry: ticket.expiry })
             }
         };
+        let continuations = seal_continuations(&noise, id, initiator, later_bytes);
         let exchange = Arc::new(Exchange { noise, key });
-        Ok(SealedMessage { packet: packet.into(), exchange, destinations, taken_byte_count: 0 })
+        Ok(SealedMessage { packet: packet.into(), continuations, exchange, destinations, taken_byte_count: 0 })
     }
 }
 

@@ -11,18 +11,19 @@ use super::HandshakeAction;
 use super::agreement::{Completion, Role};
 use super::candidates::{AddressTable, Candidates};
 use super::context::{Context, Side};
-use super::initiation::{CompletionJob, Exchange, InitiationJob, InitiationKeys, Response, SealError, SealedMessage};
+use super::continuation::{CONTINUATION_DATA_BYTES, MAX_CONTINUATIONS};
+use super::initiation::{
+    CompletionJob, Exchange, InitiationJob, InitiationKeys, Payload, Response, SealError, SealedMessage,
+};
 use super::job::Job;
 use super::noise::Mode;
-use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, Retry};
+use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST_MESSAGE_BYTES, Retry};
 use super::parameters::{Answer, Refusal};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::transport::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time};
 
-/// The UDP payload of an IPv6 packet on a path with the minimum MTU of 1,280 bytes.
-pub(super) const MAX_FIRST_MESSAGE_BYTES: usize = 1232;
 /// The silence after which the handshake is also tried on a connection.
 pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(250);
 /// More than the amplification limit lets a host send in answer to one first message.
@@ -65,12 +66,6 @@ enum Stage {
     Opening,
     /// The outcome was emitted.
     Ended,
-}
-
-/// The parameters, the credential proof and the first bytes of the message channel.
-struct Payload {
-    bytes: Bytes,
-    early_byte_count: usize,
 }
 
 struct Retransmission {
@@ -216,11 +211,11 @@ impl Initiator {
     ) -> InitiationJob {
         // After a rejected ticket, the full handshake repeats the payload, and the filter has already run.
         let (payload, ticket, filter) = match &self.payload {
-            Some(payload) => (payload.bytes.clone(), None, None),
+            Some(payload) => (payload.clone(), None, None),
             None => {
                 let payload = self.create_payload(now, context, write_early_bytes);
                 let ticket = context.node.lock_tickets(Side::Initiator).take(now, self.host);
-                (self.payload.insert(payload).bytes.clone(), ticket, context.filter.clone())
+                (self.payload.insert(payload).clone(), ticket, context.filter.clone())
             }
         };
         let keys = match ticket {
@@ -258,12 +253,16 @@ impl Initiator {
             }
             bytes.clear();
         }
-        let early_byte_count = write_early_bytes(capacity.saturating_sub(bytes.len()), &mut bytes);
-        Payload { bytes: bytes.into(), early_byte_count }
+        let (early_start, capacity) = (bytes.len(), capacity.max(bytes.len()));
+        write_early_bytes(
+            capacity - early_start + usize::from(MAX_CONTINUATIONS) * CONTINUATION_DATA_BYTES,
+            &mut bytes,
+        );
+        Payload { early_start, continuation_start: capacity.min(bytes.len()), bytes: bytes.into() }
     }
 
     pub fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
-        let SealedMessage { packet, exchange, destinations, taken_byte_count } = match result {
+        let SealedMessage { packet, continuations, exchange, destinations, taken_byte_count } = match result {
             Ok(message) => message,
             Err(SealError::PeerNotAllowed) => {
                 context.counters.peers_refused += 1;
@@ -276,7 +275,9 @@ impl Initiator {
         };
         context.counters.bytes_sent += taken_byte_count as u64;
         for destination in destinations {
-            context.emit(HandshakeAction::Datagram { destination, packet: packet.clone() });
+            for packet in [&packet].into_iter().chain(&continuations).cloned() {
+                context.emit(HandshakeAction::Datagram { destination, packet });
+            }
         }
         let mode = exchange.mode();
         (self.stage, self.packet, self.exchanges[mode as usize]) = (Stage::Sent, Some(packet), Some(exchange));
@@ -336,11 +337,11 @@ impl Initiator {
         response: Response,
     ) {
         let versions = context.node.versions;
-        let remote = match response.answer {
-            Ok(Answer::Accepted(remote)) if versions.negotiate(remote.versions).is_some() => remote,
-            Ok(Answer::Accepted(remote)) => {
-                return self.handle_refusal(context, Refusal::NoCommonVersion(remote.versions.latest));
+        let (continuation_count, remote) = match response.answer {
+            Ok(Answer::Accepted { parameters, .. }) if versions.negotiate(parameters.versions).is_none() => {
+                return self.handle_refusal(context, Refusal::NoCommonVersion(parameters.versions.latest));
             }
+            Ok(Answer::Accepted { continuation_count, parameters }) => (continuation_count, parameters),
             Ok(Answer::Refused(refusal)) => return self.handle_refusal(context, refusal),
             Err(Malformed) => {
                 return self.fail(context, SessionError::ProtocolViolation("malformed handshake response".into()));
@@ -348,7 +349,7 @@ impl Initiator {
         };
         self.stage = Stage::Ended;
         table.record_response(source);
-        let early_byte_count = self.payload.as_ref().map_or(0, |payload| payload.early_byte_count);
+        let early_byte_count = self.payload.as_ref().map_or(0, |payload| payload.count_early_bytes(continuation_count));
         let completion = Completion {
             id: self.id,
             node_id: self.host,

@@ -58,6 +58,10 @@ impl HandshakeOutput {
     /// then reach the endpoint before any datagram that is received later. Without this call, the endpoint sends it.
     pub fn take_datagram(&mut self) -> Option<(Bytes, Vec<SocketAddr>)> {
         let Output::Initiation(_, Ok(message)) = &mut *self.0 else { return None };
+        // The endpoint sends continuations, which must not overtake their first message.
+        if !message.continuations.is_empty() {
+            return None;
+        }
         message.taken_byte_count += message.packet.len() * message.destinations.len();
         Some((message.packet.clone(), std::mem::take(&mut message.destinations)))
     }

@@ -7,6 +7,7 @@ mod admission;
 mod agreement;
 mod candidates;
 mod context;
+mod continuation;
 mod ephemeral;
 mod initiation;
 mod initiator;
@@ -37,6 +38,7 @@ pub(crate) use self::responder::{Authorization, Initiation};
 
 use self::candidates::AddressTable;
 use self::context::{Context, LocalNode};
+use self::continuation::Continuation;
 use self::initiator::Initiator;
 use self::job::{Job, Output};
 use self::packet::{FirstMessage, HANDSHAKE_VERSION, Header};
@@ -224,8 +226,12 @@ impl Handshakes {
         let mut body = packet;
         let result = match Header::decode(&mut body)? {
             Header::Initiation { version: HANDSHAKE_VERSION, session } => {
-                let message = FirstMessage::parse(session, packet, body)?;
-                self.responder.handle_first_message(&mut self.context, source, message);
+                if let Some(continuation) = Continuation::parse(session, body) {
+                    self.responder.handle_continuation(now, &mut self.context, &continuation);
+                } else {
+                    let message = FirstMessage::parse(session, packet, body)?;
+                    self.responder.handle_first_message(&mut self.context, source, message);
+                }
                 None
             }
             Header::Initiation { session, .. } => {
@@ -289,7 +295,10 @@ impl Handshakes {
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline().into_iter().chain(self.context.ticket_purge_at()).min()
+        [self.timers.next_deadline(), self.responder.next_deadline(), self.context.ticket_purge_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -299,6 +308,7 @@ impl Handshakes {
             }
             self.update_initiator(now, id, |_, _, _| ());
         }
+        self.responder.handle_timeout(now, &mut self.context);
         self.context.purge_tickets(now);
     }
 

@@ -8,7 +8,7 @@ use hkdf::Hkdf;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::crypto::{BoxedSecret, Secret, TAG_BYTES, box_secret, create_aead_key, create_nonce};
+use crate::crypto::{BoxedSecret, Secret, TAG_BYTES, box_secret, create_aead_key, create_nonce, derive_secret};
 use crate::wire::wire_enum;
 
 const EPHEMERAL_BYTES: usize = 32;
@@ -82,6 +82,11 @@ impl Noise {
         payload.truncate(length);
         self.mix_hash(&[ciphertext]);
         Some((self, payload))
+    }
+
+    /// Returns a key that is bound to the first message, and is none of Noise's own.
+    pub fn derive_continuation_key(&self) -> LessSafeKey {
+        create_aead_key(&AES_256_GCM, &derive_secret(&self.chaining_key, "continuation", &self.hash))
     }
 
     pub fn split(self) -> SessionSecrets {

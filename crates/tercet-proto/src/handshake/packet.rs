@@ -11,10 +11,12 @@ use crate::{NodeId, SessionId, Time};
 
 /// The version of the packets in this module. The version of everything else is a negotiated parameter.
 pub(super) const HANDSHAKE_VERSION: u8 = 3;
+/// The UDP payload of an IPv6 packet on a path with the minimum MTU of 1,280 bytes.
+pub(super) const MAX_FIRST_MESSAGE_BYTES: usize = 1232;
 
 /// The start of a packet. `Initiation` and `VersionMismatch` keep their layout in every version.
 pub(super) enum Header<'a> {
-    /// The start of a [`FirstMessage`].
+    /// The start of a [`FirstMessage`], or of one of its continuations.
     Initiation {
         version: u8,
         session: SessionId,
@@ -61,10 +63,17 @@ pub(super) fn compute_credential_proof(credential_key: &Secret) -> Tag {
 }
 
 /// Identifies the first messages of one handshake: its copies, and the full one that replaces a resumed one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Fingerprint(Tag);
 
-/// A header, the initiator's node ID, the mode, the credential, a Noise message and a tag under the credential's key.
+impl Fingerprint {
+    pub(super) fn new(initiator: NodeId, session: SessionId) -> Self {
+        Self(crypto::compute_tag(initiator.as_bytes(), "fingerprint", &session.0.to_be_bytes()))
+    }
+}
+
+/// A header, the initiator's node ID, the mode, the number of continuations, the credential, a Noise message and a tag
+/// under the credential's key.
 pub(super) struct FirstMessage {
     bytes: Vec<u8>,
     /// The Noise message follows it.
@@ -72,11 +81,12 @@ pub(super) struct FirstMessage {
     pub session: SessionId,
     pub initiator: NodeId,
     pub mode: Mode,
+    pub continuation_count: u8,
 }
 
 impl FirstMessage {
     /// All bytes but those of the credential and the payload.
-    pub const OVERHEAD_BYTES: usize = 10 + 32 + 1 + 2 + noise::OVERHEAD_BYTES + TAG_BYTES;
+    pub const OVERHEAD_BYTES: usize = 10 + 32 + 2 + 2 + noise::OVERHEAD_BYTES + TAG_BYTES;
 
     /// Returns the packet, and the state that reads its response.
     pub fn seal(
@@ -86,11 +96,13 @@ impl FirstMessage {
         (mode, pre_shared_key): (Mode, &Secret),
         ephemeral: &Ephemeral,
         payload: &[u8],
+        continuation_count: u8,
     ) -> (Vec<u8>, Noise) {
         let mut packet = Vec::with_capacity(Self::OVERHEAD_BYTES + credential.identifier.len() + payload.len());
         Header::Initiation { version: HANDSHAKE_VERSION, session }.encode(&mut packet);
         initiator.encode(&mut packet);
         mode.encode(&mut packet);
+        continuation_count.encode(&mut packet);
         credential.identifier.as_slice().encode(&mut packet);
         let mut noise = start_noise(mode, responder, &packet, pre_shared_key);
         noise.write_message(ephemeral, None, payload, &mut packet);
@@ -101,12 +113,20 @@ impl FirstMessage {
     /// `body` is `packet` without its header.
     pub fn parse(session: SessionId, packet: &[u8], mut body: &[u8]) -> Result<Self, Malformed> {
         let (initiator, mode) = (NodeId::decode(&mut body)?, Mode::decode(&mut body)?);
+        let continuation_count = u8::decode(&mut body)?;
         let credential_length = <&[u8]>::decode(&mut body)?.len();
         if packet.len() > MAX_DATAGRAM_BYTES || body.len() < noise::OVERHEAD_BYTES + TAG_BYTES {
             return Err(Malformed);
         }
         let end = packet.len() - body.len();
-        Ok(Self { bytes: packet.to_vec(), credential: end - credential_length..end, session, initiator, mode })
+        Ok(Self {
+            bytes: packet.to_vec(),
+            credential: end - credential_length..end,
+            session,
+            initiator,
+            mode,
+            continuation_count,
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -119,10 +139,6 @@ impl FirstMessage {
 
     pub fn ephemeral(&self) -> &[u8] {
         &self.bytes[self.credential.end..][..size_of::<Ephemeral>()]
-    }
-
-    pub fn compute_fingerprint(&self) -> Fingerprint {
-        Fingerprint(crypto::compute_tag(self.initiator.as_bytes(), "fingerprint", &self.session.0.to_be_bytes()))
     }
 
     pub fn has_valid_tag(&self, credential_key: &Secret) -> bool {

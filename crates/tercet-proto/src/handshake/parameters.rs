@@ -115,11 +115,15 @@ impl Wire<'_> for AddressList {
 
 /// The payload of a response.
 pub(super) enum Answer {
-    Accepted(Parameters),
+    /// The host has accepted the first message and this many of its continuations.
+    Accepted {
+        continuation_count: u8,
+        parameters: Parameters,
+    },
     Refused(Refusal),
 }
 
-wire_enum!(Answer { 0 => Accepted(parameters), 1 => Refused(refusal) });
+wire_enum!(Answer { 0 => Accepted { continuation_count, parameters }, 1 => Refused(refusal) });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Refusal {

@@ -8,6 +8,7 @@ use super::HandshakeAction;
 use super::admission::Admission;
 use super::agreement::{Completion, Role};
 use super::context::{Context, Side};
+use super::continuation::{Continuation, Reassembler};
 use super::job::Job;
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
@@ -23,6 +24,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Retry packets sent for each handshake. Sending one costs several times as much as queuing its attempt.
 const RETRIES_PER_HANDSHAKE: usize = 32;
 const MAX_QUEUED_RETRIES: usize = 16_384;
+/// Behind this many waiting handshakes, continuations are dropped. That bounds their memory to 12 MiB.
+const MAX_QUEUED_WITH_CONTINUATIONS: usize = 1024;
 const MAX_IMPERSONATED_NODES: usize = 4096;
 
 /// A first message whose credential the RPC layer must look up.
@@ -50,6 +53,7 @@ pub(crate) struct Authorization {
 }
 
 pub(super) struct Responder {
+    reassembler: Reassembler,
     /// Full handshakes that wait for a job.
     admission: Admission<Attempt>,
     /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
@@ -71,6 +75,7 @@ enum Progress {
 impl Responder {
     pub fn new(config: &Config) -> Self {
         Self {
+            reassembler: Reassembler::new(),
             admission: Admission::new(config.max_queued_handshakes),
             resumptions: VecDeque::new(),
             progress: HashMap::new(),
@@ -88,7 +93,7 @@ impl Responder {
     }
 
     pub fn handle_first_message(&mut self, context: &mut Context, source: Source, message: FirstMessage) {
-        let fingerprint = message.compute_fingerprint();
+        let fingerprint = Fingerprint::new(message.initiator, message.session);
         // Copies are recognized without the credential, which the host may have forgotten since. Whoever saw the
         // session ID can replay the whole packet, so other bytes gain nothing by passing as a copy.
         context.emit(match self.progress.get(&fingerprint) {
@@ -96,13 +101,19 @@ impl Responder {
                 HandshakeAction::Duplicate { session, source, length: message.len() }
             }
             _ => {
-                let attempt = Attempt { message, source, fingerprint, credential: CredentialStatus::Unknown };
+                let attempt = Attempt {
+                    message,
+                    continuations: Vec::new(),
+                    source,
+                    fingerprint,
+                    credential: CredentialStatus::Unknown,
+                };
                 HandshakeAction::Authorize(Box::new(Initiation(attempt)))
             }
         });
     }
 
-    /// Checks the tag of a first message, and answers it, queues it or asks for a retry.
+    /// Checks the tag of a first message, and processes it once its continuations have arrived.
     pub fn admit(
         &mut self,
         now: Time,
@@ -115,7 +126,45 @@ impl Responder {
             Some(Authorization { key, .. }) => CredentialStatus::WrongTag(packet::compute_credential_proof(key)),
             None => CredentialStatus::Unknown,
         };
-        let authorization = authorization.filter(|_| attempt.is_authorized());
+        let Some(authorization) = authorization.filter(|_| attempt.is_authorized()) else {
+            return self.process_attempt(now, context, attempt, None);
+        };
+        let is_incomplete = attempt.message.continuation_count > 0 && attempt.source.connection.is_none();
+        if let Some((earlier, earlier_authorization)) = self.reassembler.remove(attempt.fingerprint) {
+            self.process_attempt(now, context, earlier, Some(earlier_authorization));
+        } else if is_incomplete
+            && !self.progress.contains_key(&attempt.fingerprint)
+            && self.queued_count() + self.reassembler.len() < MAX_QUEUED_WITH_CONTINUATIONS
+        {
+            return self.reassembler.insert(now, attempt, authorization);
+        }
+        self.process_attempt(now, context, attempt, Some(authorization));
+    }
+
+    pub fn handle_continuation(&mut self, now: Time, context: &mut Context, continuation: &Continuation<'_>) {
+        if let Some((attempt, authorization)) = self.reassembler.add_continuation(continuation) {
+            self.process_attempt(now, context, attempt, Some(authorization));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.reassembler.next_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, context: &mut Context) {
+        while let Some((attempt, authorization)) = self.reassembler.pop_expired(now) {
+            self.process_attempt(now, context, attempt, Some(authorization));
+        }
+    }
+
+    /// Answers a first message, queues it or asks for a retry.
+    fn process_attempt(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        attempt: Attempt,
+        authorization: Option<Authorization>,
+    ) {
         let (source, session) = (attempt.source, attempt.message.session);
         if self.is_known_forgery(context, &attempt) {
             return discard_message(context, source);
@@ -248,6 +297,7 @@ impl Responder {
     fn establish_session(&mut self, now: Time, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
         let Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry } = acceptance;
         let (source, length) = (attempt.source, attempt.message.len());
+        let packet_length = length + attempt.continuations.iter().map(Vec::len).sum::<usize>();
         // The responder dials only the IP address from which the session came.
         let dial_address =
             remote.addresses.0.first().map(|address| SocketAddr::new(source.address.ip(), address.port()));
@@ -257,7 +307,7 @@ impl Responder {
             source,
             dial_address: dial_address.filter(|&address| context.config().allows_dialing(address)),
             fingerprint: Some(attempt.fingerprint),
-            role: Role::Responder { response, early_bytes, packet_length: length },
+            role: Role::Responder { response, early_bytes, packet_length },
             remote,
             secrets,
             ticket_expiry,

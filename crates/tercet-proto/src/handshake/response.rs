@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 
 use super::PeerFilter;
 use super::context::LocalNode;
+use super::continuation::open_continuations;
 use super::ephemeral::EphemeralKey;
 use super::noise::{self, Ephemeral, Noise, SessionSecrets};
 use super::packet::{Fingerprint, FirstMessage, Header};
@@ -18,6 +19,8 @@ use crate::{NodeId, SessionId, Time};
 /// A first message whose credential was checked.
 pub(super) struct Attempt {
     pub message: FirstMessage,
+    /// The ciphertexts by index. A missing one is empty.
+    pub continuations: Vec<Vec<u8>>,
     pub source: Source,
     pub fingerprint: Fingerprint,
     pub credential: CredentialStatus,
@@ -37,6 +40,7 @@ pub(super) struct OpenedMessage {
     noise: Noise,
     remote: Parameters,
     early_bytes: Bytes,
+    continuation_count: u8,
 }
 
 impl Attempt {
@@ -46,15 +50,17 @@ impl Attempt {
 
     /// Returns `None` for a message that is forged, altered or malformed.
     pub fn open(&self, responder: NodeId, pre_shared_key: &Secret) -> Option<OpenedMessage> {
-        let (noise, payload) = self.message.open(responder, pre_shared_key)?;
+        let (noise, mut payload) = self.message.open(responder, pre_shared_key)?;
         let mut input = payload.as_slice();
         let (remote, proof) = (Parameters::decode(&mut input).ok()?, Tag::decode(&mut input).ok()?);
         if matches!(self.credential, CredentialStatus::WrongTag(expected) if crypto::is_equal(&expected, &proof)) {
             return None;
         }
-        let (early_start, mut early_bytes) = (payload.len() - input.len(), Bytes::from(payload));
+        let early_start = payload.len() - input.len();
+        let continuation_count = open_continuations(&noise, &self.continuations, &mut payload);
+        let mut early_bytes = Bytes::from(payload);
         early_bytes.advance(early_start);
-        Some(OpenedMessage { noise, remote, early_bytes })
+        Some(OpenedMessage { noise, remote, early_bytes, continuation_count })
     }
 }
 
@@ -116,10 +122,12 @@ impl ResponseJob {
             }
         };
 
-        let OpenedMessage { mut noise, remote, early_bytes } = message;
+        let OpenedMessage { mut noise, remote, early_bytes, continuation_count } = message;
         let refusal = self.find_refusal(&remote);
-        let answer =
-            refusal.map_or_else(|| Answer::Accepted(self.node.create_parameters(self.now, self.id)), Answer::Refused);
+        let answer = match refusal {
+            Some(refusal) => Answer::Refused(refusal),
+            None => Answer::Accepted { continuation_count, parameters: self.node.create_parameters(self.now, self.id) },
+        };
         let mut buffer = Vec::with_capacity(256);
         answer.encode(&mut buffer);
         let mut noise_message = Vec::with_capacity(buffer.len() + noise::OVERHEAD_BYTES);

@@ -3,7 +3,8 @@
 use super::*;
 use crate::Paths;
 use crate::handshake::candidates::{ALTERNATIVE_DELAY, DIAL_INTERVAL};
-use crate::handshake::initiator::{FALLBACK_DELAY, MAX_FIRST_MESSAGE_BYTES};
+use crate::handshake::initiator::FALLBACK_DELAY;
+use crate::handshake::packet::MAX_FIRST_MESSAGE_BYTES;
 
 /// Returns an initiator that has sealed its first message for a host with `N` addresses.
 fn start_handshake<const N: usize>(paths: Paths) -> (TestNode, SessionId, [SocketAddr; N]) {
@@ -109,7 +110,7 @@ fn fit_a_first_message_into_the_minimum_mtu() {
         let first_message = initiator.create_first_message(&host);
         assert!((MAX_FIRST_MESSAGE_BYTES - 1..=MAX_FIRST_MESSAGE_BYTES).contains(&first_message.len()));
         host.receive_packet(&first_message);
-        exchange_packets(&mut host, &mut initiator);
+        exchange_packets(&mut initiator, &mut host);
         assert_same_session(&initiator, &host);
     }
 }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod authentication;
+mod continuation;
 mod negotiation;
 mod resumption;
 

@@ -17,12 +17,12 @@ fn skip_an_unknown_parameter_in_both_messages() {
     let (nodes, ephemeral) = ([initiator.node_id(), host.node_id()], KeyPair::new(&[9; 32]).public_key);
     let pre_shared_key = node.key.derive_pre_shared_key(host.node_id()).unwrap();
     let (packet, _) =
-        FirstMessage::seal(id, nodes, &initiator.credential, (Mode::Full, &pre_shared_key), &ephemeral, &payload);
+        FirstMessage::seal(id, nodes, &initiator.credential, (Mode::Full, &pre_shared_key), &ephemeral, &payload, 0);
     host.answer_packet(&packet);
     assert!(matches!(&host.sessions[0].role, Role::Responder { early_bytes, .. } if early_bytes == "call"));
 
-    let answer = Answer::decode_exact(&[&[0], &parameters[..]].concat());
-    assert!(matches!(answer, Ok(Answer::Accepted(parameters)) if parameters.session == id));
+    let answer = Answer::decode_exact(&[&[0, 0], &parameters[..]].concat());
+    assert!(matches!(answer, Ok(Answer::Accepted { parameters, .. }) if parameters.session == id));
 }
 
 #[test]

@@ -1,0 +1,130 @@
+//! Datagrams that follow a first message with the early bytes that did not fit in it.
+//!
+//! They are sent once. The host waits briefly for them, and its response says how many it has accepted; the session
+//! sends the rest.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use aws_lc_rs::aead::Aad;
+use bytes::Bytes;
+
+use super::noise::Noise;
+use super::packet::{Fingerprint, HANDSHAKE_VERSION, Header, MAX_FIRST_MESSAGE_BYTES};
+use super::responder::Authorization;
+use super::response::Attempt;
+use crate::crypto::{TAG_BYTES, create_nonce};
+use crate::time::{Timer, TimerSet};
+use crate::wire::Wire;
+use crate::{NodeId, SessionId, Time};
+
+/// With the first message, they stay within an initial congestion window.
+pub(super) const MAX_CONTINUATIONS: u8 = 10;
+/// The early bytes in each continuation but the last.
+pub(super) const CONTINUATION_DATA_BYTES: usize = MAX_FIRST_MESSAGE_BYTES - (10 + 32 + 2 + TAG_BYTES);
+pub(super) const REASSEMBLY_TIMEOUT: Duration = Duration::from_millis(3);
+/// Stands where a first message has its mode.
+const MARKER: u8 = 2;
+
+/// The part of a continuation after the header, which is that of its first message.
+pub(super) struct Continuation<'a> {
+    pub fingerprint: Fingerprint,
+    index: u8,
+    ciphertext: &'a [u8],
+}
+
+impl<'a> Continuation<'a> {
+    pub fn parse(session: SessionId, mut body: &'a [u8]) -> Option<Self> {
+        let initiator = NodeId::decode(&mut body).ok()?;
+        let &[MARKER, index, ref ciphertext @ ..] = body else { return None };
+        let fingerprint = Fingerprint::new(initiator, session);
+        (ciphertext.len() <= CONTINUATION_DATA_BYTES + TAG_BYTES).then_some(Self { fingerprint, index, ciphertext })
+    }
+}
+
+/// `noise` has written the first message.
+pub(super) fn seal_continuations(noise: &Noise, session: SessionId, initiator: NodeId, bytes: &[u8]) -> Vec<Bytes> {
+    if bytes.is_empty() {
+        return Vec::new();
+    }
+    let key = noise.derive_continuation_key();
+    let seal_chunk = |(index, chunk): (u8, &[u8])| {
+        let mut packet = Vec::with_capacity(MAX_FIRST_MESSAGE_BYTES);
+        Header::Initiation { version: HANDSHAKE_VERSION, session }.encode(&mut packet);
+        initiator.encode(&mut packet);
+        packet.extend([MARKER, index]);
+        let start = packet.len();
+        packet.extend_from_slice(chunk);
+        let tag =
+            key.seal_in_place_separate_tag(create_nonce([0; _], index.into()), Aad::empty(), &mut packet[start..]);
+        packet.extend_from_slice(tag.expect("the chunk is within AES-GCM's limit").as_ref());
+        packet.into()
+    };
+    (0..).zip(bytes.chunks(CONTINUATION_DATA_BYTES)).map(seal_chunk).collect()
+}
+
+/// Appends the bytes of the continuations before the first missing or forged one, and returns their count.
+pub(super) fn open_continuations(noise: &Noise, ciphertexts: &[Vec<u8>], output: &mut Vec<u8>) -> u8 {
+    if ciphertexts.is_empty() {
+        return 0;
+    }
+    let (key, mut count) = (noise.derive_continuation_key(), 0);
+    output.reserve_exact(ciphertexts.iter().map(Vec::len).sum());
+    for ciphertext in ciphertexts {
+        let start = output.len();
+        output.extend_from_slice(ciphertext);
+        if key.open_in_place(create_nonce([0; _], u64::from(count)), Aad::empty(), &mut output[start..]).is_err() {
+            output.truncate(start);
+            break;
+        }
+        output.truncate(output.len() - TAG_BYTES);
+        count += 1;
+    }
+    count
+}
+
+/// First messages with a valid credential that wait for their continuations.
+pub(super) struct Reassembler {
+    entries: HashMap<Fingerprint, Box<(Attempt, Authorization, Timer)>>,
+    timers: TimerSet<Fingerprint>,
+}
+
+impl Reassembler {
+    pub fn new() -> Self {
+        Self { entries: HashMap::new(), timers: TimerSet::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn insert(&mut self, now: Time, mut attempt: Attempt, authorization: Authorization) {
+        let (fingerprint, mut timer) = (attempt.fingerprint, Timer::default());
+        attempt.continuations = vec![Vec::new(); attempt.message.continuation_count.min(MAX_CONTINUATIONS).into()];
+        self.timers.arm(&mut timer, fingerprint, now + REASSEMBLY_TIMEOUT);
+        let replaced = self.entries.insert(fingerprint, Box::new((attempt, authorization, timer)));
+        debug_assert!(replaced.is_none());
+    }
+
+    /// Returns the first message if it is now complete.
+    pub fn add_continuation(&mut self, continuation: &Continuation<'_>) -> Option<(Attempt, Authorization)> {
+        let ciphertexts = &mut self.entries.get_mut(&continuation.fingerprint)?.0.continuations;
+        *ciphertexts.get_mut(usize::from(continuation.index))? = continuation.ciphertext.to_vec();
+        if ciphertexts.iter().any(Vec::is_empty) { None } else { self.remove(continuation.fingerprint) }
+    }
+
+    pub fn remove(&mut self, fingerprint: Fingerprint) -> Option<(Attempt, Authorization)> {
+        let (attempt, authorization, mut timer) = *self.entries.remove(&fingerprint)?;
+        self.timers.disarm(&mut timer, fingerprint);
+        Some((attempt, authorization))
+    }
+
+    pub fn pop_expired(&mut self, now: Time) -> Option<(Attempt, Authorization)> {
+        let fingerprint = self.timers.pop_expired(now)?;
+        self.remove(fingerprint)
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.timers.next_deadline()
+    }
+}
