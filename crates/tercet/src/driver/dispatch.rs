@@ -92,6 +92,8 @@ impl Dispatcher {
             let is_current = heartbeat.record_progress();
             if is_current && matches!(self.role, Role::Driver(_)) && shared.mailbox.take_notification() {
                 shared.mailbox.receive_messages(&mut state.endpoint);
+                // Resets the arrival time of a forwarded datagram.
+                state.endpoint.set_time(now);
             }
             self.collect_events(&mut state, Endpoint::poll_ready_event);
             let slice_start = *slice_start.get_or_insert(now);
