@@ -1,7 +1,7 @@
 //! The transport state of one established session.
 //!
-//! A [`Link`] chooses a path for each byte, and converts between packets and its components. Small messages use datagrams
-//! even beside a connection, so that they pass bulk transfers. Neither path holds data, so losing one loses nothing.
+//! A [`Link`] converts between packets and its components, each of which owns one mechanism. Its channels hold all
+//! unacknowledged bytes. Losing a path therefore loses nothing.
 
 mod acks;
 mod cipher;
@@ -11,6 +11,7 @@ mod context;
 mod datagram_path;
 mod liveness;
 mod mtu;
+mod path_set;
 mod receiver;
 mod recovery;
 mod round_trip;
@@ -35,12 +36,11 @@ use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
 use self::liveness::{Liveness, align_deadline};
+use self::path_set::PathSet;
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
 use self::send_channel::MIN_SHARED_BYTES;
-use self::sender::BULK_BYTES;
-use self::token_bucket::TokenBucket;
 use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
@@ -85,9 +85,7 @@ pub(crate) struct Link {
     acks: AckScheduler,
     recovery: Recovery,
     liveness: Liveness,
-    datagram: DatagramPath,
-    connection: ConnectionPath,
-    tokens: TokenBucket,
+    paths: PathSet,
     /// This node holds references to the peer's objects.
     may_give: bool,
     /// The messages received since the link was last silent for a renewal interval.
@@ -95,7 +93,7 @@ pub(crate) struct Link {
     /// Why the session is closing, and when it stops waiting for acknowledgements.
     closing: Option<Box<(SessionError, Time)>>,
     /// The flags of the `Status` that was last reported.
-    reported_status: [bool; 3],
+    reported_status: [bool; 2],
     bytes_sent: u64,
     bytes_received: u64,
 }
@@ -104,7 +102,6 @@ pub(crate) struct Link {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Status {
     pub is_suspect: bool,
-    pub has_connection: bool,
     pub slot_wait_start: Option<Time>,
 }
 
@@ -132,18 +129,19 @@ impl Link {
             acks: AckScheduler::new(!is_initiator),
             recovery: Recovery::new(),
             liveness: Liveness::new(context, info.lease_duration, is_initiator),
-            datagram: DatagramPath::new(
-                context,
-                datagram_address.unwrap_or(source.address),
-                datagram_address.is_some(),
-                has_connection,
+            paths: PathSet::new(
+                DatagramPath::new(
+                    context,
+                    datagram_address.unwrap_or(source.address),
+                    datagram_address.is_some(),
+                    has_connection,
+                ),
+                ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
             ),
-            connection: ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
-            tokens: TokenBucket::new(),
             may_give: false,
             recent_message_count: 0,
             closing: None,
-            reported_status: [false; 3],
+            reported_status: [false; 2],
             bytes_sent: 0,
             bytes_received: 0,
         };
@@ -159,14 +157,14 @@ impl Link {
             Role::Initiator { early_byte_count } => {
                 self.sender.acknowledge(&Ack { channel: ChannelId::MESSAGES, offset: early_byte_count as u64, gap: 0 });
                 // A responder at its amplification limit cannot retransmit, so only a ping recovers from a loss.
-                if self.datagram.is_working() {
+                if self.paths.datagram.is_working() {
                     self.liveness.set_probe_interval(context.compute_initial_timeout());
                 }
             }
             Role::Responder { response, early_bytes, packet_length } => {
                 self.response = Vec::from(response).into();
                 if source.connection.is_none() {
-                    self.datagram.record_arrival(context, source, packet_length);
+                    self.paths.datagram.record_arrival(context, source, packet_length);
                     self.acks.mark_urgent();
                 }
                 self.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset: 0, bytes: early_bytes });
@@ -176,8 +174,8 @@ impl Link {
 
     /// Returns what the link holds of its partition's resources.
     pub fn release(&mut self, context: &mut Context) {
-        self.connection.release_slot(&mut context.pool);
-        self.connection.id().inspect(|&id| context.pool.close(context.now, id));
+        self.paths.connection.release_slot(&mut context.pool);
+        self.paths.connection.id().inspect(|&id| context.pool.close(context.now, id));
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
         context.link_count -= 1;
     }
@@ -185,20 +183,19 @@ impl Link {
     pub fn status(&self) -> Status {
         Status {
             is_suspect: self.liveness.is_suspect(),
-            has_connection: self.connection.carries_bulk(),
             // A slot would not help a link whose peer has failed.
-            slot_wait_start: self.connection.wait_start().filter(|_| !self.liveness.is_suspect()),
+            slot_wait_start: self.paths.connection.wait_start().filter(|_| !self.liveness.is_suspect()),
         }
     }
 
     pub fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
             node_id: self.node_id,
-            address: self.datagram.peer_address().into(),
+            address: self.paths.datagram.peer_address().into(),
             is_suspect: self.liveness.is_suspect(),
-            uses_datagrams: self.uses_datagrams(),
-            datagram_bytes: self.datagram.datagram_bytes(),
-            has_connection: self.connection.is_connected(),
+            uses_datagrams: self.paths.uses_datagrams(),
+            datagram_bytes: self.paths.datagram.datagram_bytes(),
+            has_connection: self.paths.connection.is_connected(),
             round_trip_us: self.round_trip().as_micros() as u64,
             held_reference_count: 0,
             hosted_reference_count: 0,
@@ -228,12 +225,12 @@ impl Link {
     }
 
     pub fn connection_id(&self) -> Option<ConnectionId> {
-        self.connection.id()
+        self.paths.connection.id()
     }
 
     /// Returns the peer's `max_connections` if the link waits for one of its slots.
     pub fn peer_connection_limit(&self) -> Option<usize> {
-        self.connection.peer_limit()
+        self.paths.connection.peer_limit()
     }
 
     pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
@@ -272,7 +269,7 @@ impl Link {
 
     pub fn extend_allowance(&mut self) {
         if !self.is_confirmed() {
-            self.datagram.extend_allowance();
+            self.paths.datagram.extend_allowance();
         }
     }
 
@@ -281,14 +278,14 @@ impl Link {
     }
 
     pub fn request_ack(&mut self) {
-        self.connection.request_ack(self.sender.has_stream_data());
+        self.paths.connection.request_ack(self.sender.has_stream_data());
     }
 
     /// Starts to wait for the last acknowledgement.
     pub fn start_closing(&mut self, now: Time, reason: SessionError) {
         self.closing.get_or_insert(Box::new((reason, now + PROBE_INTERVAL)));
         if self.recovery.is_ack_deferred() && self.sender.messages().backlog().in_datagrams > 0 {
-            self.datagram.request_ping();
+            self.paths.datagram.request_ping();
         }
     }
 
@@ -349,14 +346,14 @@ impl Link {
         let (timestamp, freshness) = (Timestamp::decode(&mut plaintext)?, self.cipher.record_number(header));
         let is_fresh = freshness != Freshness::Stale;
         self.bytes_received += length as u64;
-        if freshness == Freshness::FreshAfterLoss && self.connection.is_absent() {
+        if freshness == Freshness::FreshAfterLoss && self.paths.connection.is_absent() {
             context.record_loss();
         }
         if is_fresh {
             self.record_source(context, source, length);
             self.record_timestamp(context, &timestamp);
             if header.path == PathKind::Datagram {
-                self.datagram.record_arrival_size(context, length);
+                self.paths.datagram.record_arrival_size(context, length);
             }
         }
         while !plaintext.is_empty() {
@@ -399,15 +396,15 @@ impl Link {
     /// Answers a copy of the first handshake message. A copy may be a replay, so it never gains a path.
     pub fn repeat_response(&mut self, context: &mut Context, source: Source, length: usize) {
         match source.connection {
-            Some(id) if self.response.is_empty() => context.pool.reject(id),
+            Some(id) if self.is_confirmed() => context.pool.reject(id),
             Some(id) => {
                 // Having the response no longer proves that the initiator receives at the datagram address.
-                self.datagram.forget_address();
+                self.paths.datagram.forget_address();
                 context.pool.mark_authorized(context.now, id);
                 context.pool.push_packet(id, self.response.clone().into());
             }
-            None if !self.response.is_empty() && self.datagram.address() == Some(source.address) => {
-                self.datagram.record_arrival(context, source, length);
+            None if !self.is_confirmed() && self.paths.datagram.address() == Some(source.address) => {
+                self.paths.datagram.record_arrival(context, source, length);
                 self.request_packet(context.now);
             }
             None => {}
@@ -420,7 +417,7 @@ impl Link {
     }
 
     fn record_source(&mut self, context: &mut Context, source: Source, length: usize) {
-        let is_first = !self.response.is_empty();
+        let is_first = !self.is_confirmed();
         if is_first {
             self.response = Box::default();
         }
@@ -428,21 +425,21 @@ impl Link {
             self.recovery.expire_backoff(context.now);
         }
         if source.connection.is_none() {
-            self.connection.set_peer_signal(None);
+            self.paths.connection.set_peer_signal(None);
             self.liveness.set_keep_alive_interval(None);
         }
-        match (source.connection, self.datagram.address()) {
+        match (source.connection, self.paths.datagram.address()) {
             (Some(id), _) => self.attach_connection(context, id, source.address),
             _ if self.is_initiator => {}
             // The initiator can seal a packet only if the response reached this address.
-            (_, Some(address)) if address == source.address && is_first => self.datagram.validate_address(),
+            (_, Some(address)) if address == source.address && is_first => self.paths.datagram.validate_address(),
             (_, previous) => {
                 self.is_directly_reachable &= previous.is_none_or(|previous| previous == source.address);
                 // A new port alone is a NAT rebinding on the same path (RFC 9000, section 9.4).
                 if previous.is_some_and(|previous| previous.ip() != source.address.ip()) {
                     self.recovery = Recovery::new();
                 }
-                self.datagram.record_arrival(context, source, length);
+                self.paths.datagram.record_arrival(context, source, length);
             }
         }
     }
@@ -486,14 +483,14 @@ impl Link {
             self.recovery.handle_ack(context.now, before.in_datagrams - after.in_datagrams);
             // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
             if path == PathKind::Datagram {
-                self.datagram.set_blocked(false);
+                self.paths.datagram.set_blocked(false);
             }
         }
         if is_loss {
             self.recovery.handle_loss(context.now);
         }
         if after.on_connection() < before.on_connection() {
-            self.connection.record_progress(after.unacknowledged == 0);
+            self.paths.connection.record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
             self.recovery.reset_backoff();
@@ -507,10 +504,10 @@ impl Link {
 
     fn handle_control_frame(&mut self, context: &mut Context, path: PathKind, frame: &Frame) {
         match *frame {
-            Frame::Ping(_) if path == PathKind::Connection => self.connection.request_packet(),
+            Frame::Ping(_) if path == PathKind::Connection => self.paths.connection.request_packet(),
             Frame::Ping(token) => self.acks.record_ping(token),
             Frame::Pong(token) => {
-                if self.datagram.handle_pong(context, token) {
+                if self.paths.datagram.handle_pong(context, token) {
                     self.recovery.expire_backoff(context.now);
                 }
                 self.liveness.set_probe_interval(PROBE_INTERVAL);
@@ -521,7 +518,7 @@ impl Link {
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::ImmediateAck => self.acks.mark_urgent(),
-            Frame::Connection(signal) => self.connection.set_peer_signal(Some(signal)),
+            Frame::Connection(signal) => self.paths.connection.set_peer_signal(Some(signal)),
             Frame::KeepAlive(interval) => self.liveness.set_keep_alive_interval(Some(interval)),
             Frame::Padding | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
         }
@@ -531,36 +528,36 @@ impl Link {
 /// The connection.
 impl Link {
     pub fn handle_slot(&mut self, context: &mut Context, slot: Slot) {
-        self.connection.use_slot(context, self.key, slot, self.min_round_trip());
+        self.paths.connection.use_slot(context, self.key, slot, self.min_round_trip());
     }
 
     pub fn handle_connected(&mut self) {
-        self.connection.handle_connected();
+        self.paths.connection.handle_connected();
     }
 
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub fn detach_connection(&mut self, context: &mut Context) {
-        self.connection.detach(context, self.min_round_trip());
+        self.paths.connection.detach(context, self.min_round_trip());
         self.sender.rewind(PathKind::Connection);
     }
 
     /// Returns an error if a refused dial shows that the peer's process has ended. A firewall may reject either protocol,
     /// so the port must be closed on each path that has worked.
     pub fn check_refused_dial(&self, context: &Context) -> Result<(), SessionError> {
-        let was_only_path = self.connection.is_address_proven() && !self.datagram.is_working();
+        let was_only_path = self.paths.connection.is_address_proven() && !self.paths.datagram.is_working();
         let is_udp_closed =
             self.is_directly_reachable && self.find_datagram_error(context) == Some(DatagramError::PortClosed);
         if !(was_only_path || is_udp_closed) {
             return Ok(());
         }
-        log_limited!(INFO, peer = %self.node_id, address = %self.datagram.peer_address(), "the peer's port is closed");
-        Err(SessionError::PortClosed(Box::new(PeerDescription::new(self.node_id, self.connection.address()))))
+        log_limited!(INFO, peer = %self.node_id, address = %self.paths.datagram.peer_address(), "the peer's port is closed");
+        Err(SessionError::PortClosed(Box::new(PeerDescription::new(self.node_id, self.paths.connection.address()))))
     }
 
     /// Makes a connection that has carried a fresh packet the link's connection.
     fn attach_connection(&mut self, context: &mut Context, id: ConnectionId, source: SocketAddr) {
-        let current = self.connection.id();
-        if current != Some(id) || !self.connection.is_validated() {
+        let current = self.paths.connection.id();
+        if current != Some(id) || !self.paths.connection.is_validated() {
             if !context.pool.validate(context.now, id, self.key) {
                 return;
             }
@@ -570,42 +567,33 @@ impl Link {
             }
             // The source of the first message, which a responder dials, may have been false.
             if let Some(address) =
-                self.connection.address().filter(|_| !self.is_initiator && context.config.allows_dialing(source))
+                self.paths.connection.address().filter(|_| !self.is_initiator && context.config.allows_dialing(source))
             {
-                self.connection.set_address(SocketAddr::new(source.ip(), address.port()));
+                self.paths.connection.set_address(SocketAddr::new(source.ip(), address.port()));
             }
-            if self.datagram.address().is_none() {
-                self.datagram.set_blocked(true);
+            if self.paths.datagram.address().is_none() {
+                self.paths.datagram.set_blocked(true);
             }
         }
-        self.connection.validate(&mut context.pool, id);
+        self.paths.connection.validate(&mut context.pool, id);
     }
 
     fn compute_demand(&self) -> Demand {
         let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
         // An initiator whose dial failed keeps trying, because the responder then stops granting.
-        let repeats_dial = self.is_initiator && self.connection.has_dial_failed() && self.receiver.has_streams();
-        if !self.response.is_empty() {
+        let repeats_dial = self.is_initiator && self.paths.connection.has_dial_failed() && self.receiver.has_streams();
+        if !self.is_confirmed() {
             // A replayed first message must not obtain a slot.
             Demand::None
-        } else if !self.datagram.is_working() && awaits_answer() {
+        } else if !self.paths.datagram.is_working() && awaits_answer() {
             Demand::Fallback
-        } else if self.has_bulk_streams() || self.has_bulk_messages() || repeats_dial {
+        } else if self.paths.has_bulk_data(&self.sender) || repeats_dial {
             Demand::Bulk
         } else if self.is_idle() {
             Demand::None
         } else {
             Demand::Streams
         }
-    }
-
-    fn has_bulk_messages(&self) -> bool {
-        let unsent_bytes = self.sender.messages().backlog().unsent;
-        unsent_bytes >= BULK_BYTES && !self.tokens.covers(unsent_bytes)
-    }
-
-    fn has_bulk_streams(&self) -> bool {
-        self.sender.has_bulk_streams() || !self.tokens.covers(self.sender.stream_backlog().unsent)
     }
 
     /// Whether evicting the connection would interrupt nothing.
@@ -623,7 +611,7 @@ impl Link {
     /// Returns an error if the lease has expired.
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<(), SessionError> {
         let (now, round_trip, peer, address) =
-            (context.now, self.min_round_trip(), self.node_id, self.datagram.peer_address());
+            (context.now, self.min_round_trip(), self.node_id, self.paths.datagram.peer_address());
         if self.liveness.lease_expiry() <= now {
             let error = self.create_expiry_error(context);
             context.counters.leases_expired += 1;
@@ -638,15 +626,19 @@ impl Link {
             self.retransmit(context, &retransmission);
         }
         let is_port_closed = || self.find_datagram_error(context) == Some(DatagramError::PortClosed);
-        if self.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed()) {
+        if self.paths.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed()) {
             context.counters.path_fallbacks += 1;
             log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
-            self.datagram.set_blocked(true);
+            self.paths.datagram.set_blocked(true);
         }
         if self.liveness.poll_ping(context, round_trip) {
-            if self.uses_datagrams() { self.datagram.request_ping() } else { self.connection.request_ping() }
+            if self.paths.uses_datagrams() {
+                self.paths.datagram.request_ping()
+            } else {
+                self.paths.connection.request_ping()
+            }
         }
-        if let Some(id) = self.connection.poll_stall(now) {
+        if let Some(id) = self.paths.connection.poll_stall(now) {
             context.pool.abort(id);
             self.detach_connection(context);
         }
@@ -662,15 +654,15 @@ impl Link {
     /// Reports changes and starts timers after the last datagram of a poll. Returns the earliest deadline.
     pub fn finish_poll(&mut self, context: &mut Context) -> Time {
         let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
-        if let Some(id) = self.connection.id() {
-            context.pool.record_session_state(id, self.is_idle() && self.response.is_empty(), round_trip);
-            self.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
+        if let Some(id) = self.paths.connection.id() {
+            context.pool.record_session_state(id, self.is_idle() && self.is_confirmed(), round_trip);
+            self.paths.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
             if self.has_record(now) {
                 context.pool.signal_writable(id);
             }
         }
-        let Status { is_suspect, has_connection, slot_wait_start } = self.status();
-        let flags = [is_suspect, has_connection, slot_wait_start.is_some()];
+        let Status { is_suspect, slot_wait_start } = self.status();
+        let flags = [is_suspect, slot_wait_start.is_some()];
         if std::mem::replace(&mut self.reported_status, flags) != flags {
             context.emit(TransportEvent::StatusChanged(self.key));
         }
@@ -681,11 +673,11 @@ impl Link {
         self.compact();
 
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
-        let poll_deadlines =
-            [self.acks.deadline(), self.needs_challenge().then_some(self.datagram.next_challenge_at())];
+        let poll_deadlines = [self.acks.deadline(), self.paths.next_challenge_at()];
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
         let deadlines = self.recovery.deadline().into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
-        let path_deadline = self.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
+        let path_deadline =
+            self.paths.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
         deadlines.chain(poll_deadlines).fold(self.liveness.deadline(round_trip).min(path_deadline), Time::min)
     }
 
@@ -700,20 +692,20 @@ impl Link {
         if self.recovery.failing_since().is_some_and(|since| context.now - since >= PROBE_INTERVAL / 2) {
             self.liveness.start_probe(context.now);
         }
-        let datagram_bytes = self.datagram.datagram_bytes();
+        let datagram_bytes = self.paths.datagram.datagram_bytes();
         let error = self.find_datagram_error(context);
         let is_too_big = matches!(error, Some(DatagramError::TooBig { max_bytes }) if max_bytes < datagram_bytes);
         if *retransmission == Retransmission::Tail && !is_too_big {
             return self.sender.repeat_tails(datagram_bytes - DATA_OVERHEAD_BYTES);
         }
-        self.datagram.reduce_datagram_size();
+        self.paths.datagram.reduce_datagram_size();
         self.sender.rewind(PathKind::Datagram);
     }
 
     fn compute_fallback_time(&self) -> Time {
         let failing_since = self.recovery.failing_since().into_iter().chain(self.liveness.failing_since()).min();
-        failing_since.filter(|_| self.datagram.is_working()).map_or(Time::MAX, |since| {
-            let timeout = if self.connection.is_validated() { FALLBACK_TIMEOUT / 2 } else { FALLBACK_TIMEOUT };
+        failing_since.filter(|_| self.paths.datagram.is_working()).map_or(Time::MAX, |since| {
+            let timeout = if self.paths.connection.is_validated() { FALLBACK_TIMEOUT / 2 } else { FALLBACK_TIMEOUT };
             since + timeout.min(self.liveness.lease_duration() / 8)
         })
     }
@@ -724,27 +716,27 @@ impl Link {
     }
 
     fn find_datagram_error(&self, context: &Context) -> Option<DatagramError> {
-        context.find_datagram_error(self.datagram.address()?, self.last_arrival())
+        context.find_datagram_error(self.paths.datagram.address()?, self.last_arrival())
     }
 
     /// A link without datagrams that still waits for a slot has expired because of the limit.
     fn create_expiry_error(&self, context: &Context) -> SessionError {
-        if self.datagram.address().is_none()
-            && (self.connection.wait_start().is_some() || context.pool.is_accept_waiting())
+        if self.paths.datagram.address().is_none()
+            && (self.paths.connection.wait_start().is_some() || context.pool.is_accept_waiting())
         {
             return create_connection_limit_error(context.pool.limit()).into();
         }
         SessionError::lease_expired(
             self.liveness.lease_duration(),
-            PeerDescription::new(self.node_id, [self.datagram.peer_address()]),
+            PeerDescription::new(self.node_id, [self.paths.datagram.peer_address()]),
         )
     }
 
     /// Frees what a link can recreate, unless it is in regular use. In a stampede, thousands of links make one exchange each.
     fn compact(&mut self) {
-        let is_in_use = self.recent_message_count > 2 || self.connection.id().is_some() || !self.is_idle();
+        let is_in_use = self.recent_message_count > 2 || self.paths.connection.id().is_some() || !self.is_idle();
         self.sender.shrink(is_in_use);
-        let awaits_packet = self.sender.backlog().unacknowledged > 0 && self.response.is_empty();
+        let awaits_packet = self.sender.backlog().unacknowledged > 0 && self.is_confirmed();
         if !is_in_use && !awaits_packet && self.acks.deadline().is_none() {
             self.cipher.drop_cached_keys();
             self.receiver.shrink_to_fit();
@@ -761,17 +753,18 @@ impl Link {
         buffer: &mut Vec<u8>,
         max_segments: usize,
     ) -> Option<Transmit> {
-        self.update_connection(context);
-        let (destination, batch_start) = (self.datagram.address()?, buffer.len());
+        self.paths.refill_tokens(context.now, &self.sender);
+        self.paths.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
+        let (destination, batch_start) = (self.paths.datagram.address()?, buffer.len());
         let has_large_backlog =
-            self.sender.backlog().unsent > self.datagram.datagram_bytes() && self.has_datagram_data();
+            self.sender.backlog().unsent > self.paths.datagram.datagram_bytes() && self.has_datagram_data();
         let probe_size = has_large_backlog.then(|| self.write_size_probe(context, buffer)).flatten();
         let segment_size = probe_size.or_else(|| self.write_batch(context, buffer, max_segments))?;
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
         Some(Transmit {
             destination,
-            source_ip: self.datagram.local_ip(),
+            source_ip: self.paths.datagram.local_ip(),
             length,
             segment_size: segment_size.min(length),
         })
@@ -779,9 +772,9 @@ impl Link {
 
     /// Returns the last packet and its destination, unless the link has no path.
     pub fn create_close_packet(&mut self, now: Time, reason: SessionError) -> Option<(Source, Bytes)> {
-        let destination = match self.datagram.address().filter(|_| self.uses_datagrams()) {
-            Some(address) => Source { local_ip: self.datagram.local_ip(), ..Source::datagram(address) },
-            None => Source::connection(self.datagram.peer_address(), self.connection.id()?),
+        let destination = match self.paths.datagram.address().filter(|_| self.paths.uses_datagrams()) {
+            Some(address) => Source { local_ip: self.paths.datagram.local_ip(), ..Source::datagram(address) },
+            None => Source::connection(self.paths.datagram.peer_address(), self.paths.connection.id()?),
         };
         let mut buffer = self.response.to_vec();
         let packet = self.begin_packet(now, destination.path(), &mut buffer);
@@ -790,44 +783,16 @@ impl Link {
         Some((destination, buffer.into()))
     }
 
-    fn update_connection(&mut self, context: &mut Context) {
-        if self.sender.has_streams() || self.sender.has_message_backlog() {
-            self.tokens.refill(context.now);
-            // Otherwise a link would leave the queue whenever its tokens covered its backlog, and never reach the front.
-            if self.has_bulk_streams() && !self.connection.carries_bulk() {
-                self.tokens.pause();
-            }
-        }
-        self.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
-    }
-
-    /// A blocked or unvalidated path is still tried until a connection replaces it.
-    fn uses_datagrams(&self) -> bool {
-        self.datagram.is_proven() || (self.datagram.address().is_some() && !self.connection.is_validated())
-    }
-
-    /// Whether the datagram path must prove itself with a ping.
-    fn needs_challenge(&self) -> bool {
-        let is_unproven = self.datagram.allowance().is_some() || !self.uses_datagrams();
-        is_unproven && self.datagram.address().is_some() && self.response.is_empty()
-    }
-
     fn is_challenge_due(&self, now: Time) -> bool {
-        self.needs_challenge() && self.datagram.next_challenge_at() <= now
-    }
-
-    fn is_ack_due(&self, now: Time, path: PathKind) -> bool {
-        let uses_connection =
-            || !self.uses_datagrams() || (self.acks.path() == PathKind::Connection && self.connection.is_validated());
-        self.acks.is_due(now) && uses_connection() == (path == PathKind::Connection)
+        self.is_confirmed() && self.paths.next_challenge_at().is_some_and(|deadline| deadline <= now)
     }
 
     fn has_datagram(&self, now: Time, capacity: usize) -> bool {
         let capacity = capacity.saturating_sub(self.response.len());
         let has_control_frame = || {
-            self.datagram.is_ping_due()
-                || self.connection.is_signal_due(now)
-                || self.is_ack_due(now, PathKind::Datagram)
+            self.paths.datagram.is_ping_due()
+                || self.paths.connection.is_signal_due(now)
+                || self.paths.is_ack_due(&self.acks, now, PathKind::Datagram)
                 || self.is_challenge_due(now)
         };
         (capacity > DATA_OVERHEAD_BYTES && self.has_datagram_data())
@@ -835,22 +800,14 @@ impl Link {
     }
 
     fn has_datagram_data(&self) -> bool {
-        let has_data = if self.sender.messages().has_data() {
-            !self.sends_messages_on_connection()
-        } else {
-            self.sender.has_stream_data()
-                && !self.connection.carries_bulk()
-                && (!self.has_bulk_streams() || self.connection.is_unavailable() || self.recovery.is_repair_due())
-        };
-        has_data
-            && self.uses_datagrams()
+        self.paths.has_datagram_data(&self.sender, self.recovery.is_repair_due())
             && (self.sender.backlog().in_datagrams < self.recovery.window() || self.recovery.is_repair_due())
     }
 
     /// Whether the unsent bytes are a small reply whose loss the peer would notice.
     fn can_defer_ack(&self, datagram_bytes: usize) -> bool {
         let backlog = self.sender.messages().backlog();
-        let fits_path = match self.datagram.allowance() {
+        let fits_path = match self.paths.datagram.allowance() {
             None => !self.acks.is_urgent(),
             // Any copy of the response stops the initiator's timer, so the reply must be in the only datagram.
             Some(allowance) => {
@@ -866,22 +823,22 @@ impl Link {
             && backlog.on_connection() == 0
             && backlog.unacknowledged < self.recovery.window().min(DATAGRAM_ACK_BYTES as usize)
             && self.recovery.allows_deferral()
-            && self.datagram.is_working()
+            && self.paths.datagram.is_working()
             // A giver's unacknowledged bytes count against the limit of a wormhole.
             && !(self.may_give || self.sender.has_streams() || self.closing.is_some())
     }
 
     /// Returns the size of each datagram but the last, or `None` if there is nothing to send.
     fn write_batch(&mut self, context: &mut Context, buffer: &mut Vec<u8>, max_segments: usize) -> Option<usize> {
-        let (batch_start, size) = (buffer.len(), self.datagram.datagram_bytes());
+        let (batch_start, size) = (buffer.len(), self.paths.datagram.datagram_bytes());
         let unsent_stream_bytes = self.sender.stream_backlog().unsent;
         for _ in 0..max_segments {
-            let (start, capacity) = (buffer.len(), self.datagram.allowance().unwrap_or(size).min(size));
+            let (start, capacity) = (buffer.len(), self.paths.datagram.allowance().unwrap_or(size).min(size));
             if start - batch_start + size > MAX_BATCH_BYTES || !self.has_datagram(context.now, capacity) {
                 break;
             }
             self.write_datagram(context, buffer, start + capacity);
-            self.datagram.record_departure(buffer.len() - start);
+            self.paths.datagram.record_departure(buffer.len() - start);
             if buffer.len() - start < size {
                 break;
             }
@@ -898,21 +855,23 @@ impl Link {
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
         if is_challenge {
-            self.datagram.record_challenge(context);
+            self.paths.datagram.record_challenge(context);
         }
         // The answer to a ping lifts the amplification limit without the acknowledgement delay.
-        let is_limited = self.datagram.allowance().is_some()
+        let is_limited = self.paths.datagram.allowance().is_some()
             && buffer.len() + self.sender.backlog().unsent + DATA_OVERHEAD_BYTES > end;
-        if self.datagram.poll_ping() || is_challenge || is_limited {
-            Frame::Ping(self.datagram.challenge()).encode(buffer);
+        if self.paths.datagram.poll_ping() || is_challenge || is_limited {
+            Frame::Ping(self.paths.datagram.challenge()).encode(buffer);
         }
-        if self.uses_datagrams() && !defers_ack {
+        if self.paths.uses_datagrams() && !defers_ack {
             self.write_acks(now, buffer, frames_end);
         }
         // The datagram may end with `ImmediateAck`, or with an `Ack` and `DeferAck`.
         let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
-            && let Some(segment) = self.take_datagram_segment(data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
+            && self.has_datagram_data()
+            && let Some(segment) =
+                self.paths.take_datagram_segment(&mut self.sender, data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
         {
             Frame::Data(segment).encode(buffer);
             buffer.extend_from_slice(self.sender.read(segment));
@@ -928,7 +887,7 @@ impl Link {
             Frame::ImmediateAck.encode(buffer);
         }
         // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
-        if self.has_datagram_data() || (is_challenge && !self.datagram.is_working()) {
+        if self.has_datagram_data() || (is_challenge && !self.paths.datagram.is_working()) {
             buffer.resize(frames_end, 0);
         }
         self.cipher.seal_packet(packet, buffer);
@@ -936,7 +895,7 @@ impl Link {
 
     /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
     fn write_size_probe(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> Option<usize> {
-        let (size, token) = self.datagram.poll_size_probe(context)?;
+        let (size, token) = self.paths.datagram.poll_size_probe(context)?;
         let frames_end = buffer.len() + size - TAG_BYTES;
         self.cipher.skip_numbers();
         let packet = self.begin_datagram(context, buffer);
@@ -950,30 +909,18 @@ impl Link {
     fn begin_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> UnsealedPacket {
         buffer.extend_from_slice(&self.response);
         let packet = self.begin_packet(context.now, PathKind::Datagram, buffer);
-        let (signal, needs_answer) = self.connection.poll_signal(context, self.min_round_trip());
+        let (signal, needs_answer) = self.paths.connection.poll_signal(context, self.min_round_trip());
         if let Some(signal) = signal {
             Frame::Connection(signal).encode(buffer);
         }
         if needs_answer {
-            self.datagram.request_ping();
+            self.paths.datagram.request_ping();
         }
         // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
         if self.may_give && !self.is_directly_reachable {
             Frame::KeepAlive(KEEP_ALIVE_INTERVAL_PER_LINK * context.link_count).encode(buffer);
         }
         packet
-    }
-
-    fn take_datagram_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
-        if !self.has_datagram_data() {
-            return None;
-        }
-        let segment = self.sender.take_message_segment(PathKind::Datagram, max_length);
-        let segment = segment.or_else(|| self.sender.take_stream_segment(PathKind::Datagram, max_length))?;
-        if segment.channel != ChannelId::MESSAGES || self.sender.has_message_backlog() {
-            self.tokens.consume(segment.length);
-        }
-        Some(segment)
     }
 
     fn write_acks(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
@@ -995,12 +942,12 @@ impl Link {
         let mut record = Record::default();
         while self.has_record(context.now) && record.len() + MIN_BODY_BYTES < MAX_RECORD_DATA_BYTES {
             // The first packet of a connection must be small enough to pass unauthenticated.
-            let is_control_packet = self.connection.poll_packet();
+            let is_control_packet = self.paths.connection.poll_packet();
             if is_control_packet {
                 // The previous path may have lost acknowledgements.
                 self.receiver.repeat_acks();
                 self.acks.mark_urgent();
-                if !self.response.is_empty() {
+                if !self.is_confirmed() {
                     record.push(RecordPacket::Encoded(self.response.clone().into()));
                 }
             }
@@ -1019,38 +966,26 @@ impl Link {
     }
 
     fn has_record(&self, now: Time) -> bool {
-        self.connection.is_connected()
-            && (self.connection.has_control_frame()
-                || self.has_connection_messages()
-                || (self.connection.carries_bulk() && self.sender.has_stream_data())
-                || self.is_ack_due(now, PathKind::Connection))
-    }
-
-    fn sends_messages_on_connection(&self) -> bool {
-        !self.uses_datagrams() || (self.connection.is_validated() && self.sender.has_message_backlog())
-    }
-
-    /// A stream's announcement is repeated on the connection, so that its bytes cannot overtake it.
-    fn has_connection_messages(&self) -> bool {
-        let messages = self.sender.messages();
-        (self.connection.carries_bulk() && self.sender.has_unreliable_announcement())
-            || (messages.reliable() < messages.end() && self.sends_messages_on_connection())
+        self.paths.connection.is_connected()
+            && (self.paths.connection.has_control_frame()
+                || self.paths.has_connection_data(&self.sender)
+                || self.paths.is_ack_due(&self.acks, now, PathKind::Connection))
     }
 
     fn create_record_packet(&mut self, now: Time, mut capacity: usize) -> RecordPacket {
         let (mut head, mut body) = (Vec::with_capacity(256), Bytes::new());
         let packet = self.begin_packet(now, PathKind::Connection, &mut head);
-        if self.connection.poll_ping() {
+        if self.paths.connection.poll_ping() {
             Frame::Ping(0).encode(&mut head);
         }
-        if !self.sender.has_stream_data() && self.connection.poll_ack_request() {
+        if !self.sender.has_stream_data() && self.paths.connection.poll_ack_request() {
             Frame::ImmediateAck.encode(&mut head);
         }
         self.write_acks(now, &mut head, MAX_CONTROL_BYTES / 2);
         while capacity > 0
-            && let Some(segment) = self.take_connection_segment(capacity)
+            && let Some(segment) = self.paths.take_connection_segment(&mut self.sender, capacity)
         {
-            if !self.sender.has_stream_data() && self.connection.poll_ack_request() {
+            if !self.sender.has_stream_data() && self.paths.connection.poll_ack_request() {
                 Frame::ImmediateAck.encode(&mut head);
             }
             Frame::Data(segment).encode(&mut head);
@@ -1062,17 +997,6 @@ impl Link {
             capacity = capacity.saturating_sub(segment.length + MAX_FRAME_HEADER_BYTES);
         }
         self.cipher.attach_key(packet, head, body)
-    }
-
-    fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
-        if self.has_connection_messages() {
-            return self.sender.take_message_segment(PathKind::Connection, max_length);
-        }
-        let segment = self
-            .connection
-            .carries_bulk()
-            .then(|| self.sender.take_stream_segment(PathKind::Connection, max_length))?;
-        segment.inspect(|_| self.connection.record_stream_data())
     }
 }
 

@@ -15,7 +15,6 @@ use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 #[derive(Clone, Copy, Default)]
 pub(crate) struct BufferUsage {
     pub message_bytes: usize,
-    pub stream_bytes: usize,
 }
 
 /// One session's link, in any state. Operations on a session that has ended do nothing.
@@ -141,7 +140,6 @@ impl LinkHandle<'_> {
     pub fn buffer_usage(&self) -> BufferUsage {
         self.sender().map_or_else(BufferUsage::default, |sender| BufferUsage {
             message_bytes: sender.messages().backlog().unacknowledged,
-            stream_bytes: sender.stream_backlog().unacknowledged,
         })
     }
 
@@ -193,10 +191,6 @@ impl LinkHandle<'_> {
     /// or from an initiator that has given up.
     pub fn is_confirmed(&self) -> bool {
         self.key == SessionKey::LOOPBACK || self.link().is_some_and(Link::is_confirmed)
-    }
-
-    pub fn has_connection(&self) -> bool {
-        self.status().has_connection
     }
 
     /// Returns since when the link has waited for a connection slot of either node, unless the peer is suspect.

@@ -63,7 +63,7 @@ pub(crate) enum TransportEvent {
     },
     /// Bytes were sent or acknowledged.
     BacklogReduced(SessionKey),
-    /// `is_suspect`, `slot_wait_start` or `has_connection` changed.
+    /// `is_suspect` or `slot_wait_start` changed.
     StatusChanged(SessionKey),
     /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
     Ended {
@@ -144,26 +144,14 @@ impl Transport {
         self.context.now
     }
 
-    pub fn counters(&mut self) -> &mut Counters {
-        &mut self.context.counters
-    }
-
     pub fn incarnation(&self) -> Incarnation {
         self.handshakes.incarnation()
-    }
-
-    pub fn generate_secret(&mut self) -> Secret {
-        self.handshakes.generate_secret()
     }
 
     #[inline]
     pub fn link(&mut self, key: SessionKey) -> LinkHandle<'_> {
         let Self { context, sessions, handshakes, loopback, .. } = self;
         LinkHandle { key, sessions, context, handshakes, loopback }
-    }
-
-    pub fn find_session(&self, id: SessionId) -> Option<SessionKey> {
-        self.sessions.find(id)
     }
 
     /// Frees the key of a session that has ended or is closing.
@@ -283,18 +271,11 @@ impl Transport {
 /// Handshakes.
 impl Transport {
     /// Starts a session with `host`. Message bytes can be written to it at once.
-    pub fn start_session(
-        &mut self,
-        host: NodeId,
-        addresses: &[Address],
-        credential: impl Into<crate::handshake::Credential>,
-    ) -> SessionKey {
+    pub fn start_session(&mut self, host: NodeId, addresses: &[Address], credential: Credential) -> SessionKey {
         let (id, timeout) = (self.handshakes.generate_session_id(), self.context.compute_initial_timeout());
         let key = self.sessions.reserve(id);
         self.sessions.replace(key, State::Connecting(Box::default()));
-        self.update_handshakes(|handshakes, now| {
-            handshakes.connect(now, id, host, addresses, credential.into(), timeout)
-        });
+        self.update_handshakes(|handshakes, now| handshakes.connect(now, id, host, addresses, credential, timeout));
         key
     }
 
@@ -315,9 +296,7 @@ impl Transport {
     }
 
     pub fn admit_initiation(&mut self, initiation: Initiation, authorization: Option<Authorization>) {
-        self.update_handshakes(|handshakes, now| {
-            handshakes.admit_initiation(now, initiation, authorization.map(Into::into))
-        });
+        self.update_handshakes(|handshakes, now| handshakes.admit_initiation(now, initiation, authorization));
     }
 
     pub fn handle_resolved(&mut self, id: SessionId, addresses: Vec<SocketAddr>) {

@@ -17,6 +17,16 @@ fn forge_packet(network: &mut Network, header: SealedHeader, frames: &[u8]) -> V
     client.transport.sessions.link_mut(client.keys[&HOST]).unwrap().forge_packet(header, &plaintext)
 }
 
+/// The client is paused before it reads the response.
+fn create_unconfirmed_pair() -> Network {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config::default(), true);
+    network.connect(CLIENT, HOST);
+    network.run_for(1);
+    network.nodes[CLIENT].is_paused = true;
+    network
+}
+
 fn forge_record(network: &mut Network, session: SessionId, number: u64) -> Vec<u8> {
     forge_packet(network, SealedHeader { session, path: PathKind::Connection, number }, &[])
 }
@@ -78,11 +88,7 @@ fn deliver_a_wormhole_only_with_its_serial_and_without_renewing_the_lease() {
 
 #[test]
 fn send_an_unvalidated_address_at_most_three_times_its_bytes() {
-    let mut network = Network::create_star(&Config::default(), 0);
-    network.add_node(&Config::default(), true);
-    network.connect(CLIENT, HOST);
-    network.run_for(1);
-    network.nodes[CLIENT].is_paused = true;
+    let mut network = create_unconfirmed_pair();
     network.send_message(HOST, CLIENT, 100_000);
     network.run_for(60_000);
     let counters = network.statistics(HOST).counters;
@@ -129,11 +135,7 @@ fn reset_an_unknown_session_only_in_the_partition_that_its_id_selects() {
 
 #[test]
 fn extend_the_allowance_once_by_an_initial_window() {
-    let mut network = Network::create_star(&Config::default(), 0);
-    network.add_node(&Config::default(), true);
-    network.connect(CLIENT, HOST);
-    network.run_for(1);
-    network.nodes[CLIENT].is_paused = true;
+    let mut network = create_unconfirmed_pair();
     network.send_message(HOST, CLIENT, 10_000);
     for _ in 0..30 {
         network.link(HOST, CLIENT).extend_allowance();

@@ -85,7 +85,7 @@ fn acknowledge_stream_bytes_at_once_on_request() {
         if is_requested {
             network.link(CLIENT, HOST).request_ack();
         }
-        let elapsed_ms = network.run_until(|network| network.link(CLIENT, HOST).buffer_usage().stream_bytes == 0);
+        let elapsed_ms = network.run_until(|network| network.link(CLIENT, HOST).stream_backlog().unacknowledged == 0);
         assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
     }
 }

@@ -27,7 +27,7 @@ fn grant_slots_in_order_and_tell_both_ends_of_the_wait() {
             assert_eq!((link.slot_wait_start().is_some(), link.slot_limit_error().maximum), (true, 4));
         }
         for client in &order[2..] {
-            assert!(network.run_until(|network| network.link(*client, HOST).has_connection()) > 0);
+            assert!(network.run_until(|network| network.peer_statistics(*client, HOST).has_connection) > 0);
             assert!(network.statistics(HOST).connection_count <= 2);
         }
         network.run_for(10);
@@ -77,7 +77,7 @@ fn evict_the_least_productive_connection() {
         network.start_stream(3, HOST, STREAM_BYTES);
         network.run_for(10);
         assert_eq!(
-            [slow_client, fast_client, 3].map(|client| network.link(client, HOST).has_connection()),
+            [slow_client, fast_client, 3].map(|client| network.peer_statistics(client, HOST).has_connection),
             [false, true, true]
         );
     }
