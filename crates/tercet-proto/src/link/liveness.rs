@@ -13,6 +13,8 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which unanswered pings make the peer suspect, beyond two round trips.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// With fewer links, a node's own renewals rarely share a wake-up.
+const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
 pub(super) struct Liveness {
     lease_duration: Duration,
@@ -22,6 +24,8 @@ pub(super) struct Liveness {
     keep_alive_interval: Option<Millis>,
     /// The silence after which a link that awaits an answer pings.
     probe_interval: Millis,
+    /// The offset of the clock to which renewals are aligned, in nanoseconds modulo 2^32.
+    renewal_phase: u32,
     last_arrival: Time,
     /// Since when the message channel has waited for an acknowledgement.
     unacknowledged_since: Option<Time>,
@@ -65,6 +69,7 @@ impl Liveness {
             renewal_interval: context.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
             probe_interval: PROBE_INTERVAL.into(),
+            renewal_phase: 0,
             last_arrival: context.now,
             unacknowledged_since: None,
             awaiting_since: None,
@@ -112,6 +117,12 @@ impl Liveness {
 
     pub fn set_probe_interval(&mut self, interval: Duration) {
         self.probe_interval = interval.into();
+    }
+
+    /// Aligns renewals to the clock of the node that probably has more links, which then serves them in batches.
+    pub fn align_renewals(&mut self, context: &Context, peer_time: Time) {
+        let [local, remote] = [context.now, peer_time].map(|time| (time - Time::ZERO).as_nanos() as u32);
+        self.renewal_phase = if context.link_count < MIN_BATCHING_LINK_COUNT { remote.wrapping_sub(local) } else { 0 };
     }
 
     pub fn set_unused(&mut self, is_unused: bool) {
@@ -191,7 +202,7 @@ impl Liveness {
         }
         let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval).to_duration()
             * if self.is_unused { 2 } else { 1 };
-        let renewal = align_deadline(self.last_arrival + interval, interval / 8);
+        let renewal = align_deadline(self.last_arrival + interval, interval / 32, self.renewal_phase);
         self.awaiting_since
             .map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval.to_duration()))
     }
@@ -204,7 +215,7 @@ impl Probe {
 }
 
 /// Rounds `deadline` down by less than `tolerance`, so that one wake-up serves many links.
-pub(super) fn align_deadline(deadline: Time, tolerance: Duration) -> Time {
+pub(super) fn align_deadline(deadline: Time, tolerance: Duration, phase: u32) -> Time {
     let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, (tolerance.as_nanos() as u64).max(1).ilog2());
-    Time::ZERO + Duration::from_nanos(nanos >> bit_count << bit_count)
+    Time::ZERO + Duration::from_nanos(nanos.saturating_sub(nanos.wrapping_add(phase.into()) & ((1 << bit_count) - 1)))
 }

@@ -146,6 +146,7 @@ impl Link {
             bytes_received: 0,
         };
         context.link_count += 1;
+        link.liveness.align_renewals(context, agreement.remote_clock);
         context.emit(TransportEvent::Established(key, node_id, info));
         link.apply_role(context, source, role);
         source.connection.inspect(|&id| link.attach_connection(context, id, source.address));
@@ -450,6 +451,7 @@ impl Link {
             self.recent_message_count = 0;
         }
         self.liveness.record_arrival(now);
+        self.liveness.align_renewals(context, timestamp.sent_at);
         self.clock.add_sample(now, timestamp.sent_at);
         if let Some(echo) = timestamp.echo {
             self.recovery.add_round_trip(now - echo);
@@ -514,7 +516,7 @@ impl Link {
             }
             Frame::DeferAck => {
                 let deferral = self.compute_ack_deferral() * 7 / 8;
-                self.acks.defer_until(align_deadline(context.now + deferral, deferral / 2));
+                self.acks.defer_until(align_deadline(context.now + deferral, deferral / 2, 0));
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
             Frame::ImmediateAck => self.acks.mark_urgent(),

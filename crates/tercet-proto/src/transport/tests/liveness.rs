@@ -80,19 +80,21 @@ fn expire_the_lease_of_a_silent_peer() {
 
 #[test]
 fn renew_many_idle_sessions_in_few_wake_ups() {
-    let mut network = Network::create_star(&Config::default(), 0);
-    for _ in 0..100 {
-        let peer = network.add_node(&Config::default(), true);
-        network.connect(HOST, peer);
+    for is_initiator in [true, false] {
+        let mut network = Network::create_star(&Config::default(), 0);
+        for _ in 0..150 {
+            let peer = network.add_node(&Config::default(), true);
+            if is_initiator { network.connect(HOST, peer) } else { network.connect(peer, HOST) }
+        }
+        network.run_for(10_000);
+        network.datagram_count = 0;
+        let mut counts = std::collections::BTreeSet::new();
+        network.run_until(|network| {
+            counts.insert(network.statistics(HOST).counters.bytes_sent);
+            network.datagram_count == 300
+        });
+        assert!(counts.len() <= 35, "wake_up_count={}", counts.len());
     }
-    network.run_for(5000);
-    network.datagram_count = 0;
-    let mut counts = std::collections::BTreeSet::new();
-    network.run_until(|network| {
-        counts.insert(network.statistics(HOST).counters.bytes_sent);
-        network.datagram_count == 200
-    });
-    assert!(counts.len() <= 20, "wake_up_count={}", counts.len());
 }
 
 #[test]

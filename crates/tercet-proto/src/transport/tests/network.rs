@@ -77,6 +77,10 @@ fn create_key(index: usize) -> NodeKey {
     NodeKey::from_bytes(crate::crypto::derive_secret(&[0; 32], "test", &index.to_be_bytes()))
 }
 
+fn compute_clock_offset(index: usize) -> Duration {
+    Duration::from_millis(37) * index as u32
+}
+
 impl Network {
     /// Creates a host and one client with an established, quiet session.
     pub fn create_pair(reply_bytes: usize) -> Self {
@@ -103,7 +107,13 @@ impl Network {
         let (addresses, entropy) =
             (Vec::from_iter(is_listening.then_some(address.into())), Entropy::from_seed(*key.id().as_bytes()));
         self.nodes.push(TestNode {
-            transport: Transport::new(key, addresses, Arc::new(config.clone()), entropy, self.now),
+            transport: Transport::new(
+                key,
+                addresses,
+                Arc::new(config.clone()),
+                entropy,
+                self.now + compute_clock_offset(index),
+            ),
             address,
             udp: Firewall::Accept,
             tcp: Firewall::Accept,
@@ -191,12 +201,16 @@ impl Network {
 
     pub fn run_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        node.transport.set_time(self.now);
+        node.transport.set_time(self.now + compute_clock_offset(index));
         for (source, mut datagram) in std::mem::take(&mut node.inbox) {
             node.transport.handle_datagram(source, Some(node.address.ip()), &mut datagram);
         }
         self.read_connections(index);
-        if self.nodes[index].transport.next_deadline().is_some_and(|deadline| deadline <= self.now) {
+        if self.nodes[index]
+            .transport
+            .next_deadline()
+            .is_some_and(|deadline| deadline <= self.nodes[index].transport.now())
+        {
             self.nodes[index].transport.handle_timeout();
         }
         loop {
