@@ -17,7 +17,7 @@ use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, Resp
 use crate::crypto::{self, Secret};
 use crate::transport::Source;
 use crate::wire::Wire;
-use crate::{Config, ConnectionId, NodeId, SessionId, Time};
+use crate::{Config, NodeId, SessionId, Time};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);

@@ -64,7 +64,6 @@ impl Attempt {
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "the large variant is the one that is not moved to the heap")]
 pub(super) enum ResponseInput {
     Full(EphemeralKey),
     /// The responder has opened the message and consumed its ticket.
@@ -83,7 +82,6 @@ pub(super) struct ResponseJob {
     pub attempt: Attempt,
 }
 
-#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub(super) enum ResponseOutcome {
     Accepted(Acceptance),
     Refused(Refusal, Bytes),
