@@ -690,8 +690,12 @@ impl Link {
 
     fn retransmit(&mut self, context: &mut Context, retransmission: &Retransmission) {
         context.counters.retransmissions += 1;
-        // Pings continue when retransmissions have backed off.
-        if self.recovery.failing_since().is_some_and(|since| context.now - since >= PROBE_INTERVAL / 2) {
+        // Pings to a silent peer continue when retransmissions have backed off.
+        if self
+            .recovery
+            .failing_since()
+            .is_some_and(|since| context.now - since.max(self.last_arrival()) >= PROBE_INTERVAL / 2)
+        {
             self.liveness.start_probe(context.now);
         }
         let datagram_bytes = self.paths.datagram.datagram_bytes();

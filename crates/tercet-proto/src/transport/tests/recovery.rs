@@ -89,3 +89,13 @@ fn acknowledge_stream_bytes_at_once_on_request() {
         assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
     }
 }
+
+#[test]
+fn back_off_while_the_peer_answers_pings_but_acknowledges_no_data() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].tcp = Firewall::Drop;
+    let channel = network.start_stream(CLIENT, HOST, 1000);
+    network.link(HOST, CLIENT).close_receive_channel(channel);
+    network.run_for(10_000);
+    assert!(network.datagram_count < 40, "datagram_count={}", network.datagram_count);
+}
