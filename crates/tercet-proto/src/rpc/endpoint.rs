@@ -12,7 +12,6 @@ use super::ids::Fence;
 use super::message::check_message;
 use super::node::NodeState;
 use super::partition::{Partition, Phase, Tables, apply_to_stream, giving};
-use super::session::Reply;
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::prefetch::prefetch_value;
 use crate::transport::{SessionKey, Transport};
@@ -377,18 +376,21 @@ impl Endpoint {
     }
 
     /// Ends a request. Each request needs exactly one such call.
-    pub fn finish_request(&mut self, id: RequestId, result: Result<OutgoingMessage, RequestError>) {
-        let result = result.and_then(|mut message| {
-            if let Err(error) = check_message(&message, self.0.tables.outbox.config()) {
-                message.streams.into_iter().for_each(|stream| self.0.fail_stream(stream, StreamError::Stopped));
-                return Err(RequestError::InvalidResult(error.to_string()));
-            }
-            let gifts = self.0.tables.attach_message(&mut message);
-            let offers =
-                if gifts.is_empty() { Vec::new() } else { giving::create_offers(&mut self.0, id.session, gifts) };
-            Ok(Reply { payload: message.payload, offers, streams: message.streams })
+    pub fn finish_request(&mut self, id: RequestId, mut result: Result<OutgoingMessage, RequestError>) {
+        let (mut reply, mut error) = (None, None);
+        match result {
+            Ok(ref mut message) => match check_message(message, self.0.tables.outbox.config()) {
+                Ok(()) => reply = Some(giving::create_reply(&mut self.0, id.session, message)),
+                Err(cause) => {
+                    message.streams.iter().for_each(|&stream| self.0.fail_stream(stream, StreamError::Stopped));
+                    error = Some(RequestError::InvalidResult(cause.to_string()));
+                }
+            },
+            Err(cause) => error = Some(cause),
+        }
+        self.0.update_session(id.session, |session| {
+            session.exports.finish_call(&mut session.context, id.call, &mut reply, error)
         });
-        self.0.update_session(id.session, |session| session.exports.finish_call(&mut session.context, id.call, result));
     }
 
     fn create_uri(&self, name: &str) -> Uri {

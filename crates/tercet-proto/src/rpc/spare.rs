@@ -1,9 +1,9 @@
-//! Buffers of idle references and queues, kept for the next one that has a call.
+//! Buffers of idle references, kept for the next one that has a call.
 
 use std::collections::VecDeque;
 
-const MAX_BUFFER_COUNT: usize = 64;
-const MAX_BUFFER_CAPACITY: usize = 128;
+pub(super) const MAX_BUFFER_COUNT: usize = 64;
+pub(super) const MAX_BUFFER_CAPACITY: usize = 128;
 
 /// A reused buffer does not grow again for each batch of calls, and is usually still in the CPU's cache.
 pub(super) struct SpareBuffers<T>(Vec<VecDeque<T>>);

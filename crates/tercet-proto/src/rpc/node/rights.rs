@@ -5,14 +5,15 @@ use std::sync::{Arc, Mutex};
 
 use super::lock;
 use crate::rpc::ids::ExportAddress;
-use crate::{Grant, Limit, ReferenceError, RevokerId, Time};
+use crate::{Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
 
 /// The intersection of the grants along a chain of gifts.
 #[derive(Clone)]
 pub(in crate::rpc) struct Rights {
-    grant: Grant,
+    /// Absent if only the lifetime is restricted.
+    grant: Option<Arc<Grant>>,
     expiry: Time,
-    groups: Vec<Arc<RevocationGroup>>,
+    groups: Box<[Arc<RevocationGroup>]>,
     has_certificate: bool,
 }
 
@@ -24,11 +25,18 @@ impl Default for Rights {
 
 impl Rights {
     pub fn new(grant: Grant, issued_at: Time, has_certificate: bool) -> Self {
-        Self { expiry: grant.compute_expiry(issued_at), grant, groups: Vec::new(), has_certificate }
+        let (expiry, is_restricted) =
+            (grant.compute_expiry(issued_at), grant.allowed_methods().is_some() || !grant.allows_onward_gifts());
+        Self { grant: is_restricted.then(|| Arc::new(grant)), expiry, groups: Box::default(), has_certificate }
     }
 
-    pub fn grant(&self) -> &Grant {
-        &self.grant
+    #[inline]
+    pub fn check_method(&self, method: &str) -> Result<(), RejectReason> {
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.check_method(method))
+    }
+
+    pub fn allows_onward_gifts(&self) -> bool {
+        self.grant.as_ref().is_none_or(|grant| grant.allows_onward_gifts())
     }
 
     pub fn expiry(&self) -> Time {
@@ -42,13 +50,15 @@ impl Rights {
 
     pub fn add_group(&mut self, group: Arc<RevocationGroup>) {
         if !self.groups.iter().any(|other| Arc::ptr_eq(other, &group)) {
-            self.groups.push(group);
+            self.groups = std::mem::take(&mut self.groups).into_iter().chain([group]).collect();
         }
     }
 
     pub fn restrict(&mut self, other: &Self) {
         other.groups.iter().for_each(|group| self.add_group(group.clone()));
-        self.grant = self.grant.intersect(&other.grant);
+        if let Some(other) = &other.grant {
+            self.grant = Some(self.grant.as_ref().map_or_else(|| other.clone(), |own| Arc::new(own.intersect(other))));
+        }
         self.expiry = self.expiry.min(other.expiry);
         self.has_certificate |= other.has_certificate;
     }

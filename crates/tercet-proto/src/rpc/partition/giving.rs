@@ -8,15 +8,15 @@ use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
 use crate::rpc::ids::Route;
 use crate::rpc::message::MAX_WORMHOLES;
 use crate::rpc::node::Rights;
-use crate::rpc::session::Fork;
+use crate::rpc::session::{Fork, Reply};
 use crate::transport::SessionKey;
-use crate::{Certificate, ForeignGift, Gift, NodeId, ReferenceError, ReferenceId};
+use crate::{Certificate, ForeignGift, Gift, NodeId, OutgoingMessage, ReferenceError, ReferenceId};
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.
 const PREPARED_AGE_DIVISOR: u32 = 64;
 
 /// Prepares the gifts of a message that is sent in session `key` now. Returns none if that session has ended.
-pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
+pub(super) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
     let Some(peer) = partition.sessions.get(key).map(|session| session.peer()).filter(|peer| !peer.is_ended()) else {
         gifts.into_iter().for_each(|gift| partition.tables.release_gift(gift));
         return Vec::new();
@@ -27,6 +27,14 @@ pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, 
         .zip(0..)
         .map(|(gift, index)| create_offer(partition, gift, recipient, index < MAX_WORMHOLES))
         .collect()
+}
+
+/// Takes the parts of a handler's result, which is sent in session `key` now.
+#[inline]
+pub(in crate::rpc) fn create_reply(partition: &mut Partition, key: SessionKey, message: &mut OutgoingMessage) -> Reply {
+    let gifts = partition.tables.attach_message(message);
+    let offers = if gifts.is_empty() { Vec::new() } else { create_offers(partition, key, gifts) };
+    Reply { payload: std::mem::take(&mut message.payload), offers, streams: std::mem::take(&mut message.streams) }
 }
 
 /// Computes a certificate that the application delivers, once the reference is confirmed.

@@ -13,6 +13,9 @@ use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::partition::Phase;
 use crate::{CallError, IncomingMessage, Limit, RejectReason, StreamError, Time, log_limited};
 
+/// The node's memory is checked only when a session's calls pass a multiple of this.
+const CHARGE_STEP_BYTES: usize = 4 * crate::config::KIB;
+
 #[inline]
 pub(super) fn receive_call(
     context: &mut Context<'_>,
@@ -70,7 +73,7 @@ fn check_call(
     }
     Limit::MethodNameBytes.check(method.len(), MAX_METHOD_NAME_BYTES)?;
     Limit::MetadataBytes.check(metadata.len(), MAX_METADATA_BYTES)?;
-    export.rights().grant().check_method(method)?;
+    export.rights().check_method(method)?;
     Limit::MessageBytes.check(message.payload.len(), config.max_message_bytes)?;
     let byte_count = method.len() + metadata.len() + message.payload.len();
     let credit = compute_charge(byte_count, message.references.len(), message.stream_count);
@@ -81,8 +84,11 @@ fn check_call(
     let charge = credit + count_descriptor_bytes(&message.references);
     // A large payload waits for memory by itself.
     let held_bytes = charge - if let Payload::Channel { length } = message.payload { length } else { 0 };
-    context.peer.account.check(held_bytes)?;
-    context.peer.account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes + held_bytes);
+    let earlier_bytes = usage.charged_bytes - usage.missing_bytes;
+    if earlier_bytes % CHARGE_STEP_BYTES + held_bytes >= CHARGE_STEP_BYTES {
+        context.peer.account.check(held_bytes)?;
+        context.peer.account.set(Category::IncomingCalls, earlier_bytes + held_bytes);
+    }
     Ok(charge)
 }
 
@@ -133,7 +139,7 @@ fn open_call(
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
-        made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
+        made_at: Time::ZERO + (context.now() - Time::ZERO).saturating_sub(elapsed),
         is_expired: false,
     }
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::{Position, ReferenceNumber};
-use crate::rpc::spare::SpareBuffers;
+use crate::rpc::spare::{MAX_BUFFER_CAPACITY, MAX_BUFFER_COUNT};
 use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
@@ -72,23 +72,37 @@ impl QueuedCall {
     }
 }
 
-/// The buffers of a partition's idle queues.
+/// The buffers of a partition's idle queues. A reused one does not grow again, and is usually in the CPU's cache.
 #[derive(Default)]
-pub(in crate::rpc) struct SpareQueues {
-    queued: SpareBuffers<QueuedCall>,
-    running: SpareBuffers<IncomingCall>,
-}
+pub(in crate::rpc) struct SpareQueues(Vec<LazyBox<Calls>>);
 
 #[derive(Default)]
 pub(super) struct CallQueue {
     next_position: Position,
+    /// Allocated only while there are calls.
+    calls: LazyBox<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
     queued: VecDeque<QueuedCall>,
-    incomplete: LazyBox<BTreeSet<Position>>,
+    incomplete: BTreeSet<Position>,
     running: VecDeque<IncomingCall>,
     head: Head,
     charged_bytes: usize,
     /// The part of `charged_bytes` that has not arrived.
     missing_bytes: usize,
+}
+
+impl Empty for Calls {
+    const EMPTY: &'static Self = &Self {
+        queued: VecDeque::new(),
+        incomplete: BTreeSet::new(),
+        running: VecDeque::new(),
+        head: Head::Passed,
+        charged_bytes: 0,
+        missing_bytes: 0,
+    };
 }
 
 /// The state of the latest call that left the queue.
@@ -109,11 +123,11 @@ impl CallQueue {
 
     /// Returns the position of the first call that has not arrived whole.
     pub fn first_incomplete(&self) -> Position {
-        self.incomplete.first().copied().unwrap_or(self.next_position)
+        self.calls.incomplete.first().copied().unwrap_or(self.next_position)
     }
 
     pub fn first_unstarted(&self) -> Position {
-        self.queued.front().map_or(self.next_position, |queued| queued.call.position)
+        self.calls.queued.front().map_or(self.next_position, |queued| queued.call.position)
     }
 
     /// Returns the position of the first call that still holds up later ones.
@@ -122,37 +136,37 @@ impl CallQueue {
     }
 
     pub fn blocking_call(&self) -> Option<&IncomingCall> {
-        self.running.back().filter(|_| self.head != Head::Passed)
+        self.calls.running.back().filter(|_| self.calls.head != Head::Passed)
     }
 
     pub fn blocking_call_mut(&mut self) -> Option<&mut IncomingCall> {
-        self.running.back_mut().filter(|_| self.head != Head::Passed)
+        if self.calls.head == Head::Passed { None } else { self.calls.running.back_mut() }
     }
 
     pub fn is_starting(&self) -> bool {
-        self.head == Head::Starting
+        self.calls.head == Head::Starting
     }
 
     /// Reference order: a call starts only when the one before it no longer blocks the queue.
     #[inline]
     pub fn peek_startable(&self) -> Option<&QueuedCall> {
-        self.queued.front().filter(|queued| self.head == Head::Passed && queued.missing_payload.is_none())
+        self.calls.queued.front().filter(|queued| self.calls.head == Head::Passed && queued.missing_payload.is_none())
     }
 
     pub fn queued(&self) -> &VecDeque<QueuedCall> {
-        &self.queued
+        &self.calls.queued
     }
 
     pub fn running(&self) -> &VecDeque<IncomingCall> {
-        &self.running
+        &self.calls.running
     }
 
     pub fn charged_bytes(&self) -> usize {
-        self.charged_bytes
+        self.calls.charged_bytes
     }
 
     pub fn missing_bytes(&self) -> usize {
-        self.missing_bytes
+        self.calls.missing_bytes
     }
 
     pub fn skip_to(&mut self, position: Position) {
@@ -168,12 +182,17 @@ impl CallQueue {
 
     #[inline]
     pub fn push(&mut self, spare: &mut SpareQueues, queued: QueuedCall) {
-        self.charged_bytes += queued.call.charge;
-        if let Some((_, length)) = queued.missing_payload {
-            self.missing_bytes += length;
-            self.incomplete.insert(queued.call.position);
+        if self.calls.queued.capacity() == 0 {
+            self.calls = spare.0.pop().unwrap_or_default();
+            // This moves the head to the start of the buffer.
+            self.calls.queued.clear();
         }
-        spare.queued.supply(&mut self.queued).push_back(queued);
+        self.calls.charged_bytes += queued.call.charge;
+        if let Some((_, length)) = queued.missing_payload {
+            self.calls.missing_bytes += length;
+            self.calls.incomplete.insert(queued.call.position);
+        }
+        self.calls.queued.push_back(queued);
     }
 
     pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, now: Time) {
@@ -185,77 +204,76 @@ impl CallQueue {
 
     /// Removes a call that has not started.
     pub fn remove_queued(&mut self, position: Position) -> Option<QueuedCall> {
-        let queued = self.queued.remove(self.find_queued_index(position)?)?;
-        self.charged_bytes -= queued.call.charge;
+        let queued = self.find_queued_index(position).and_then(|index| self.calls.queued.remove(index))?;
+        self.calls.charged_bytes -= queued.call.charge;
         self.forget_payload(position, queued.missing_payload);
         Some(queued)
     }
 
     /// Removes the last call if its position is at least `start`.
     pub fn pop_queued_from(&mut self, start: Position) -> Option<QueuedCall> {
-        self.remove_queued(self.queued.back().map(|queued| queued.call.position).filter(|&position| position >= start)?)
+        self.remove_queued(
+            self.calls.queued.back().map(|queued| queued.call.position).filter(|&position| position >= start)?,
+        )
     }
 
     /// Forgets the positions from `end` on, whose calls were removed.
     pub fn truncate(&mut self, end: Position) {
-        debug_assert!(self.queued.back().is_none_or(|queued| queued.call.position < end));
+        debug_assert!(self.calls.queued.back().is_none_or(|queued| queued.call.position < end));
         self.next_position = end;
     }
 
     /// Starts the call that [`Self::peek_startable`] has returned. Returns its method, arguments and metadata.
     #[inline]
-    pub fn start_first(
-        &mut self,
-        spare: &mut SpareQueues,
-        schedule: Schedule,
-    ) -> (MethodName, IncomingMessage, Box<[u8]>) {
+    pub fn start_first(&mut self, schedule: Schedule) -> (MethodName, IncomingMessage, Box<[u8]>) {
         debug_assert!(self.peek_startable().is_some());
-        let QueuedCall { call, message, metadata, .. } = &mut self.queued[0];
+        let QueuedCall { call, message, metadata, .. } = &mut self.calls.queued[0];
         let parts = (call.method.clone(), take(message), take(metadata));
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
-        spare.running.supply(&mut self.running).push_back(call);
-        self.queued.pop_front();
-        self.head = Head::Starting;
+        self.calls.running.push_back(call);
+        self.calls.queued.pop_front();
+        self.calls.head = Head::Starting;
         parts
     }
 
     pub fn mark_started(&mut self, position: Position, blocks_queue: bool) {
         if self.blocking_call().is_some_and(|call| call.position == position) {
-            self.head = if blocks_queue { Head::Blocking } else { Head::Passed };
+            self.calls.head = if blocks_queue { Head::Blocking } else { Head::Passed };
         }
     }
 
     #[inline]
     pub fn finish(&mut self, position: Position) -> Option<IncomingCall> {
         self.mark_started(position, false);
-        let call = match self.running.pop_back_if(|call| call.position == position) {
-            Some(call) => call,
-            None => self.running.remove(self.find_running_index(position)?)?,
-        };
-        self.charged_bytes -= call.charge;
+        let call = self.find_running_index(position).and_then(|index| self.calls.running.remove(index))?;
+        self.calls.charged_bytes -= call.charge;
         Some(call)
     }
 
     pub fn cancel_queued(&mut self) {
-        self.queued.iter_mut().for_each(|queued| queued.call.flags.set(CallFlags::CANCELLED, true));
+        if !self.calls.queued.is_empty() {
+            self.calls.queued.iter_mut().for_each(|queued| queued.call.flags.set(CallFlags::CANCELLED, true));
+        }
     }
 
     pub fn find_queued(&mut self, position: Position) -> Option<&mut QueuedCall> {
-        self.queued.get_mut(self.find_queued_index(position)?)
+        self.find_queued_index(position).map(|index| &mut self.calls.queued[index])
     }
 
     pub fn find_running(&mut self, position: Position) -> Option<&mut IncomingCall> {
-        self.running.get_mut(self.find_running_index(position)?)
+        self.find_running_index(position).map(|index| &mut self.calls.running[index])
     }
 
     /// Returns whether the queue has no calls. If so, it also gives up its buffers.
     #[inline]
     pub fn free_if_idle(&mut self, spare: &mut SpareQueues) -> bool {
-        let is_idle = self.queued.is_empty() && self.running.is_empty();
-        if is_idle {
-            spare.queued.reclaim(&mut self.queued);
-            spare.running.reclaim(&mut self.running);
+        let is_idle = self.calls.queued.is_empty() && self.calls.running.is_empty();
+        if let (true, capacity @ 1..) = (is_idle, self.calls.queued.capacity().max(self.calls.running.capacity())) {
+            let calls = take(&mut self.calls);
+            if capacity <= MAX_BUFFER_CAPACITY && spare.0.len() < MAX_BUFFER_COUNT {
+                spare.0.push(calls);
+            }
         }
         is_idle
     }
@@ -263,17 +281,16 @@ impl CallQueue {
     #[inline]
     fn forget_payload(&mut self, position: Position, missing_payload: Option<(StreamId, usize)>) {
         if let Some((_, length)) = missing_payload {
-            self.missing_bytes -= length;
-            self.incomplete.remove(&position);
-            self.incomplete.free_if_empty();
+            self.calls.missing_bytes -= length;
+            self.calls.incomplete.remove(&position);
         }
     }
 
     fn find_queued_index(&self, position: Position) -> Option<usize> {
-        self.queued.binary_search_by_key(&position, |queued| queued.call.position).ok()
+        self.calls.queued.binary_search_by_key(&position, |queued| queued.call.position).ok()
     }
 
     fn find_running_index(&self, position: Position) -> Option<usize> {
-        self.running.binary_search_by_key(&position, |call| call.position).ok()
+        self.calls.running.binary_search_by_key(&position, |call| call.position).ok()
     }
 }

@@ -203,6 +203,9 @@ impl Export {
         if self.error().is_some() {
             return self.leave_parent(context);
         }
+        if self.kind == Kind::Certificate {
+            context.link.extend_allowance();
+        }
         let is_exempt = self.kind == Kind::LocalGift || context.is_loopback() || self.serves_during_drain();
         let admission = context.tables.phase.admit_reference(self.kind == Kind::Lookup, is_exempt);
         match admission.and_then(|()| self.rights.register(context.create_export_address(self.number), context.now())) {
@@ -452,7 +455,7 @@ impl Export {
         let is_onward = ![context.peer.node_id(), context.tables.node.id].contains(&fork.holder);
         let message = match &self.object {
             None => ExportMessage::refuse(ReferenceError::InvalidCertificate),
-            Some(_) if is_onward && !self.rights.grant().allows_onward_gifts() => {
+            Some(_) if is_onward && !self.rights.allows_onward_gifts() => {
                 ExportMessage::refuse(ReferenceError::OnwardGiftForbidden)
             }
             Some(_) if self.drops.affects(fence) => ExportMessage::refuse(ReferenceError::CallDropped),
@@ -557,10 +560,10 @@ impl Export {
             return;
         }
         // A call can arrive before its export's grant is known.
-        if let Err(reason) = self.rights.grant().check_method(&queued.call.method) {
+        if let Err(reason) = self.rights.check_method(&queued.call.method) {
             return self.refuse_call(context, position, reason);
         }
-        let (method, message, metadata) = self.queue.start_first(&mut context.tables.spare_queues, schedule);
+        let (method, message, metadata) = self.queue.start_first(schedule);
         (self.busy_until, self.is_blocker_reported) = (now + timeout, false);
         context.link.counters().calls_handled += 1;
         *output = Some(Request {

@@ -368,14 +368,19 @@ impl Exports {
         self.dispatcher.poll_reply_capacity(context, &mut self.table, name)
     }
 
-    /// Answers a running call, and resolves or discards its promise.
+    /// Answers a running call with `reply` or `error`, and resolves or discards its promise.
     #[inline]
-    pub fn finish_call(&mut self, context: &mut Context<'_>, name: CallName, result: Result<Reply, RequestError>) {
-        let (mut reply, error) = result.map_or_else(|error| (None, Some(error)), |reply| (Some(reply), None));
-        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, &mut reply, error) else {
+    pub fn finish_call(
+        &mut self,
+        context: &mut Context<'_>,
+        name: CallName,
+        reply: &mut Option<Reply>,
+        error: Option<RequestError>,
+    ) {
+        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, reply, error) else {
             return;
         };
-        if let Some(reply) = &mut reply {
+        if let Some(reply) = reply {
             let references = match call.rights.take() {
                 Some(rights) => self.describe_result(context, &mut call, std::mem::take(&mut reply.offers), &rights),
                 None => Vec::new(),

@@ -1,15 +1,15 @@
 //! The wormholes of the certificates that a new session presents.
 //!
 //! A giver's calls almost always reach the host before their copy does. So a wormhole gets only the room that the first
-//! calls leave in the first handshake message, since a call that does not fit waits for a round trip.
+//! calls leave in the first datagram of the handshake.
 
 use super::Context;
 use crate::lazy_box::LazyBox;
 use crate::rpc::frame::ExportFrame;
 use crate::rpc::ids::{ReferenceNumber, Serial};
 
-/// About this much of the message channel fits the first message. Any excess follows the response.
-const FIRST_MESSAGE_BYTES: usize = 850;
+/// About this much of the message channel fits that datagram.
+const FIRST_DATAGRAM_BYTES: usize = 850;
 
 #[derive(Default)]
 pub(super) struct Wormholes(LazyBox<Vec<Wormhole>>);
@@ -37,7 +37,7 @@ impl Wormholes {
 
     pub fn fill_first_message(&mut self, context: &mut Context<'_>) {
         self.0.retain(|wormhole| {
-            let has_room = context.link.buffer_usage().message_bytes + wormhole.bytes.len() <= FIRST_MESSAGE_BYTES;
+            let has_room = context.link.buffer_usage().message_bytes + wormhole.bytes.len() <= FIRST_DATAGRAM_BYTES;
             if has_room {
                 wormhole.send(context);
             }
