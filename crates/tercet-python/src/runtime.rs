@@ -5,8 +5,8 @@ use std::{io, process};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-/// Python code runs on one core at a time, so more threads would only add wake-ups.
-const WORKER_THREAD_COUNT: usize = 2;
+/// Python code runs on one core at a time, so more threads would only add wake-ups (`journal/python-threads.md`).
+const WORKER_THREAD_COUNT: usize = 1;
 
 /// Returns the runtime of this process. A forked child has none of its parent's threads, so it gets a new one.
 pub fn get_runtime() -> io::Result<&'static Runtime> {
