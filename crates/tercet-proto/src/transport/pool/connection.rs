@@ -106,6 +106,7 @@ impl Connection {
             Stage::Validated if is_idle => return Some((0, self.active_at)),
             Stage::Validated | Stage::Anonymous => self.stage_start + TIME_SLICE * scale.min(4) + 4 * self.round_trip,
             Stage::Dialing | Stage::Unanswered | Stage::Authorized => self.step_deadline(),
+            Stage::Draining if is_idle && !self.is_closing_promptly(now) => return Some((0, Time::ZERO)),
             Stage::Draining => Time::MAX,
         };
         (now >= slice_end).then(|| (self.compute_productivity(now), self.active_at))

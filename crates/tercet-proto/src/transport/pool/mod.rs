@@ -314,6 +314,10 @@ impl Pool {
             .collect();
         candidates.sort_unstable();
         for (_, id, address) in candidates.into_iter().take(waiter_count.saturating_sub(closing_count)) {
+            if self.connections[&id].stage() == Stage::Draining {
+                self.abort(id);
+                continue;
+            }
             crate::log_limited!(INFO, %address, max_connections = self.limit(), "connection evicted to free a slot");
             self.eviction_count += 1;
             self.reclaim(now, id);

@@ -161,3 +161,13 @@ fn report_no_wait_for_a_slot_of_a_suspect_peer() {
     network.nodes[HOST].is_paused = true;
     assert!(network.run_until(|network| network.link(CLIENT, HOST).slot_wait_start().is_none()) < 2600);
 }
+
+#[test]
+fn free_the_slot_of_a_paused_peer_before_it_is_suspect() {
+    let mut network = create_small_host(3);
+    (2..=3).for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
+    network.run_for(10);
+    network.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
+    network.start_stream(HOST, CLIENT, STREAM_BYTES);
+    assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES) < 250);
+}
