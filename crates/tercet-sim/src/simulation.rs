@@ -113,7 +113,8 @@ impl Simulation {
             .flat_map(|process| &mut process.partitions)
             .for_each(|partition| partition.crashes_after_handshake = false);
         self.world.network.settings.impairments = Impairments::default();
-        while self.run_step(self.fault_period_end.max(self.world.network.last_replay_time))? {}
+        let last_segment_time = self.fault_period_end + 2 * self.world.scenario.network.max_latency;
+        while self.run_step(last_segment_time.max(self.world.network.last_replay_time))? {}
         self.wait_for_operations()?;
         self.world.scenario.program = ProgramSettings::default();
         self.broadcast_command(Application::call_each_reference);
