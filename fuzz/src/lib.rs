@@ -10,6 +10,7 @@ use tercet_proto::{
 };
 
 const PUBLISHED_NAME: &str = "root";
+const MAX_ROUND_TRIPS: usize = 10_000;
 /// Exceeds the default lease, certificate TTL and call timeout together.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -79,7 +80,12 @@ impl Pair {
     /// Advances both clocks, and delivers datagrams until neither node has one.
     pub fn advance_time(&mut self, duration: Duration) {
         self.now = self.now + duration;
-        while self.deliver_datagrams(Side::Client, Side::Server) | self.deliver_datagrams(Side::Server, Side::Client) {}
+        let exchange_datagrams =
+            |_| self.deliver_datagrams(Side::Client, Side::Server) | self.deliver_datagrams(Side::Server, Side::Client);
+        assert!(
+            !(0..MAX_ROUND_TRIPS).all(exchange_datagrams),
+            "livelock: {MAX_ROUND_TRIPS} round trips without a timer"
+        );
     }
 
     /// Separates the nodes and releases what they hold. Panics unless every gauge then returns to zero.
