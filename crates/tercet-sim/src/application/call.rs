@@ -46,9 +46,11 @@ impl Application {
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
-        assert_bounded_stall(world, call, result.is_ok());
         let detached_deadline = self.detached_calls.remove(&call);
-        if result.is_err() && detached_deadline.is_some_and(|deadline| deadline <= world.timeline.now) {
+        assert_bounded_stall(world, call, detached_deadline.is_some());
+        if result.is_ok() {
+            world.record_progress(call);
+        } else if detached_deadline.is_some_and(|deadline| deadline <= world.timeline.now) {
             // A detached call that expires breaks its reference.
             world.ledger.permit_failure(Operation::Hold(call.reference));
         }
@@ -163,13 +165,12 @@ impl Application {
 
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
 /// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults.
-fn assert_bounded_stall(world: &mut World, call: tercet_check::CallId, has_result: bool) {
+fn assert_bounded_stall(world: &World, call: tercet_check::CallId, is_detached: bool) {
     let (now, scenario) = (world.timeline.now, &world.scenario);
     let fault_times = world.ledger.fault_times.iter().copied().filter(|&time| time <= now);
     let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
-    let bound = scenario.scale_to_slowest_clock(scenario.timeouts().call_timeout + MAX_PAYLOAD_DURATION);
+    // Nobody awaits a detached call, so it is kept for as long as its session can recover.
+    let retention = if is_detached { scenario.timeouts().lease_duration } else { Duration::ZERO };
+    let bound = scenario.scale_to_slowest_clock(scenario.timeouts().call_timeout + retention + MAX_PAYLOAD_DURATION);
     assert!(stall <= bound, "{call} ended after {stall:?} without progress; its bound is {bound:?}");
-    if has_result {
-        world.record_progress(call);
-    }
 }
