@@ -1,9 +1,12 @@
 //! Sends a scheduler's assignments at their scheduled times.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use anyhow::{Result, bail, ensure};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream};
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
@@ -24,6 +27,9 @@ use crate::{
 };
 
 const MAX_CONCURRENT_PINGS: usize = 32;
+const PING_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The longest time for which an unreachable node delays the start of the run.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Scheduler<S: 'static> {
     driver: &'static Driver,
@@ -50,9 +56,15 @@ impl<S: System> Scheduler<S> {
             let object = describe_shared_object(driver, NodeName { identity: shard, incarnation: 0 }, index);
             scheduler.objects.insert((shard, index), scheduler.acquire_reference(object));
         }
-        let pings =
-            stream::iter(peers).map(|peer| system.call(peer, Call::Ping)).buffer_unordered(MAX_CONCURRENT_PINGS);
-        pings.map_ok(drop).try_collect::<()>().await.context("cannot reach a node before the run")?;
+        // The nodes of other machines may not be listening yet.
+        let pings = stream::iter(peers).for_each_concurrent(MAX_CONCURRENT_PINGS, |peer| async move {
+            while system.call(peer, Call::Ping).await.is_err() {
+                driver.sleep_for(PING_RETRY_DELAY).await;
+            }
+        });
+        if tokio::time::timeout(START_TIMEOUT, pings).await.is_err() {
+            driver.log(format_args!("some nodes are unreachable after {START_TIMEOUT:?}"));
+        }
         Ok(Box::leak(Box::new(scheduler)))
     }
 
