@@ -29,6 +29,13 @@ read-ahead that was made at the same time.
 - **One silence limit for all pools.** After 250 ms, a pool of 800 evicted streams that only waited for the CPU: 10,318
   evictions for 5,000 downloads instead of 4,779. The limit now grows with the pool.
 
+## Downloads in a stampede
+
+On virtual machines, 100 KB downloads starved a stampede's handshakes. Grants are therefore throttled while handshakes
+wait. On one machine, with half of a core for the host, that gained nothing: the first result's p99 was 0.96 and 0.80 s,
+against 0.86 and 0.40 s for an earlier build, and the downloads ended 0.9 s later. That machine does not show the
+starvation, so only a run on several machines can justify the throttle.
+
 ## Rejected without a measurement
 
 - Refusing a connection that has no grant. Peers without UDP would race for each free slot; the accept queue keeps

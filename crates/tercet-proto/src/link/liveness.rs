@@ -11,7 +11,7 @@ const RENEWAL_COUNT: u32 = 6;
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time before a control frame is first repeated, beyond two round trips.
 pub(super) const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// The time after which unanswered pings make the peer suspect, beyond two round trips.
+/// The time after which unanswered pings make the peer suspect; at least three round trips.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
@@ -191,7 +191,7 @@ impl Liveness {
 
     fn suspect_at(&self, round_trip: Duration) -> Time {
         match &self.probe {
-            Some(probe) if !self.is_suspect => probe.started_at + (SUSPICION_TIMEOUT + 2 * round_trip),
+            Some(probe) if !self.is_suspect => probe.started_at + SUSPICION_TIMEOUT.max(3 * round_trip),
             _ => Time::MAX,
         }
     }
