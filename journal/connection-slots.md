@@ -26,6 +26,8 @@ read-ahead that was made at the same time.
   blocked, so those sessions moved their bulk data to datagrams, which slowed the host further.
 - **A small pool for efficiency.** With 256 connections for 3,000 uploads, the host moved 1.9 instead of 2.8 GB/s, and a
   1 MiB call took 7.7 s instead of 0.6 s.
+- **Dialling every silent peer at once.** In a partition of 9 s, a scheduler reached 1,247 connections. Such dials are
+  now paced, until one of them shows that only UDP is blocked.
 - **One silence limit for all pools.** After 250 ms, a pool of 800 evicted streams that only waited for the CPU: 10,318
   evictions for 5,000 downloads instead of 4,779. The limit now grows with the pool.
 

@@ -71,6 +71,8 @@ pub(super) struct ConnectionPath {
 struct Activity {
     state: State,
     next_dial_at: Time,
+    /// No dial replaces datagrams before this time.
+    fallback_at: Time,
     dial_failure_count: u8,
     /// The initiator's latest dial failed.
     has_dial_failed: bool,
@@ -95,6 +97,7 @@ impl Activity {
     const QUIET: Self = Self {
         state: State::Absent,
         next_dial_at: Time::ZERO,
+        fallback_at: Time::ZERO,
         dial_failure_count: 0,
         has_dial_failed: false,
         signal: None,
@@ -182,6 +185,14 @@ impl ConnectionPath {
         }
     }
 
+    pub fn fallback_at(&self) -> Time {
+        self.activity.fallback_at
+    }
+
+    pub fn set_fallback_at(&mut self, time: Time) {
+        self.activity.fallback_at = time;
+    }
+
     pub fn set_address(&mut self, address: SocketAddr) {
         self.is_address_proven &= self.address.replace(address) == Some(address);
     }
@@ -212,7 +223,7 @@ impl ConnectionPath {
             Activity { state: State::Absent, signal: None, peer_signal: None, signal_at: None, wait_start: None, .. }
         );
         if is_quiet && demand == Demand::None {
-            if self.activity.next_dial_at <= context.now {
+            if self.activity.next_dial_at.max(self.activity.fallback_at) <= context.now {
                 self.activity = LazyBox::default();
             }
         } else {

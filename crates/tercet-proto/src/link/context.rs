@@ -23,6 +23,8 @@ const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
 const LOSSY_PERIOD: Duration = Duration::from_secs(30);
 /// New links stop probing for jumbo frames after this many probes without a success.
 const MAX_JUMBO_PROBES: u8 = 32;
+/// The time between two dials to silent peers.
+const FALLBACK_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
 
 /// Work for `Transport::poll_event`, in order of arrival.
@@ -47,6 +49,9 @@ pub(crate) struct Context {
     /// Combines the samples of all links.
     round_trip: RoundTripEstimator,
     lossy_until: Time,
+    next_fallback_dial_at: Time,
+    /// When a peer last answered on a connection but not in datagrams.
+    udp_blocked_at: Option<Time>,
     remaining_jumbo_probes: u8,
     /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
     datagram_errors: HashMap<SocketAddr, (Time, DatagramError)>,
@@ -65,6 +70,8 @@ impl Context {
             rng,
             round_trip: RoundTripEstimator::default(),
             lossy_until: Time::ZERO,
+            next_fallback_dial_at: Time::ZERO,
+            udp_blocked_at: None,
             remaining_jumbo_probes: 1,
             datagram_errors: HashMap::new(),
         }
@@ -126,6 +133,21 @@ impl Context {
         if size > 2 * BASE_DATAGRAM_BYTES {
             self.remaining_jumbo_probes = MAX_JUMBO_PROBES;
         }
+    }
+
+    /// Returns when a link may dial its silent peer. Many silent peers indicate a partition, which no dial overcomes.
+    pub(super) fn schedule_fallback_dial(&mut self, lease_duration: Duration) -> Time {
+        let time = self.next_fallback_dial_at.clamp(self.now, self.now + lease_duration / 4);
+        self.next_fallback_dial_at = time + FALLBACK_DIAL_INTERVAL;
+        time
+    }
+
+    pub(super) fn record_blocked_udp(&mut self) {
+        self.udp_blocked_at = Some(self.now);
+    }
+
+    pub(super) fn is_udp_blocked_since(&self, time: Time) -> bool {
+        self.udp_blocked_at >= Some(time)
     }
 
     pub(super) fn record_loss(&mut self) {

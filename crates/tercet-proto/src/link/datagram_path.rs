@@ -145,6 +145,9 @@ impl DatagramPath {
     }
 
     pub fn record_challenge(&mut self, context: &mut Context) {
+        if self.is_blocked && self.allowance.is_none() && self.challenge_count == 1 {
+            context.record_blocked_udp();
+        }
         let limit = context.config.lease_duration / 2;
         self.next_challenge_at =
             context.now + context.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);

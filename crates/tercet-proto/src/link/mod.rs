@@ -582,7 +582,7 @@ impl Link {
         self.paths.connection.validate(&mut context.pool, id);
     }
 
-    fn compute_demand(&self) -> Demand {
+    fn compute_demand(&self, now: Time) -> Demand {
         let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
         // An initiator whose dial failed keeps trying, because the responder then stops granting.
         let repeats_dial = self.is_initiator && self.paths.connection.has_dial_failed() && self.receiver.has_streams();
@@ -590,7 +590,7 @@ impl Link {
             // A replayed first message must not obtain a slot.
             Demand::None
         } else if !self.paths.datagram.is_working() && awaits_answer() {
-            Demand::Fallback
+            if self.paths.connection.fallback_at() <= now { Demand::Fallback } else { Demand::None }
         } else if self.paths.has_bulk_data(&self.sender) || repeats_dial {
             Demand::Bulk
         } else if self.is_idle() {
@@ -629,11 +629,18 @@ impl Link {
         if let Some(retransmission) = self.recovery.poll_timeout(now) {
             self.retransmit(context, &retransmission);
         }
-        let is_port_closed = || self.find_datagram_error(context) == Some(DatagramError::PortClosed);
-        if self.paths.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed()) {
+        let is_port_closed = self.find_datagram_error(context) == Some(DatagramError::PortClosed);
+        if self.paths.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed) {
             context.counters.path_fallbacks += 1;
             log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
             self.paths.datagram.set_blocked(true);
+            self.paths.connection.set_peer_signal(None);
+            self.paths.connection.set_fallback_at(context.schedule_fallback_dial(self.liveness.lease_duration()));
+        }
+        if now < self.paths.connection.fallback_at()
+            && (is_port_closed || context.is_udp_blocked_since(self.last_arrival()))
+        {
+            self.paths.connection.set_fallback_at(now);
         }
         if self.liveness.poll_ping(context, round_trip) {
             if self.paths.uses_datagrams() {
@@ -677,11 +684,12 @@ impl Link {
         self.compact();
 
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
-        let poll_deadlines = [self.acks.deadline(), self.paths.next_challenge_at()];
+        let poll_deadlines =
+            [self.acks.deadline(), self.paths.next_challenge_at(), Some(self.paths.connection.fallback_at())];
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
         let deadlines = self.recovery.deadline().into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
         let path_deadline =
-            self.paths.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
+            self.paths.connection.deadline(now, self.compute_demand(now)).min(self.compute_fallback_time());
         deadlines.chain(poll_deadlines).fold(self.liveness.deadline(round_trip).min(path_deadline), Time::min)
     }
 
@@ -762,7 +770,7 @@ impl Link {
         max_segments: usize,
     ) -> Option<Transmit> {
         self.paths.refill_tokens(context.now, &self.sender);
-        self.paths.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
+        self.paths.connection.update(context, self.key, self.compute_demand(context.now), self.min_round_trip());
         let (destination, batch_start) = (self.paths.datagram.address()?, buffer.len());
         let has_large_backlog =
             self.sender.backlog().unsent > self.paths.datagram.datagram_bytes() && self.has_datagram_data();

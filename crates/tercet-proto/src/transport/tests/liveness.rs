@@ -127,3 +127,16 @@ fn suspect_a_peer_that_does_not_acknowledge_a_large_reply() {
     network.send_message(HOST, CLIENT, 50_000);
     assert!(network.run_until(|network| network.link(HOST, CLIENT).is_suspect()) < 2600);
 }
+
+#[test]
+fn dial_many_silent_peers_only_once_a_dial_has_helped() {
+    for (tcp, expected_counts) in [(Firewall::Drop, 35..=45), (Firewall::Accept, 200..=200)] {
+        let mut network = Network::create_star(&Config::default(), 200);
+        for client in 1..=200 {
+            network.set_firewall(client, Firewall::Drop, tcp);
+            network.link(HOST, client).probe();
+        }
+        network.run_for(3000);
+        assert!(expected_counts.contains(&network.dial_count), "dial_count={}", network.dial_count);
+    }
+}
