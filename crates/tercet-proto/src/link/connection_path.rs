@@ -25,6 +25,8 @@ pub(super) enum Demand {
     Bulk,
     /// Datagrams do not reach the peer.
     Fallback,
+    /// The same, but this node must not dial.
+    PeerDial,
 }
 
 #[derive(Default)]
@@ -449,7 +451,8 @@ impl ConnectionPath {
             State::Granted(..) => Some(ConnectionSignal::SlotGrant),
             State::Absent if !self.is_initiator => {
                 let cannot_dial = self.address.is_none() || self.activity.dial_failure_count > 0;
-                (demand == Demand::Fallback && cannot_dial).then_some(ConnectionSignal::DialRequest)
+                (demand == Demand::PeerDial || (demand == Demand::Fallback && cannot_dial))
+                    .then_some(ConnectionSignal::DialRequest)
             }
             State::Absent if context.now < self.activity.next_dial_at => {
                 (demand > Demand::None).then_some(ConnectionSignal::DialFailed)

@@ -588,7 +588,7 @@ impl Link {
         let repeats_dial = self.is_initiator && self.paths.connection.has_dial_failed() && self.receiver.has_streams();
         if !self.is_confirmed() {
             // A replayed first message must not obtain a slot.
-            Demand::None
+            if self.paths.datagram.is_working() { Demand::None } else { Demand::PeerDial }
         } else if !self.paths.datagram.is_working() && awaits_answer() {
             if self.paths.connection.fallback_at() <= now { Demand::Fallback } else { Demand::None }
         } else if self.paths.has_bulk_data(&self.sender) || repeats_dial {

@@ -146,3 +146,12 @@ fn extend_the_allowance_once_by_an_initial_window() {
     network.run_node(CLIENT);
     assert_eq!(network.nodes[CLIENT].message_bytes, 10_000);
 }
+
+#[test]
+fn keep_a_session_whose_initiator_loses_every_datagram_after_the_first() {
+    let mut network = create_unconfirmed_pair();
+    network.link(HOST, CLIENT).extend_allowance();
+    network.send_message(HOST, CLIENT, 10);
+    (network.nodes[HOST].udp, network.nodes[CLIENT].is_paused) = (Firewall::Drop, false);
+    assert!(network.run_until(|network| network.link(HOST, CLIENT).is_confirmed()) < 5000);
+}
