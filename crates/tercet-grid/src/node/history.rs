@@ -112,6 +112,11 @@ impl ReferenceHistory {
         record_object_event(self.driver, self.object, ObjectEvent::Released);
     }
 
+    /// Returns whether the handoff or a call has failed.
+    pub fn has_failed(&self) -> bool {
+        self.state.lock().has_failed
+    }
+
     /// Logs the cause of the reference's first failure, which the history does not store.
     fn log_failure(&self, error: &dyn std::error::Error) {
         if !std::mem::replace(&mut self.state.lock().has_failed, true) {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
-use tercet::{ReferenceError, Remote};
+use tercet::{ReferenceError, ReferenceState, Remote};
 use tokio::sync::oneshot;
 
 use super::{
@@ -165,11 +165,13 @@ impl RunningJob {
         }
     }
 
-    /// Returns whether a reissued job takes over the work on `reference`. Work on a reference that
-    /// has broken, other than by the revocation for that reissue, stays and counts as failed.
+    /// Returns whether a reissued job takes over the work on `reference`. Work on a reference that has broken or had a
+    /// failure of its own, other than the revocation for that reissue, stays and is scored.
     fn is_superseded(&self, reference: &ScoredReference) -> bool {
-        self.group.has_failed()
-            && self.worker.driver.workload().reissue.is_some()
-            && matches!(reference.recorded.remote.closed().now_or_never(), None | Some(ReferenceError::Revoked))
+        self.worker.driver.workload().reissue.is_some()
+            && match reference.recorded.remote.state() {
+                ReferenceState::Failed(error) | ReferenceState::Broken(error) => error == ReferenceError::Revoked,
+                _ => self.group.has_failed() && !reference.recorded.history.has_failed(),
+            }
     }
 }
