@@ -35,8 +35,6 @@ use crate::{
 
 const CRASH_RESTART_DELAY: Duration = Duration::from_secs(20);
 const ASSIGNMENTS_PER_PAUSE: u64 = 5;
-/// Assignments that queue during a pause cause the next one. In this time the worker transmits what it has released.
-const MIN_PAUSE_GAP: Duration = Duration::from_secs(1);
 /// A certificate is kept for this many times its TTL, so that it is also presented after its expiry.
 const RETAINED_TTL_COUNT: u32 = 2;
 
@@ -158,7 +156,7 @@ impl Misbehavior {
         state.assignment_count += 1;
         let start = driver.now().max(state.earliest_pause_start);
         if state.assignment_count.is_multiple_of(ASSIGNMENTS_PER_PAUSE) && start < driver.load_end() {
-            state.earliest_pause_start = start + pause_length + MIN_PAUSE_GAP;
+            state.earliest_pause_start = start + pause_length;
             driver.spawn(driver.sleep_until(start).map(move |()| driver.process.pause(pause_length)));
         }
     }
