@@ -10,7 +10,7 @@ use crate::transport::SessionKey;
 use crate::{Config, Limit, LimitError, ReferenceId};
 
 /// A reference must leave this part of its own usage free for the peer's other references.
-const HEADROOM_DIVISOR: usize = 4;
+const HEADROOM_DIVISOR: usize = 8;
 /// Waking every waiter for each reply would take quadratic time.
 const WAKE_BATCH: usize = 16;
 
@@ -49,7 +49,7 @@ impl CallBudgets {
     }
 
     /// Checks a call on a reference whose other calls have `reference_bytes`. One reference can use the whole limit, so
-    /// the others have some room beyond it.
+    /// the others have some room beyond it, and idle ones more.
     #[inline]
     pub fn check(
         &self,
@@ -62,7 +62,7 @@ impl CallBudgets {
             (config.max_buffered_bytes_per_peer, self.usage(peer).total_bytes.max(reference_bytes));
         let requested = total_bytes + charge;
         let has_room = match reference_bytes {
-            0 if total_bytes <= maximum => true,
+            0 => total_bytes <= maximum || requested <= maximum + 2 * maximum / HEADROOM_DIVISOR,
             _ => {
                 reference_bytes + charge <= maximum
                     && requested + reference_bytes / HEADROOM_DIVISOR <= maximum + maximum / HEADROOM_DIVISOR

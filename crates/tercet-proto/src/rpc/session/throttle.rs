@@ -91,7 +91,8 @@ impl Throttle {
 /// Checks that the session's unacknowledged replies are below `multiple` times its share.
 #[inline]
 pub(super) fn check_reply_memory(context: &Context<'_>, multiple: usize) -> Result<(), LimitError> {
-    let byte_count = context.link.buffer_usage().message_bytes + context.streams.payload_bytes();
+    // The buffer of the message channel takes up to twice its unacknowledged bytes.
+    let byte_count = 2 * context.link.buffer_usage().message_bytes + context.streams.payload_bytes();
     if byte_count < MIN_REPLY_BYTES {
         return Ok(());
     }
