@@ -291,6 +291,10 @@ impl Export {
 
     /// Breaks the reference in place of dropping the detached call at `position`, which no later call may overtake.
     pub fn fail_from(&mut self, context: &mut Context<'_>, position: Position, error: ReferenceError) {
+        // The holder of an unconfirmed reference sees a failed handoff, of which no call may run.
+        if !matches!(self.state, State::Confirmed | State::Open) {
+            return self.fail(context, error);
+        }
         self.discard_calls(context, position);
         self.queue.truncate(position);
         (self.is_truncated, self.scan_at) = (true, context.now() + SCAN_INTERVAL_PER_CALL);

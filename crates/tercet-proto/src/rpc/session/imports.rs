@@ -42,6 +42,8 @@ pub(in crate::rpc) struct Imports {
     is_draining: bool,
     /// The peer did not host the result of the last promise, so a recipient of the next would contact it in vain.
     redirects_promises: bool,
+    /// The peer can verify this session's certificates from its first `Confirm` on.
+    has_confirmation: bool,
 }
 
 /// What the holders of references cause.
@@ -136,8 +138,8 @@ impl Imports {
     ) -> Option<Certificate> {
         let import = self.entries.get_mut(&number)?;
         let is_third_node = !context.is_loopback() && recipient != context.peer.node_id();
-        let is_reachable = !context.peer.info()?.addresses.is_empty();
-        if matches!(import.stage(), Stage::Promise) && (self.redirects_promises || !is_third_node || !is_reachable) {
+        let can_redeem = self.has_confirmation && !context.peer.info()?.addresses.is_empty();
+        if matches!(import.stage(), Stage::Promise) && (self.redirects_promises || !is_third_node || !can_redeem) {
             return None;
         }
         let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
@@ -212,6 +214,7 @@ impl Imports {
     pub(super) fn handle_frame(&mut self, context: &mut Context<'_>, frame: ImportFrame<'_>) {
         match frame {
             ImportFrame::Confirm { reference, object_number, is_open, interface } => {
+                self.has_confirmation = true;
                 let Some(import) = self.entries.get_mut(&reference) else { return };
                 let was_unconfirmed = import.is_unconfirmed();
                 import.confirm(context, object_number, is_open, interface);
