@@ -146,7 +146,7 @@ impl Calls {
 
     pub fn set_timeout(&mut self, outbox: &mut Outbox, id: CallId, timeout: Duration) {
         // Another thread can complete a call before its caller has set the timeout, which its streams still need.
-        self.list_channels(id).for_each(|(stream, _)| outbox.push(Task::SetStreamTimeout(stream, timeout)));
+        self.set_channel_timeouts(outbox, id, timeout);
         self.commit(outbox, id);
         let Some(call) = self.find_pending(id) else { return };
         call.timeout = timeout;
@@ -161,10 +161,17 @@ impl Calls {
         self.commit(outbox, id);
         let Some(call) = self.find_pending(id).filter(|call| !call.is_detached()) else { return };
         call.flags.set(CallFlags::DETACHED, true);
-        let timeout = Self::compute_retention(outbox.config(), call.timeout);
+        let timeout = call.timeout;
         self.update_host(outbox, id, CallUpdate::Detach);
-        for (payload, _) in self.list_channels(id).filter(|&(_, is_payload)| is_payload) {
-            outbox.push(Task::SetStreamTimeout(payload, timeout));
+        self.set_channel_timeouts(outbox, id, timeout);
+    }
+
+    /// The payload of a detached call outlasts `timeout`, as the call does.
+    fn set_channel_timeouts(&self, outbox: &mut Outbox, id: CallId, timeout: Duration) {
+        for (stream, is_payload) in self.list_channels(id) {
+            let is_retained = is_payload && self.entries.get(id).is_some_and(Call::is_detached);
+            let timeout = if is_retained { Self::compute_retention(outbox.config(), timeout) } else { timeout };
+            outbox.push(Task::SetStreamTimeout(stream, timeout));
         }
     }
 
