@@ -27,7 +27,7 @@ pub(super) struct Recovery {
     round_trip: RoundTripEstimator,
     window: usize,
     slow_start_threshold: u32,
-    /// The window has delayed data since the path was last idle.
+    /// Over half of the window was in use since the path was last idle.
     is_window_limited: bool,
     /// Losses until this time belong to the congestion event that was already handled.
     recovery_end: Time,
@@ -94,7 +94,7 @@ impl Recovery {
     /// Takes the bytes in flight `before` and `after` a datagram. Returns whether that datagram fills the window.
     pub fn record_datagram(&mut self, before: usize, after: usize) -> bool {
         self.is_repair_due = false;
-        self.is_window_limited |= after >= self.window;
+        self.is_window_limited |= 2 * after > self.window;
         after >= self.window && after > before
     }
 
@@ -175,8 +175,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn grow_the_window_only_while_it_limits_the_sender() {
-        for (bytes_in_flight, expected) in [(1000, INITIAL_WINDOW_BYTES), (20_000, INITIAL_WINDOW_BYTES + 1000)] {
+    fn grow_the_window_only_while_the_sender_uses_it() {
+        for (bytes_in_flight, expected) in [(1000, INITIAL_WINDOW_BYTES), (10_000, INITIAL_WINDOW_BYTES + 1000)] {
             let mut recovery = Recovery::new();
             recovery.record_datagram(0, bytes_in_flight);
             recovery.handle_ack(Time::ZERO, 1000);

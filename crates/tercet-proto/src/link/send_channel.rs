@@ -13,6 +13,8 @@ use crate::transport::packet::PathKind;
 /// Fewer bytes are copied; more are kept by reference.
 pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;
 const MIN_TAIL_CAPACITY: usize = 256;
+/// A longer tail becomes a chunk, which is freed as soon as its own bytes are acknowledged.
+const MAX_TAIL_BYTES: usize = 256 * KIB;
 /// A busy channel keeps this much capacity for its next writes.
 const MAX_SPARE_BYTES: usize = 16 * KIB;
 
@@ -86,6 +88,10 @@ impl SendChannel {
         self.tail.reserve(MIN_TAIL_CAPACITY);
         encode(&mut self.tail);
         self.end += (self.tail.len() - length) as u64;
+        if self.tail.len() >= MAX_TAIL_BYTES {
+            self.tail.shrink_to_fit();
+            self.freeze_tail();
+        }
     }
 
     pub(super) fn write(&mut self, bytes: Bytes) {
@@ -219,5 +225,19 @@ impl SendChannel {
             let start = self.get_tail_offset();
             self.chunks.push_back((start, std::mem::take(&mut self.tail).into()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn free_a_large_backlog_of_small_writes_as_it_is_acknowledged() {
+        let mut channel = SendChannel::default();
+        (0..1000).for_each(|_| channel.write_with(|tail| tail.extend([0; 10_000])));
+        channel.acknowledge(4_000_000, 0);
+        let held_bytes = channel.tail.capacity() + channel.chunks.iter().map(|(_, chunk)| chunk.len()).sum::<usize>();
+        assert!(held_bytes < 6_000_000 + 3 * MAX_TAIL_BYTES, "held_bytes={held_bytes}");
     }
 }

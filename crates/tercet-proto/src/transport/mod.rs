@@ -35,7 +35,6 @@ use self::pool::PoolEvent;
 use self::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
 use self::table::{EstablishedLink, SessionTable, State};
 use crate::address::canonicalize;
-use crate::crypto::Secret;
 use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
 use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
