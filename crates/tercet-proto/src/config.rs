@@ -62,7 +62,7 @@ pub struct Config {
     pub max_message_bytes: usize,
     /// Most references, and most result streams, that a peer holds through one session. Default: 65,536.
     pub max_references_per_peer: usize,
-    /// Most references that all peers hold, at about 500 bytes each. Default: 2,097,152.
+    /// Most references that all peers hold, at about 600 bytes each. Default: 2,097,152.
     pub max_references: usize,
     /// Most bytes of unanswered calls from one session, and the amount of unacknowledged replies
     /// at which its calls stop starting. Default: 32 MiB.
@@ -101,7 +101,7 @@ pub struct Config {
     /// The lower of the two peers' values applies. Default: 24 h.
     #[serde(with = "humantime_serde")]
     pub ticket_lifetime: Duration,
-    /// Most resumption tickets kept for each role, at about 100 bytes each. Default: 65,536.
+    /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 65,536.
     pub max_tickets: usize,
     /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
     /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
