@@ -51,5 +51,5 @@ are medians in µs of three runs with about 1,250 jobs each, on a shared virtual
 | Page faults, as a count | 8 | 2 |
 
 The gap is 0.7 ms, and nine tenths of it are in the stages with a handshake. Every stage starts with cold caches: even the
-plain shard needs 51 µs for one datagram. X25519 is about a fifth of the user time, and the rest of the profile is flat.
-So a cold job cannot come within 1.15 times plain sockets on loopback, and can from a round trip of about 3 ms.
+plain shard needs 51 µs for one datagram. X25519 is about a sixth of the user time, and the rest of the profile is flat.
+So a cold job cannot come within 1.15 times plain sockets on loopback, and by these figures can from a round trip of about 3 ms.

@@ -78,7 +78,9 @@ pub use metadata::Metadata;
 /// The version of the `metrics` crate for which a recorder must be installed.
 pub use metrics;
 pub use nested_error::NestedCallError;
-pub use node::*;
+#[doc(hidden)]
+pub use node::platform;
+pub use node::{Node, ShutdownReport};
 pub use reconnecting::Reconnecting;
 pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
@@ -106,8 +108,8 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 /// # Methods
 ///
 /// Each method is an `async fn` that takes `&self`, optionally a [`Context`], and owned serde values. References and
-/// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. A value arrives equal, or
-/// its call fails. [`Bytes`] is the fastest type for binary data. A panic fails only its own call.
+/// [`ByteStream`]s can be anywhere inside arguments and results, which nest at most 64 levels. A value arrives equal,
+/// or its call fails. [`Bytes`] is the fastest type for binary data. A panic fails only its own call.
 ///
 /// # Order
 ///

@@ -24,8 +24,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// Waits until the host has confirmed the reference. From then on it does not depend on its giver.
     ///
     /// Calls need not wait for this. It takes at most [`Config::handoff_timeout`](crate::Config::handoff_timeout),
-    /// which for a pipelined reference starts when its call returns. It also fails for a reference that was confirmed and
-    /// has broken since; [`state`](Self::state) tells the two apart.
+    /// which for a pipelined reference starts when its call returns. It also fails for a reference that was confirmed
+    /// and has broken since; [`state`](Self::state) tells the two apart.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
@@ -200,7 +200,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
         })
     }
 
-    /// Returns a clone whose gifts the recipient redeems on first use: a call, [`ready`](Self::ready) or an onward gift.
+    /// Returns a clone whose gifts the recipient redeems on first use: a call, [`ready`](Self::ready) or an onward
+    /// gift.
     ///
     /// A gift that is dropped before that costs no handshake. One that is still unused after half of
     /// [`Config::certificate_ttl`](crate::Config::certificate_ttl) is redeemed then, so that it does not expire.

@@ -91,8 +91,8 @@ impl CallTable {
         slot_index
     }
 
-    /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must be
-    /// dropped without the node's lock.
+    /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must
+    /// be dropped without the node's lock.
     pub(crate) fn take_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Result<Outcome, Waker> {
         match &mut self.slots[slot_index] {
             Slot::Pending { waker, .. } => Err(std::mem::replace(waker, new_waker.clone())),

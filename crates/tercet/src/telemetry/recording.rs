@@ -47,7 +47,7 @@ pub(crate) fn spawn_metrics_task(node: &Node) {
 /// Each incompatible version of `metrics` has a recorder of its own, so an exporter for another one receives nothing.
 fn report_missing_recorder() {
     const MESSAGE: &str = "metrics are discarded: no recorder is installed for version 0.25 of the `metrics` crate; \
-        install one before the node starts, and check with `cargo tree --duplicates` that the exporter uses that version";
+        install one before the node starts, and check the exporter's version with `cargo tree --duplicates`";
     static REPORTED: std::sync::Once = std::sync::Once::new();
     // `metrics` has no query for this, but its fallback recorder has no state.
     if metrics::with_recorder(|recorder| size_of_val(recorder) == 0) {
