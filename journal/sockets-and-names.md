@@ -25,5 +25,5 @@ an eighth of the descriptor limit.
 | Container bridges, port mapping, second address, object behind NAT | Errors | 0 to 5 |
 | Three dead addresses without UDP | 5,147 | 605 |
 | Longest call when a firewall starts to reject UDP | 1,565 | 51 |
-| Callback after a NAT rebinding | 7,344 | 0 |
+| Callback after a NAT rebinding | 7,344 | 0; 761 in a later run |
 | Job p99 with 1% loss, without delay | 28 | 5 |
