@@ -10,9 +10,24 @@ use crate::shared::Shared;
 /// The most sends between two reads of the socket.
 const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
-/// Passes up to `max_batch_count` batches to the endpoint, and returns whether the socket may have more.
-pub(super) fn receive_datagrams(shared: &Shared, socket: &dyn DatagramSocket, max_batch_count: usize) -> bool {
-    (0..max_batch_count).all(|_| socket.receive(&mut |datagrams| deliver_batch(shared, datagrams)))
+/// The result of reading a socket.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reception {
+    /// The runtime does not know of any datagram.
+    Nothing,
+    Drained,
+    /// The socket may have more.
+    Partial,
+}
+
+/// Passes up to `max_batch_count` batches to the endpoint.
+pub(super) fn receive_datagrams(shared: &Shared, socket: &dyn DatagramSocket, max_batch_count: usize) -> Reception {
+    let mut reception = Reception::Nothing;
+    let mut deliver = |datagrams: &mut [Datagram<'_>]| {
+        reception = Reception::Drained;
+        deliver_batch(shared, datagrams);
+    };
+    if (0..max_batch_count).all(|_| socket.receive(&mut deliver)) { Reception::Partial } else { reception }
 }
 
 fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {

@@ -65,14 +65,15 @@ impl Dispatcher {
         &self.node
     }
 
-    /// Handles pending events, and lets the tasks that they woke run, so that their calls share the next packets.
-    /// Returns whether calls or destructors remain.
-    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
+    /// Handles pending events and, if it `may_yield`, lets the tasks that they woke run, so that their calls share the
+    /// next packets. Returns whether calls or destructors remain.
+    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat, may_yield: bool) -> bool {
         let has_work = self.run_time_slice(shared, heartbeat);
-        if self.yield_count == 0 {
+        let yield_count = std::mem::take(&mut self.yield_count);
+        if yield_count == 0 || !may_yield {
             return has_work;
         }
-        for _ in 0..self.yield_count {
+        for _ in 0..yield_count {
             shared.runtime.reschedule_task().await;
         }
         let is_changed = shared.mailbox.is_notified();

@@ -32,9 +32,14 @@ pub(super) fn create_thread_permits(shared: &Shared) -> Arc<Semaphore> {
     Arc::new(Semaphore::new(thread_count))
 }
 
-/// Takes the jobs for one iteration of the driver. Established sessions come first if the driver `is_busy`.
+/// Takes the jobs for one iteration of the driver.
 pub(super) fn take_jobs(endpoint: &mut Endpoint, is_busy: bool) -> Vec<HandshakeJob> {
-    take_batch(endpoint, if is_busy { 1 } else { DRIVER_BATCH_SIZE })
+    take_batch(endpoint, select_batch_size(is_busy))
+}
+
+/// A busy driver gives handshakes about as much time as one slice of calls.
+fn select_batch_size(is_busy: bool) -> usize {
+    if is_busy { DRIVER_BATCH_SIZE / 2 } else { DRIVER_BATCH_SIZE }
 }
 
 impl HandshakeRunner {
@@ -44,7 +49,7 @@ impl HandshakeRunner {
 
     /// Runs the driver's `jobs`, and starts a thread if more are likely to wait.
     pub fn run_jobs(self: &Arc<Self>, jobs: Vec<HandshakeJob>, is_busy: bool) {
-        if is_busy || jobs.len() == DRIVER_BATCH_SIZE {
+        if jobs.len() == select_batch_size(is_busy) {
             self.start_thread();
         }
         // The first messages leave while later ones are computed.

@@ -42,7 +42,7 @@ use tokio::task::yield_now;
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
-use self::datagram::{SendQueue, receive_datagrams};
+use self::datagram::{Reception, SendQueue, receive_datagrams};
 use self::dispatch::Dispatcher;
 pub(crate) use self::event::deliver_final_events;
 pub(crate) use self::executor::Executor;
@@ -64,8 +64,8 @@ use crate::shared::{Phase, Shared, State};
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 /// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
 const MAX_BATCHES_AFTER_STALL: usize = 256;
-/// While calls wait, more are read: the endpoint's queues are fair, and the socket's is not.
-const MAX_BATCHES_WHILE_CALLS_WAIT: usize = 8;
+/// While calls or handshakes wait, more are read: the endpoint's queues are fair, and the socket's is not.
+const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
 /// A busy driver gets this many times as much of its thread as all other tasks together, however many they are.
 const THREAD_SHARE: u32 = 3;
 /// The longest that a busy driver runs without letting other tasks run.
@@ -134,18 +134,23 @@ impl Driver {
     }
 
     async fn run_iterations(&mut self) -> Option<()> {
-        let mut has_calls = false;
+        let mut has_queued_work = false;
         while self.heartbeat.record_progress() {
             self.shared.runtime.record_driver_thread();
-            let has_datagrams = self.receive_input(has_calls).await?;
-            has_calls = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat).await;
-            let is_busy = has_datagrams || has_calls;
+            let now = self.shared.now();
+            let lateness = self.deadline.filter(|&deadline| deadline <= now).map(|deadline| now - deadline);
+            let has_datagrams = self.receive_input(lateness, has_queued_work).await? == Reception::Partial;
+            // A long run queue makes the driver late, and each pass over it would delay its sends as much again.
+            let may_yield = lateness <= Some(STALL_THRESHOLD);
+            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
+            let is_busy = has_datagrams || has_queued_work;
             match self.send_output(is_busy)? {
                 NextStep::RunHandshakes(jobs) => {
                     self.handshakes.run_jobs(jobs, is_busy);
                     // The results leave before other tasks run.
-                    has_calls = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat).await;
+                    self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
                     self.send_datagrams()?;
+                    has_queued_work = true;
                     self.share_thread().await;
                 }
                 NextStep::Wait if !is_busy => self.wait_for_work().await,
@@ -155,21 +160,24 @@ impl Driver {
         None
     }
 
-    /// Handles datagrams and expired timers. Returns whether the socket may have more datagrams, or `None` if it is closed.
-    async fn receive_input(&mut self, has_calls: bool) -> Option<bool> {
-        let now = self.shared.now();
-        let lateness = self.deadline.filter(|&deadline| deadline <= now).map(|deadline| now - deadline);
-        let mut batch_count = if has_calls { MAX_BATCHES_WHILE_CALLS_WAIT } else { 1 };
+    /// Handles datagrams, and the timers if they are due, by `lateness`. Returns `None` if the socket is closed.
+    async fn receive_input(&mut self, lateness: Option<Duration>, has_queued_work: bool) -> Option<Reception> {
+        let has_stalled = lateness > Some(STALL_THRESHOLD);
+        let batch_count = match (has_stalled, has_queued_work) {
+            (true, _) => MAX_BATCHES_AFTER_STALL,
+            (false, true) => MAX_BATCHES_WITH_QUEUED_WORK,
+            (false, false) => 1,
+        };
+        let mut reception = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
-        if lateness > Some(STALL_THRESHOLD) {
+        if has_stalled && reception == Reception::Nothing {
             yield_now().await;
-            batch_count = MAX_BATCHES_AFTER_STALL;
+            reception = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
         }
-        let has_datagrams = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
         if lateness.is_some() {
             self.shared.lock_and_set_time().0.endpoint.handle_timeout();
         }
-        Some(has_datagrams)
+        Some(reception)
     }
 
     fn send_datagrams(&mut self) -> Option<()> {
