@@ -39,6 +39,10 @@ endpoint themselves. Median time of a new worker's job, in ms; median of three r
 With 240 references, the three cores of the hosts were the limit, so that column says little about the worker. Sending first
 messages from the pool's threads showed no gain there.
 
+A busy driver at first ran one handshake for each iteration, and on a fleet a stampede then took 5.7 s. Downloads were the wrong
+guess: 4,000 new peers beside 300 residents that saturate the host had a p99 of 5.1 s (4.5–6.0) without any, and 5.9 s with
+100 KiB each. Four handshakes for each busy iteration, and more reads after them, give 1.0 s (0.9–1.1) and 1.2 s (1.2–1.4).
+
 ## The sparse call
 
 A trace of the peak workload shows three system calls of the library for a burst on each side: a send, `epoll_wait` and
