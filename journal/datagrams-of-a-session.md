@@ -13,7 +13,9 @@ sessions. Each column is one run with the same seed.
 | Renewal pings | 2,270 | 1,670 | An unused session sends none just before it closes |
 | Message datagrams with a slot signal | 2,300 | about 60 | A brief message backlog uses the token bucket |
 
-Ascending probes were the wrong first guess: most sessions ended before the search had paid for itself.
+Ascending probes were the wrong first guess: most sessions ended before the search had paid for itself. Early probes
+from callers were the second: on 112 machines, schedulers spent 2,316 bytes a handoff instead of 1,010. Only hosts now
+probe early; the table was measured before that change.
 
 ## Tail-loss probes
 

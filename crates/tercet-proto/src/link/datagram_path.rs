@@ -155,10 +155,10 @@ impl DatagramPath {
     }
 
     /// Returns the size and the ping token of a probe to send now.
-    pub fn poll_size_probe(&mut self, context: &mut Context) -> Option<(usize, u64)> {
-        let size = self
-            .is_proven()
-            .then(|| self.mtu.poll_probe(context.config.max_datagram_bytes, || context.take_jumbo_probe()))??;
+    pub fn poll_size_probe(&mut self, context: &mut Context, may_probe_early: bool) -> Option<(usize, u64)> {
+        let size = self.is_proven().then(|| {
+            self.mtu.poll_probe(context.config.max_datagram_bytes, || may_probe_early && context.take_jumbo_probe())
+        })??;
         Some((size, self.challenge ^ size as u64))
     }
 

@@ -911,7 +911,8 @@ impl Link {
 
     /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
     fn write_size_probe(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> Option<usize> {
-        let (size, token) = self.paths.datagram.poll_size_probe(context)?;
+        // A scheduler's few large calls to each of thousands of workers would never repay an early probe.
+        let (size, token) = self.paths.datagram.poll_size_probe(context, !self.may_give)?;
         let frames_end = buffer.len() + size - TAG_BYTES;
         self.cipher.skip_numbers();
         let packet = self.begin_datagram(context, buffer);

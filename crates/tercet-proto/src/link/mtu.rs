@@ -1,6 +1,6 @@
 //! Path MTU discovery (RFC 8899).
 //!
-//! Jumbo frames save most datagrams of a short session, so a link probes for them before its first large message. Smaller
+//! Jumbo frames save most datagrams of a short session, so a host probes for them before its first large reply. Smaller
 //! gains repay their probes only in a long session, which searches the sizes in ascending order.
 
 use crate::transport::packet::BASE_DATAGRAM_BYTES;

@@ -79,3 +79,12 @@ fn stop_probing_new_links_on_a_network_without_jumbo_frames() {
     network.run_for(100);
     assert_eq!(network.oversized_count, 1);
 }
+
+#[test]
+fn send_no_probe_for_a_few_large_calls() {
+    let mut network = Network::create_pair(0);
+    network.link(CLIENT, HOST).set_may_give(true);
+    network.send_message(CLIENT, HOST, 3000);
+    network.run_for(100);
+    assert!(network.datagram_bytes < 3500, "datagram_bytes={}", network.datagram_bytes);
+}
