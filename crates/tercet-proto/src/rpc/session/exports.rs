@@ -28,6 +28,8 @@ pub(in crate::rpc) struct Exports {
     table: ExportTable,
     dispatcher: Dispatcher,
     ledger: Ledger,
+    /// The latest expiry that is accepted once the session has ended, so that its ledger does not last for ever.
+    final_expiry: Option<Time>,
     placeholders: LazyBox<BTreeMap<PlaceholderNumber, Placeholder>>,
     /// Gifts of promises whose calls have not arrived yet.
     early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
@@ -188,7 +190,7 @@ impl Exports {
         if self.ledger.byte_count() >= 2 * context.config().max_buffered_bytes_per_peer && !context.is_loopback() {
             return Err(Violation("revocation records exceed twice max_buffered_bytes_per_peer"));
         }
-        for member in self.ledger.revoke(revoker, last_expiry.min(compute_max_expiry(context)), context.now()) {
+        for member in self.ledger.revoke(revoker, last_expiry, context.now()) {
             let issuer = context.address();
             context.tables.outbox.post_to_export(member, ExportMessage::Revoke { issuer, revoker });
         }
@@ -283,7 +285,7 @@ impl Exports {
     /// Checks the expiry and consumes the serial in one step.
     fn consume_certificate(&mut self, context: &Context<'_>, claims: &Claims) -> Result<(), ReferenceError> {
         let (now, expiry, config) = (context.now(), claims.expiry(), context.config());
-        if expiry > compute_max_expiry(context) {
+        if expiry > self.final_expiry.unwrap_or_else(|| compute_max_expiry(context)) {
             return Err(ReferenceError::InvalidCertificate);
         }
         if expiry <= now {
@@ -553,6 +555,7 @@ impl Exports {
     /// The peer's certificates remain valid until `last_expiry`.
     pub(super) fn end(&mut self, context: &mut Context<'_>, last_expiry: Time) {
         (self.is_kept_open, self.placeholders) = Default::default();
+        self.ledger.limit_revocations(*self.final_expiry.get_or_insert(compute_max_expiry(context)));
         self.table.update_all(context, |export, context| export.abandon(context, last_expiry));
         self.attach_early_forks(context, ReferenceNumber(u64::MAX));
     }

@@ -84,6 +84,13 @@ impl Ledger {
         members
     }
 
+    /// The caller must from now on refuse every certificate that expires after `max_expiry`.
+    pub fn limit_revocations(&mut self, max_expiry: Time) {
+        let Some(records) = &mut self.0 else { return };
+        records.revoked.values_mut().for_each(|last_expiry| *last_expiry = max_expiry.min(*last_expiry));
+        self.open_records(max_expiry);
+    }
+
     pub fn record_acknowledgement(&mut self, revoker: RevokerId) {
         let Some(records) = &mut self.0 else { return };
         if let Some(count @ 2..) = records.unacknowledged.remove(&revoker) {

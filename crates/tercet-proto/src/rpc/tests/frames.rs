@@ -134,14 +134,15 @@ fn accept_the_largest_frames_that_a_node_can_send() {
 }
 
 #[test]
-fn forget_a_revocation_with_an_unlimited_expiry() {
+fn forget_a_revocation_with_an_unlimited_expiry_after_its_session() {
     let config = Config::default();
     let mut network = Network::new(&config);
     let reference = network.obtain_reference(CALLER, HOST);
     let frame = ExportFrame::Revoke { revoker: network.endpoints[CALLER].create_revoker(), last_expiry: Time::MAX };
     network.send_frame(CALLER, network.find_route(reference).session, &frame);
-    for expected_count in [1, 0] {
-        network.run_for(config.certificate_ttl * 3 / 2);
+    for (isolated, expected_count) in [(None, 1), (Some(CALLER), 0)] {
+        network.isolated = isolated;
+        network.run_for(2 * (config.lease_duration + config.certificate_ttl));
         assert_eq!(network.endpoints[HOST].statistics().certificate_record_count, expected_count);
     }
 }

@@ -117,3 +117,23 @@ fn drain_until_each_issued_certificate_is_released_or_expired() {
         assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
     }
 }
+
+#[test]
+fn keep_a_revocation_until_a_certificate_from_a_fast_clock_expires() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let (reference, revoker) = (network.obtain_reference(CALLER, HOST), network.endpoints[CALLER].create_revoker());
+    let (mut certificate, session) = (network.issue_certificate(reference), network.find_route(reference).session);
+    let clock_error = 4 * config.certificate_ttl;
+    certificate.claims.issued_at = certificate.claims.issued_at + clock_error;
+    certificate.claims.revokers.push(revoker);
+    network.endpoints[CALLER].0.update_session(session, |session| {
+        certificate.mac = certificate.claims.compute_mac(&session.context.peer.info().unwrap().issuing_key);
+    });
+    network.send_frame(CALLER, session, &ExportFrame::Revoke { revoker, last_expiry: certificate.claims.expiry() });
+    network.run_for(clock_error);
+
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(ReferenceError::Revoked));
+}
