@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use tercet_check::{Event, ObjectId};
-use tercet_proto::{ReferenceId, ReferenceState, Uri};
+use tercet_proto::{ReferenceError, ReferenceId, ReferenceState, SessionError, Uri};
 
 use super::Application;
 use crate::ledger::{Detail, Operation, to_gift_id};
@@ -136,7 +136,12 @@ impl Application {
             (State::Pending, _) => {
                 let confirmed = !matches!(self.endpoint.reference_state(id), ReferenceState::Failed(_));
                 // A promise whose call has an unknown outcome is broken, but neither confirmed nor definitely failed.
-                if origin == Origin::Gift || (origin == Origin::Promise && confirmed == result.is_ok()) {
+                // So is a handoff that the holder's shutdown interrupts.
+                let may_be_indefinite =
+                    origin == Origin::Promise || result == Err(ReferenceError::Session(SessionError::LocalShutdown));
+                if matches!(origin, Origin::Gift | Origin::Promise)
+                    && !(may_be_indefinite && confirmed && result.is_err())
+                {
                     world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed });
                 } else if origin == Origin::Uri && result.is_ok() {
                     let object_id = self.endpoint.object_id(id).expect("a confirmed reference has an object ID");
