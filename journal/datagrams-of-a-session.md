@@ -15,7 +15,7 @@ sessions. Each column is one run with the same seed.
 
 Ascending probes were the wrong first guess: most sessions ended before the search had paid for itself. Early probes
 from callers were the second: on 112 machines, schedulers spent 2,316 bytes a handoff instead of 1,010. Only hosts now
-probe early; the table was measured before that change.
+probe early, and only after 9 KB of recent replies; the table was measured before those changes.
 
 ## Tail-loss probes
 

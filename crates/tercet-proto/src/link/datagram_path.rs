@@ -107,6 +107,10 @@ impl DatagramPath {
         self.has_address = false;
     }
 
+    pub fn record_idleness(&mut self) {
+        self.mtu.record_idleness();
+    }
+
     pub fn reduce_datagram_size(&mut self) {
         self.mtu.restart();
     }
@@ -154,8 +158,11 @@ impl DatagramPath {
         self.challenge_count = self.challenge_count.saturating_add(1);
     }
 
-    /// Returns the size and the ping token of a probe to send now.
-    pub fn poll_size_probe(&mut self, context: &mut Context, may_probe_early: bool) -> Option<(usize, u64)> {
+    /// Returns the size and the ping token of a probe to send now. A host probes early once its recent and unsent
+    /// `reply_bytes` are as large as the probe.
+    pub fn poll_size_probe(&mut self, context: &mut Context, reply_bytes: Option<usize>) -> Option<(usize, u64)> {
+        let may_probe_early =
+            reply_bytes.is_some_and(|bytes| bytes + self.mtu.count_recent_bytes() >= context.config.max_datagram_bytes);
         let size = self.is_proven().then(|| {
             self.mtu.poll_probe(context.config.max_datagram_bytes, || may_probe_early && context.take_jumbo_probe())
         })??;

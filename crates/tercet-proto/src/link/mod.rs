@@ -451,6 +451,7 @@ impl Link {
         let now = context.now;
         if self.liveness.is_idle(now) {
             self.recent_message_count = 0;
+            self.paths.datagram.record_idleness();
         }
         self.liveness.record_arrival(now);
         self.liveness.align_renewals(context, timestamp.sent_at);
@@ -912,7 +913,8 @@ impl Link {
     /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
     fn write_size_probe(&mut self, context: &mut Context, buffer: &mut Vec<u8>) -> Option<usize> {
         // A scheduler's few large calls to each of thousands of workers would never repay an early probe.
-        let (size, token) = self.paths.datagram.poll_size_probe(context, !self.may_give)?;
+        let (size, token) =
+            self.paths.datagram.poll_size_probe(context, (!self.may_give).then(|| self.sender.backlog().unsent))?;
         let frames_end = buffer.len() + size - TAG_BYTES;
         self.cipher.skip_numbers();
         let packet = self.begin_datagram(context, buffer);

@@ -17,6 +17,7 @@ pub(super) struct MtuDiscovery {
     is_probe_due: bool,
     /// A larger size has failed, so the peer's datagrams are no longer evidence for this direction.
     has_failed: bool,
+    /// Since the link was last idle.
     full_datagram_count: u32,
     next_search_count: u32,
 }
@@ -35,6 +36,14 @@ impl MtuDiscovery {
 
     pub fn datagram_bytes(&self) -> usize {
         self.datagram_bytes.into()
+    }
+
+    pub fn count_recent_bytes(&self) -> usize {
+        self.full_datagram_count as usize * self.datagram_bytes()
+    }
+
+    pub fn record_idleness(&mut self) {
+        self.full_datagram_count = 0;
     }
 
     pub fn record_full_datagram(&mut self) {

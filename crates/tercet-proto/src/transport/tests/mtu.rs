@@ -67,15 +67,15 @@ fn enable_jumbo_frames_in_both_directions_with_one_extra_datagram() {
     (0..2).for_each(|_| network.call_and_run(100));
     network.send_message(CLIENT, HOST, REPLY_BYTES);
     network.run_for(100);
-    // Three calls, the probe, a reply of the base size and two jumbo replies.
-    assert_eq!((network.datagram_count, network.nodes[CLIENT].message_bytes), (3 + 1 + 8 + 2, 3 * REPLY_BYTES));
+    // Three calls, the probe, two replies of the base size and a jumbo one.
+    assert_eq!((network.datagram_count, network.nodes[CLIENT].message_bytes), (3 + 1 + 2 * 8 + 1, 3 * REPLY_BYTES));
 }
 
 #[test]
 fn stop_probing_new_links_on_a_network_without_jumbo_frames() {
     let mut network = Network::create_star(&crate::Config::default(), 10);
     network.max_datagram_bytes = Some(1472);
-    (1..=10).for_each(|client| _ = network.send_message(HOST, client, REPLY_BYTES));
+    (1..=10).for_each(|client| _ = network.send_message(HOST, client, 10_000));
     network.run_for(100);
     assert_eq!(network.oversized_count, 1);
 }
