@@ -83,11 +83,17 @@ impl MemoryAccount {
     /// Checks that the node has room for `byte_count` more bytes of this session.
     #[inline]
     pub fn check(&self, byte_count: usize) -> Result<(), LimitError> {
-        let requested = self.total().saturating_add(byte_count);
-        if requested <= GRANULE_BYTES || requested <= self.compute_guarantee() {
-            return Ok(());
-        }
-        self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR))
+        self.check_with_reserve(byte_count, 1)
+    }
+
+    /// Checks that a suspect peer may keep what it holds. It yields while streams still have memory.
+    pub fn check_retention(&self) -> Result<(), LimitError> {
+        self.check_with_reserve(0, 3)
+    }
+
+    /// Checks that a peer can have back `byte_count` bytes that it yielded while it was suspect.
+    pub fn check_restoration(&self, byte_count: usize) -> Result<(), LimitError> {
+        self.check_with_reserve(byte_count, 0)
     }
 
     /// Returns the most that one session can hold, on a node that holds nothing else.
@@ -103,6 +109,15 @@ impl MemoryAccount {
         // While half of the pool is free, a session may use what the other holders do not need.
         let surplus = free_bytes.saturating_sub(pool_bytes / 2) / STREAM_DIVISOR;
         fair_share.max(surplus).max(self.compute_guarantee())
+    }
+
+    #[inline]
+    fn check_with_reserve(&self, byte_count: usize, reserve_count: usize) -> Result<(), LimitError> {
+        let requested = self.total().saturating_add(byte_count);
+        if requested <= GRANULE_BYTES || requested <= self.compute_guarantee() {
+            return Ok(());
+        }
+        self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR * reserve_count))
     }
 
     fn maximum(&self) -> usize {

@@ -6,8 +6,10 @@ use bytes::Bytes;
 
 use crate::config::KIB;
 
-/// A smaller chunk is copied together with its neighbors, since it could keep a much larger read buffer alive.
-const MIN_SHARED_BYTES: usize = 32 * KIB;
+/// A smaller chunk is copied together with its neighbors.
+const MAX_TAIL_BYTES: usize = 32 * KIB;
+/// A smaller chunk is copied unless it is read at once, since it could keep a much larger read buffer alive.
+const MIN_RETAINED_BYTES: usize = 128 * KIB;
 
 #[derive(Default)]
 pub(super) struct RecvBuffer {
@@ -17,12 +19,17 @@ pub(super) struct RecvBuffer {
 }
 
 impl RecvBuffer {
-    pub fn push(&mut self, bytes: Bytes) {
-        // This also bounds the tail's spare capacity.
-        if self.tail.len() + bytes.len() >= MIN_SHARED_BYTES {
+    pub fn push(&mut self, bytes: Bytes, is_read_at_once: bool) {
+        if self.tail.len() + bytes.len() >= MAX_TAIL_BYTES {
             self.freeze_tail();
         }
-        if bytes.len() < MIN_SHARED_BYTES { self.tail.extend_from_slice(&bytes) } else { self.chunks.push_back(bytes) }
+        match bytes.len() {
+            ..MAX_TAIL_BYTES => self.tail.extend_from_slice(&bytes),
+            MAX_TAIL_BYTES..MIN_RETAINED_BYTES if !is_read_at_once => {
+                self.chunks.push_back(Bytes::copy_from_slice(&bytes))
+            }
+            _ => self.chunks.push_back(bytes),
+        }
     }
 
     /// Removes between 1 and `max_length` bytes.

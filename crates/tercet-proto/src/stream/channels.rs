@@ -16,7 +16,7 @@ use super::timeout::ProgressTimeouts;
 use super::{DataError, PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms, compare_counts};
 use crate::memory::Category;
 use crate::transport::ChannelId;
-use crate::{Limit, ReferenceError, StreamError, Time};
+use crate::{ReferenceError, StreamError, Time};
 
 pub(super) struct Channels<T> {
     owners: BTreeMap<ChannelKey, (StreamId, T)>,
@@ -264,6 +264,7 @@ impl<T> Channels<T> {
         context.account.set(Category::SendStreams, self.count_send_bytes(context));
         context.account.set(Category::RecvStreams, self.count_recv_bytes());
         if context.link.is_suspect() {
+            self.recv_payloads.release_unfilled_bytes(context);
             self.abort_excess_results(context);
         }
         self.grant_payloads(context);
@@ -336,13 +337,8 @@ impl<T> Channels<T> {
 
     /// A peer that has stopped acknowledging loses the results beyond its budget. Their outcomes are unknown.
     fn abort_excess_results(&mut self, context: &mut StreamContext) {
-        let maximum = context.link.config().max_buffered_bytes_per_peer;
-        while let Some(channel) = self.send_payloads.find_excess_result() {
+        while let Some((channel, error)) = self.send_payloads.find_excess_result(context) {
             let byte_count = self.send_payloads.byte_count();
-            let Err(error) = Limit::BufferedBytesPerPeer.check(byte_count, maximum).and(context.account.check(0))
-            else {
-                return;
-            };
             self.fail(context, Send(channel), StreamError::Broken(error.into()));
             context.account.subtract(Category::SendStreams, byte_count - self.send_payloads.byte_count());
         }

@@ -145,11 +145,13 @@ impl RecvStreams {
             if end > stream.length.unwrap_or(u64::MAX).min(stream.max_limit) {
                 return Err(DataError::Violation("stream data exceeds its credit or length"));
             }
-            if end > stream.limit && !stream.reader.as_ref().is_some_and(|reader| reader.is_waiting) {
+            let waiting_reader = stream.reader.as_ref().filter(|reader| reader.is_waiting);
+            let is_read_at_once = waiting_reader.is_some_and(|reader| bytes.len() <= reader.max_chunk_bytes);
+            if end > stream.limit && waiting_reader.is_none() {
                 usage.admit_uncredited(context, bytes.len()).map_err(DataError::Limit)?;
             }
             stream.received = end;
-            stream.buffer.push(bytes);
+            stream.buffer.push(bytes, is_read_at_once);
             context.table.wake(stream.id);
             Ok(())
         });

@@ -52,7 +52,7 @@ impl RecvPayloads {
         self.window_bytes -= if payload.uses_window { payload.length } else { 0 };
         payload
             .buffer
-            .inspect(|_| self.allocated_bytes -= payload.length)
+            .inspect(|buffer| self.allocated_bytes -= buffer.capacity())
             .filter(|buffer| buffer.len() == payload.length)
     }
 
@@ -102,6 +102,12 @@ impl RecvPayloads {
         if buffer.len() + bytes.len() > length {
             return Err(DataError::Violation("payload data exceeds its length"));
         }
+        if let released_bytes @ 1.. = length - buffer.capacity() {
+            context.account.check_restoration(released_bytes).map_err(DataError::Limit)?;
+            buffer.reserve_exact(length - buffer.len());
+            self.allocated_bytes += released_bytes;
+            context.account.add(Category::RecvStreams, released_bytes);
+        }
         buffer.extend_from_slice(bytes);
         if buffer.len() < length && now - *reported_at >= self.report_interval.duration() {
             *reported_at = now;
@@ -135,6 +141,19 @@ impl RecvPayloads {
             self.send_window(context, window);
         }
         Some(channel)
+    }
+
+    /// Takes back the memory that a suspect peer has not filled, if the node is short of it.
+    pub fn release_unfilled_bytes(&mut self, context: &mut StreamContext) {
+        if context.account.check_retention().is_ok() {
+            return;
+        }
+        for buffer in self.payloads.values_mut().filter_map(|payload| payload.buffer.as_mut()) {
+            let unfilled_bytes = buffer.capacity() - buffer.len();
+            buffer.shrink_to_fit();
+            self.allocated_bytes -= unfilled_bytes;
+            context.account.subtract(Category::RecvStreams, unfilled_bytes);
+        }
     }
 
     pub fn handle_timeout(&mut self, context: &mut StreamContext) {

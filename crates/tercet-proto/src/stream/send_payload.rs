@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::context::{HeldBytes, StreamLink};
 use super::{INITIAL_PAYLOAD_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, compare_counts};
-use crate::LimitError;
 use crate::transport::ChannelId;
+use crate::{Limit, LimitError};
 
 #[derive(Default)]
 pub(super) struct SendPayloads {
@@ -75,13 +75,16 @@ impl SendPayloads {
         })
     }
 
-    /// Returns the newest result, unless it is the only payload.
-    pub fn find_excess_result(&self) -> Option<ChannelId> {
+    /// Returns the newest result if a suspect peer holds too much. One payload may exceed the peer's limit by itself.
+    pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
+        let maximum = context.link.config().max_buffered_bytes_per_peer;
+        let error =
+            Limit::BufferedBytesPerPeer.check(self.byte_count, maximum).err().filter(|_| self.payloads.len() > 1);
+        let error = error.or_else(|| context.account.check_retention().err())?;
         self.payloads
             .iter()
-            .skip(1)
             .rfind(|(_, payload)| payload.kind == PayloadKind::Result)
-            .map(|(&channel, _)| channel)
+            .map(|(&channel, _)| (channel, error))
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::StreamTerms;
 use super::context::{ChannelKey, StreamLink};
+use crate::memory::RETRY_INTERVAL;
 use crate::time::{Timer, TimerSet};
 use crate::{LimitError, QueueTimeout, StreamError, Time};
 
@@ -139,6 +140,8 @@ impl ProgressTimeouts {
             if queue_deadline <= now {
                 return Some((key, StreamError::Queued(QueueTimeout { timeout: queue_timeout, limit })));
             }
+            // The peer chooses the timeout, and must not make a waiting channel poll at that rate.
+            let deadline = if limit.is_some() { deadline.max(now + RETRY_INTERVAL) } else { deadline };
             self.timers.arm(&mut channel.timer, key, deadline.min(queue_deadline));
         }
     }

@@ -187,6 +187,22 @@ fn abort_only_the_results_beyond_the_limit_of_a_suspect_peer() {
 }
 
 #[test]
+fn free_the_unfilled_payloads_of_a_suspect_peer_under_pressure_and_still_complete_them() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    let mut other_account = MemoryAccount::new(&pair.receiver.quota);
+    other_account.set(Category::IncomingCalls, 5 * MIB);
+    pair.send_result(MIB);
+    pair.sender.deliver_to(&mut pair.receiver);
+    assert_eq!(pair.receiver.account.total(), MIB);
+    pair.receiver.link.is_suspect = true;
+    pair.receiver.apply(Streams::advance);
+    assert_eq!(pair.receiver.account.total(), 0);
+    pair.receiver.link.is_suspect = false;
+    pair.exchange_frames();
+    assert_eq!(pair.receiver.payload_lengths, [MIB]);
+}
+
+#[test]
 fn reject_data_beyond_any_credit_and_bound_data_beyond_the_initial_credit() {
     let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() });
     for index in 1..100 {
