@@ -27,6 +27,8 @@ returns nothing. A lower limit can cross bytes in transfer, so those are accepte
 
 **The initial credit belongs to the session:** 128 KiB, of which a stream takes half of what is left. A sender that has used
 it says so once, in the packet of its first bytes. Inferring that from the bytes would cost a round trip after the dial.
+At first any `Credit` frame returned a stream's part, even a window of 5 KiB for 64 KiB of unread bytes; 3,000 streams that
+opened one after another then held 165 MB.
 
 **Large payloads get memory for all of their bytes, or wait.** Letting a waiting payload send its first 128 KiB would start
 the dial earlier, but 7,000 such prefixes fill the node and none can finish. A payload above 256 KiB therefore costs a cold
@@ -54,4 +56,9 @@ every place that drops a buffer; a wrapper whose destructor sends the chunk to a
 
 With 3,000 uploaders each has about 256 KiB, and credit datagrams take 10% of the host's core. A node-wide queue for 1 MiB
 windows would save most of that. But paused peers would hold those windows for seconds while healthy ones wait behind
-them, which is the fault that this design removes.
+them, which is the fault that this design removes. The gain at stake: with `max_buffered_bytes` at 4,500 MiB, 3.34 GB/s
+against 2.39.
+
+Delaying each constrained stream's credit by a multiple of its queueing delay needs no shared queue, and was tried. It
+gave 2.81 GB/s (2.64 to 2.96) against 3.12 (2.46 to 3.68) and more credit frames, not fewer. It did cut a concurrent 1 MiB
+call from 680 to 230 ms.

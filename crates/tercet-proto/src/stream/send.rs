@@ -27,7 +27,7 @@ pub(super) struct SendStreams {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Usage {
-    /// The bytes of the streams that have only their initial credit.
+    /// The bytes that no `Credit` frame covers, which use the initial credit.
     initial: usize,
     claimed: usize,
     reserved: usize,
@@ -229,7 +229,8 @@ impl Usage {
 
 impl SendStream {
     fn compute_usage(&self) -> Usage {
-        let initial = if matches!(self.credit, Credit::Granted { .. }) { 0 } else { self.offset as usize };
+        let limit = if let Credit::Granted { limit } = self.credit { limit } else { 0 };
+        let initial = self.offset.saturating_sub(limit) as usize;
         match self.writer {
             // Two streams can claim at once, so that one reads while the other's bytes are sent.
             Writer::Claimed { capacity } => Usage { initial, claimed: capacity.min(READ_AHEAD_BYTES / 2), reserved: 0 },

@@ -98,6 +98,18 @@ fn bound_the_buffers_of_abandoned_streams_without_blocking_a_reader() {
 }
 
 #[test]
+fn keep_the_initial_credit_in_use_until_a_window_covers_its_bytes() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() });
+    for _ in 0..100 {
+        let (writer, reader) = pair.open_stream(TIMEOUT);
+        assert_eq!(pair.receiver.read(reader), Pending);
+        pair.sender.write(writer, MIB);
+        pair.exchange_frames();
+    }
+    assert!(pair.receiver.account.total() <= MIB, "total = {}", pair.receiver.account.total());
+}
+
+#[test]
 fn never_time_out_a_reader_of_1_kb_per_second() {
     let mut pair = Pair::new(&Config::default());
     let (writer, reader) = pair.open_stream(TIMEOUT);
