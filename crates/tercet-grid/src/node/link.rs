@@ -1,9 +1,16 @@
 //! References to a node's service and objects. The library replaces the first after a restart, and this the others.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::future::{OptionFuture, try_join_all};
-use tercet::{CallError, Reconnecting, ReferenceState, Remote, Uri};
+use tercet::{CallError, Reconnecting, ReferenceError, ReferenceState, Remote, SessionError, Uri};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +36,8 @@ pub struct Connection {
     pub peer: Peer,
     /// Long-lived objects by index.
     pub objects: HashMap<u32, Arc<RecordedReference>>,
+    /// Set once the process has started to drain.
+    pub has_drained: Arc<AtomicBool>,
 }
 
 impl Link {
@@ -94,7 +103,14 @@ async fn publish_connection(
 ) {
     while is_healthy(&service.wait_for_state(is_healthy).await) {
         match open_connection(driver, service.clone(), &object_indexes).await {
-            Ok(connection) => return drop(sender.send_replace(Some(Arc::new(connection)))),
+            Ok(connection) => {
+                let has_drained = connection.has_drained.clone();
+                sender.send_replace(Some(Arc::new(connection)));
+                let state = service.wait_for_state(|state| *state == ReferenceState::Draining).await;
+                // A short drain can end before this task runs.
+                let shutdown = ReferenceState::Broken(ReferenceError::Session(SessionError::Shutdown));
+                return has_drained.store(state == ReferenceState::Draining || state == shutdown, Ordering::Relaxed);
+            }
             Err(error) => driver.log(format_args!("cannot open the objects of a node: {error}")),
         }
         tokio::time::sleep(OPEN_RETRY_DELAY).await;
@@ -112,7 +128,7 @@ async fn open_connection(
         (index, Arc::new(RecordedReference::acquire(driver, describe_shared_object(driver, name, index), remote)))
     };
     let objects = indexes.iter().zip(remotes.into_iter().flatten()).map(acquire_object).collect();
-    Ok(Connection { peer: Peer { name, service }, objects })
+    Ok(Connection { peer: Peer { name, service }, objects, has_drained: Arc::default() })
 }
 
 fn is_healthy(state: &ReferenceState) -> bool {

@@ -23,7 +23,7 @@ use crate::{
 /// A handoff whose shard is reachable.
 pub(super) struct PlannedGift<'a> {
     handoff: &'a Handoff,
-    connection: Arc<Connection>,
+    pub connection: Arc<Connection>,
     is_output: bool,
 }
 

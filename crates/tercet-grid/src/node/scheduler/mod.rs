@@ -5,6 +5,10 @@ mod gifts;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -49,6 +53,8 @@ pub struct Attempt {
     /// The worker's report of the job's end, if it was requested.
     completion: Option<WorkerCall<bool>>,
     revocations: Vec<Revocation>,
+    /// Whether each of the job's shards has started to drain.
+    drain_flags: Vec<Arc<AtomicBool>>,
 }
 
 impl Scheduler {
@@ -99,7 +105,12 @@ impl Scheduler {
         let token = meter.start_assignment(AssignmentStart { class: job.class, scheduled: job.start(), worker, hosts });
         let attempt = self.send_assignment(assignment, awaits_completion).await.unwrap_or_else(|node| {
             self.driver.log(format_args!("an assignment to node {worker} failed: node {node} is unreachable"));
-            Attempt { outcome: AssignmentOutcome::Unanswered, completion: None, revocations: Vec::new() }
+            Attempt {
+                outcome: AssignmentOutcome::Unanswered,
+                completion: None,
+                revocations: Vec::new(),
+                drain_flags: Vec::new(),
+            }
         });
         meter.end_assignment(token, attempt.outcome);
         if matches!(attempt.outcome, AssignmentOutcome::Ready(_)) {
@@ -111,12 +122,15 @@ impl Scheduler {
     async fn run_job(&self, mut assignment: Assignment) {
         let driver = self.driver;
         let Some(reissue) = &driver.workload().reissue else { return drop(self.assign_job(&assignment, false).await) };
-        for remaining_count in (0..=reissue.attempts).rev() {
+        let mut failure_count = 0;
+        loop {
             let mut attempt = self.assign_job(&assignment, true).await;
             if attempt.wait_for_completion().await {
                 return;
             }
-            if remaining_count == 0 {
+            // A job that outlasts a shard's drain was preempted, which says nothing about its next attempt.
+            failure_count += u32::from(!attempt.drain_flags.iter().any(|flag| flag.load(Ordering::Relaxed)));
+            if failure_count > reissue.attempts {
                 return driver.meter().record_failed_job();
             }
             // The first worker may be alive, and must not write after its replacement has started.
@@ -143,6 +157,7 @@ impl Scheduler {
         let gifts = gifts::adapt_to_recipient(driver, gifts, assignment.worker).await?;
         let call = worker.service.with_timeout(driver.call_timeout()).assign(job, gifts);
         driver.trigger_kill_after_send().await;
+        let drain_flags = planned_gifts.into_iter().map(|gift| gift.connection.has_drained.clone()).collect();
         let replaceable_worker = is_revocable.then(|| worker.service.clone());
         let completion = awaits_completion.then(|| WorkerCall {
             call: worker.service.with_timeout(Duration::MAX).wait_for_job(job.id),
@@ -152,10 +167,15 @@ impl Scheduler {
             Ok(timing) => timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready),
             Err(error) => {
                 driver.log(format_args!("an assignment to node {} failed: {error}", assignment.worker));
-                return Ok(Attempt { outcome: AssignmentOutcome::Unanswered, completion: None, revocations });
+                return Ok(Attempt {
+                    outcome: AssignmentOutcome::Unanswered,
+                    completion: None,
+                    revocations,
+                    drain_flags,
+                });
             }
         };
-        Ok(Attempt { outcome, completion, revocations })
+        Ok(Attempt { outcome, completion, revocations, drain_flags })
     }
 
     /// Turns a failed `assignment` into a new job at `start`, on a newly drawn healthy worker.
