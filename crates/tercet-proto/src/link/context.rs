@@ -144,6 +144,7 @@ impl Context {
 
     pub(super) fn record_blocked_udp(&mut self) {
         self.udp_blocked_at = Some(self.now);
+        self.counters.path_fallbacks += 1;
     }
 
     pub(super) fn is_udp_blocked_since(&self, time: Time) -> bool {

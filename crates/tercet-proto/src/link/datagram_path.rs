@@ -148,14 +148,13 @@ impl DatagramPath {
         }
     }
 
-    pub fn record_challenge(&mut self, context: &mut Context) {
-        if self.is_blocked && self.allowance.is_none() && self.challenge_count == 1 {
-            context.record_blocked_udp();
-        }
+    /// Returns whether the first challenge beside a working connection has had no answer.
+    pub fn record_challenge(&mut self, context: &mut Context) -> bool {
         let limit = context.config.lease_duration / 2;
         self.next_challenge_at =
             context.now + context.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
         self.challenge_count = self.challenge_count.saturating_add(1);
+        self.is_blocked && self.allowance.is_none() && self.challenge_count == 2
     }
 
     /// Returns the size and the ping token of a probe to send now. A host probes early once its recent and unsent

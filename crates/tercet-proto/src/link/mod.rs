@@ -632,8 +632,6 @@ impl Link {
         }
         let is_port_closed = self.find_datagram_error(context) == Some(DatagramError::PortClosed);
         if self.paths.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed) {
-            context.counters.path_fallbacks += 1;
-            log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
             self.paths.datagram.set_blocked(true);
             self.paths.connection.set_peer_signal(None);
             self.paths.connection.set_fallback_at(context.schedule_fallback_dial(self.liveness.lease_duration()));
@@ -871,8 +869,10 @@ impl Link {
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
-        if is_challenge {
-            self.paths.datagram.record_challenge(context);
+        if is_challenge && self.paths.datagram.record_challenge(context) {
+            context.record_blocked_udp();
+            let (peer, address) = (self.node_id, self.paths.datagram.peer_address());
+            log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
         }
         // The answer to a ping lifts the amplification limit without the acknowledgement delay.
         let is_limited = self.paths.datagram.allowance().is_some()

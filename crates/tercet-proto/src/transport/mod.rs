@@ -591,7 +591,10 @@ impl Transport {
         if let Some(key) = self.context.pool.find_session(id).and_then(|key| self.sessions.link(key)?.receive_key()) {
             reader.set_key(key);
         }
-        let Some(packet) = reader.pop_packet().transpose() else { return false };
+        let Some(packet) = reader.pop_packet().transpose() else {
+            self.context.pool.mark_answered(self.context.now, id);
+            return false;
+        };
         let length = packet.as_ref().map_or(0, ReceivedPacket::len);
         let Some(address) = self.context.pool.record_traffic(self.context.now, id, length) else { return false };
         let source = Source::connection(address, id);

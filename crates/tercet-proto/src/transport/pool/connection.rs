@@ -23,7 +23,7 @@ pub(super) enum Stage {
     Dialing,
     /// Dialled, and possibly still in the peer's accept queue.
     Unanswered,
-    /// Accepted, and not authenticated.
+    /// Accepted or answered, but not authenticated.
     Anonymous,
     /// It has carried a valid credential, and waits for its handshake.
     Authorized,

@@ -150,6 +150,11 @@ impl Pool {
         self.advance_stage(now, id, Stage::Dialing, Stage::Unanswered);
     }
 
+    /// Starts the timeout for the first packet of a dialled connection, whose length may be corrupt.
+    pub fn mark_answered(&mut self, now: Time, id: ConnectionId) {
+        self.advance_stage(now, id, Stage::Unanswered, Stage::Anonymous);
+    }
+
     pub fn mark_authorized(&mut self, now: Time, id: ConnectionId) {
         self.advance_stage(now, id, Stage::Anonymous, Stage::Authorized);
     }
@@ -345,6 +350,8 @@ impl Pool {
     fn advance_stage(&mut self, now: Time, id: ConnectionId, current: Stage, next: Stage) {
         if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.stage() == current) {
             connection.enter_stage(now, next);
+            let deadline = connection.deadline(&self.config);
+            self.timers.arm(&mut connection.timer, id, deadline);
         }
     }
 }

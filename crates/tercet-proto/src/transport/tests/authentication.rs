@@ -155,3 +155,16 @@ fn keep_a_session_whose_initiator_loses_every_datagram_after_the_first() {
     (network.nodes[HOST].udp, network.nodes[CLIENT].is_paused) = (Firewall::Drop, false);
     assert!(network.run_until(|network| network.link(HOST, CLIENT).is_confirmed()) < 5000);
 }
+
+#[test]
+fn dial_again_if_the_length_of_the_response_is_corrupt() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config { paths: crate::Paths::TcpOnly, ..Config::default() }, false);
+    network.nodes[HOST].is_paused = true;
+    network.connect(CLIENT, HOST);
+    network.run_for(3000);
+    let mut reader = RecordReader::default();
+    reader.prepare_buffer().extend_from_slice(&[0, 0, 16, 0]);
+    network.nodes[CLIENT].transport.handle_record(ConnectionId(0), &mut reader);
+    assert!((2000..2200).contains(&network.run_until(|network| network.dial_count == 2)));
+}

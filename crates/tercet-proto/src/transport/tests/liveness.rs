@@ -18,6 +18,8 @@ fn suspect_a_paused_peer_within_three_seconds_and_recover() {
         network.nodes[peer].is_paused = false;
         assert!(network.run_until(|network| !network.link(waiter, peer).is_suspect()) < 5);
         assert!(network.nodes.iter().all(|node| node.errors.is_empty()));
+        network.run_for(1000);
+        assert_eq!(network.statistics(waiter).counters.path_fallbacks, 0);
     }
 }
 
