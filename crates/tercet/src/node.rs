@@ -144,8 +144,9 @@ impl Node {
     ///
     /// Holders see their references as draining, so that they can stop passing them on. Those references and their
     /// gifts keep working, but the node's URIs are refused, except that of its [`Administration`](crate::Administration).
-    /// The future completes when no call or stream is in progress and no other node holds a reference that it received
-    /// as a gift. It has no timeout, and the node drains even if it is dropped.
+    /// The future completes when no call or stream is in progress, no other node holds a reference that it received as a
+    /// gift, and every certificate has been redeemed or has expired. An unused lazy gift therefore delays it by up to
+    /// [`Config::certificate_ttl`]. It has no timeout, and the node drains even if it is dropped.
     ///
     /// ```
     /// # tercet::__doctest!(|node, counter| {
