@@ -1,10 +1,9 @@
 //! `tercet call`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{CallError, NodeId, Reference, Remote, Value};
+use tercet::{CallError, NodeId, Reference, Value};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arguments::{build_arguments, check_argument_names};
@@ -70,8 +69,7 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
-                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments), client.timeout)
-                    .await
+                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments), client).await
             }
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
@@ -93,10 +91,10 @@ async fn call_pipelined(
     target: &Reference,
     first: (&str, Value),
     second: (&str, Value),
-    timeout: Duration,
+    client: &Client,
 ) -> Result<Value> {
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let second_call = reference.with_timeout(timeout).call_dynamic(second.0, second.1).cancel_on_drop();
+    let second_call = client.apply_call_options(&reference).call_dynamic(second.0, second.1).cancel_on_drop();
     let first_result = first_call.cancel_on_drop().await?;
     if is_application_error(&first_result) {
         return Ok(first_result);

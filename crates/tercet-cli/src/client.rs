@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tercet::{Config, Node, NodeKey, Reference, Remote};
+use anyhow::{Context, Result, bail};
+use tercet::{CallError, Config, Node, NodeKey, Reference, RejectReason, Remote};
 
 use crate::target::{Target, read_argument};
 
@@ -21,6 +21,9 @@ pub struct ClientOptions {
     /// Time within which the host must confirm the reference [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     connect_timeout: Option<Duration>,
+    /// Metadata for each call. Repeat it for several keys
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata)]
+    metadata: Vec<(String, String)>,
     /// Key file of this command's node [default: a new key]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -31,14 +34,21 @@ pub struct ClientOptions {
 
 pub struct Client {
     pub node: Node,
-    /// The timeout of each call.
-    pub timeout: Duration,
+    timeout: Duration,
+    metadata: Vec<(String, String)>,
     target: Target,
 }
 
 impl Client {
     pub async fn connect(&self) -> Result<Reference> {
-        Ok(self.target.acquire_reference(&self.node).await?.with_timeout(self.timeout))
+        Ok(self.apply_call_options(&self.target.acquire_reference(&self.node).await?))
+    }
+
+    /// Returns a clone whose calls have the command's timeout and metadata.
+    pub fn apply_call_options(&self, reference: &Reference) -> Reference {
+        self.metadata
+            .iter()
+            .fold(reference.with_timeout(self.timeout), |reference, (key, value)| reference.with_metadata(key, value))
     }
 }
 
@@ -53,7 +63,12 @@ impl ClientOptions {
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let result = runtime.block_on(async {
-            let client = Client { node: Node::builder().key(key).config(config).start().await?, timeout, target };
+            let client = Client {
+                node: Node::builder().key(key).config(config).start().await?,
+                timeout,
+                metadata: self.metadata.clone(),
+                target,
+            };
             let result = command(&client).await;
             let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };
             // If this times out, the host releases the session when its lease ends.
@@ -66,12 +81,24 @@ impl ClientOptions {
     }
 }
 
+pub fn check_administration_result<T>(result: Result<T, CallError>) -> Result<T> {
+    if let Err(CallError::NotExecuted(RejectReason::UnknownMethod { .. })) = result {
+        bail!("the target is not an administration object; use the URI that `publish_administration` returns");
+    }
+    Ok(result?)
+}
+
 pub fn load_key(path: &Path) -> Result<NodeKey> {
     NodeKey::load(path).with_context(|| format!("cannot load key file {path:?}"))
 }
 
 pub fn load_config(path: Option<&Path>) -> Result<Config> {
     Ok(path.map(Config::load).transpose()?.unwrap_or_default())
+}
+
+fn parse_metadata(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
 }
 
 fn parse_timeout(text: &str) -> Result<Duration> {

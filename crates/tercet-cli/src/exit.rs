@@ -12,7 +12,7 @@ use crate::terminal::{Format, escape_controls};
 pub const HELP: &str = "\
 Exit status:
   0  Success
-  1  The method ran and returned Err
+  1  The method ran and returned Err, or the node is not serving
   2  Invalid input or a local failure; no call was made
   3  The call was not executed; repeating it is safe
   4  The call's outcome is unknown; it ran at most once
@@ -22,17 +22,31 @@ Exit status:
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Failure {
-    ApplicationError = 1,
-    InvalidInput = 2,
-    NotExecuted = 3,
-    OutcomeUnknown = 4,
-    IncompleteResult = 5,
+    ApplicationError,
+    NotServing,
+    InvalidInput,
+    NotExecuted,
+    OutcomeUnknown,
+    IncompleteResult,
+}
+
+impl From<Failure> for ExitCode {
+    fn from(failure: Failure) -> Self {
+        Self::from(match failure {
+            Failure::ApplicationError | Failure::NotServing => 1,
+            Failure::InvalidInput => 2,
+            Failure::NotExecuted => 3,
+            Failure::OutcomeUnknown => 4,
+            Failure::IncompleteResult => 5,
+        })
+    }
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::ApplicationError => "the method returned Err",
+            Self::NotServing => "the node is not serving",
             Self::InvalidInput => "invalid input",
             Self::NotExecuted => "call was not executed",
             Self::OutcomeUnknown => "call outcome is unknown",
@@ -54,7 +68,7 @@ pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
         Format::Json => json!({ "error": failure, "message": format_error(error) }).to_string(),
     };
     eprintln!("{}", escape_controls(message.trim_end()));
-    ExitCode::from(failure as u8)
+    failure.into()
 }
 
 /// Joins the causes of `error`, except those that the message before them already includes.

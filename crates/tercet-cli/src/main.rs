@@ -5,6 +5,7 @@ mod call;
 mod client;
 mod describe;
 mod exit;
+mod health;
 mod json;
 mod offline;
 mod ping;
@@ -37,6 +38,7 @@ enum Command {
     Call(call::Options),
     Describe(describe::Options),
     Ping(ping::Options),
+    Health(health::Options),
     Top(top::Options),
     Inspect(offline::InspectOptions),
     Keygen(offline::KeygenOptions),
@@ -61,6 +63,7 @@ fn run_command(command: Command, format: Format) -> Result<()> {
             options.client.run(async |client| describe::print_interface(client, format).await)
         }
         Command::Ping(options) => options.client.run(async |client| ping::ping_object(client, &options, format).await),
+        Command::Health(options) => options.client.run(async |client| health::check_health(client, format).await),
         Command::Top(options) => options.client.run(async |client| top::monitor_node(client, &options, format).await),
         Command::Inspect(options) => offline::inspect_value(&options, format),
         Command::Keygen(options) => offline::generate_key(&options, format),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use tercet::{Address, Certificate, Node, Reference, Remote, Uri};
+use tercet::{Address, Certificate, Node, Reference, ReferenceError, Remote, SessionError, Uri};
 
 /// A way to obtain a reference.
 pub enum Target {
@@ -17,6 +17,7 @@ impl Target {
         if text.starts_with("tercet-certificate") {
             return Ok(Self::Certificate(Box::new(text.parse()?)));
         }
+        ensure!(!text.starts_with("tercet-key"), "the target is a node key, not a URI or a certificate");
         match text.parse() {
             Ok(uri) => Ok(Self::Uri(uri)),
             Err(_) if Path::new(text).is_file() => bail!("{text:?} is a file; write @{text} to read it"),
@@ -27,6 +28,9 @@ impl Target {
     /// Returns a reference that the host has confirmed.
     pub async fn acquire_reference(&self, node: &Node) -> Result<Reference> {
         let (result, addresses) = match self {
+            Self::Uri(uri) if uri.node_id() == node.id() => {
+                bail!("--key is the host's own key; create another with `tercet keygen`")
+            }
             Self::Uri(uri) => (node.connect(uri).await, uri.addresses()),
             Self::Certificate(certificate) if certificate.recipient() != node.id() => {
                 bail!("the certificate is for node {}; pass that node's key with --key", certificate.recipient())
@@ -37,7 +41,11 @@ impl Target {
                 (result.map(|()| reference), certificate.addresses())
             }
         };
-        result.with_context(|| format!("cannot obtain a reference from {}", format_addresses(addresses)))
+        let hint = match result {
+            Err(ReferenceError::Session(SessionError::PeerRefused(_))) => " (pass --key with a key that it allows)",
+            _ => "",
+        };
+        result.with_context(|| format!("cannot obtain a reference from {}{hint}", format_addresses(addresses)))
     }
 }
 

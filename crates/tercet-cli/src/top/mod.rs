@@ -6,13 +6,13 @@ mod table;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use tercet::{AdministrationRef, CallError, RejectReason};
+use anyhow::Result;
+use tercet::AdministrationRef;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use self::screen::Screen;
 use self::table::{Sample, SortKey, Table};
-use crate::client::{Client, ClientOptions, parse_duration};
+use crate::client::{Client, ClientOptions, check_administration_result, parse_duration};
 use crate::terminal::Format;
 
 /// Show a node's sessions, paths, references and bytes by peer
@@ -67,11 +67,7 @@ async fn show_samples(
 
 async fn fetch_sample(administration: &AdministrationRef) -> Result<Sample> {
     let (name, health) = (administration.name(), administration.health());
-    match tokio::try_join!(name, health, administration.statistics(), administration.peers()) {
-        Ok((name, health, statistics, peers)) => Ok(Sample { time: Instant::now(), name, health, statistics, peers }),
-        Err(CallError::NotExecuted(RejectReason::UnknownMethod { .. })) => {
-            bail!("the target is not an administration object; use the URI that `publish_administration` returns")
-        }
-        Err(error) => Err(error.into()),
-    }
+    let results = tokio::try_join!(name, health, administration.statistics(), administration.peers());
+    let (name, health, statistics, peers) = check_administration_result(results)?;
+    Ok(Sample { time: Instant::now(), name, health, statistics, peers })
 }

@@ -121,7 +121,12 @@ fn explain_that_top_needs_the_administration_object() {
 #[test]
 fn show_the_name_and_health_of_a_draining_node() {
     let fixture = Fixture::start();
+    assert_eq!(fixture.run_command(&["health", "@admin.uri"]).expect_text(), "serving\n");
     fixture.runtime.block_on(fixture.node.drain());
+    assert_eq!(
+        fixture.run_command(&["health", "@admin.uri"]).expect_failure(1, "not serving").stdout,
+        "shutting down\n"
+    );
     let text = fixture.run_command(&["top", "@admin.uri"]).expect_text();
     assert!(text.starts_with("Node:     shard-3 (shutting down)\n"), "{text}");
     assert_eq!(fixture.run_command(&["call", "@admin.uri", "health"]).expect_json(), "shutting_down");
@@ -135,4 +140,32 @@ fn explain_that_a_stopped_host_does_not_listen() {
     fixture.runtime.block_on(fixture.node.shutdown());
     let output = fixture.run_command(&["ping", "@service.uri"]).expect_failure(3, "nothing listens");
     assert!(output.stderr.contains(&fixture.node.addresses()[0].to_string()) && !output.stderr.contains("giver"));
+}
+
+struct RequireTenant;
+
+impl tercet::Interceptor for RequireTenant {
+    fn before_handler(&self, call: &mut tercet::CallInfo) -> Result<(), String> {
+        if call.metadata().get("tenant") == Some("a=b") { Ok(()) } else { Err("no tenant".into()) }
+    }
+}
+
+#[test]
+fn reach_a_host_that_requires_a_key_and_metadata() {
+    let (fixture, key) = (Fixture::start(), tercet::NodeKey::generate());
+    key.save(fixture.get_path("client.key")).unwrap();
+    let builder = tercet::Node::builder().listen("127.0.0.1:0".parse().unwrap()).interceptor(RequireTenant);
+    let host = fixture.runtime.block_on(builder.peer_filter(move |peer| peer == key.id()).start()).unwrap();
+    let uri = host.publish("queue", &QueueRef::new(&host, ())).unwrap().expose();
+    let command = ["call", &uri, "submit", r#"{"jobs": []}"#, "--key=client.key", "--metadata=tenant=a=b"];
+    fixture.run_command(&command[..4]).expect_failure(3, "pass --key");
+    fixture.run_command(&command[..5]).expect_failure(3, "no tenant");
+    assert!(fixture.run_command(&command).expect_failure(1, "returned Err").stdout.contains(r#""Err": null"#));
+}
+
+#[test]
+fn explain_a_misplaced_key() {
+    let fixture = Fixture::start();
+    fixture.run_command(&["ping", "@service.uri", "--key=host.key"]).expect_failure(2, "the host's own key");
+    fixture.run_command(&["ping", "@host.key"]).expect_failure(2, "is a node key");
 }
