@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -32,7 +32,9 @@ macro_rules! log_limited {
 macro_rules! log_line {
     // Each step copies the value of one field, and moves the field into the brackets.
     ($level:ident, [$($done:tt)*] $message:literal) => {
-        $crate::LogDeferral::submit(move || ::tracing::event!(target: "tercet", ::tracing::Level::$level, $($done)* $message))
+        $crate::LogDeferral::submit(move |node| {
+            ::tracing::event!(target: "tercet", ::tracing::Level::$level, node, $($done)* $message)
+        })
     };
     ($level:ident, [$($done:tt)*] $name:ident = %$value:expr, $($rest:tt)+) => {{
         let $name = $value.to_string();
@@ -58,26 +60,32 @@ macro_rules! log_line {
     };
 }
 
+/// Takes the name of the node.
+type DeferredLine = Box<dyn FnOnce(Option<&str>)>;
+
 thread_local! {
     /// The length of `DEFERRED_LINES` while the thread has a deferral. Unlike that, it needs no destructor.
     static DEFERRED_COUNT: Cell<Option<usize>> = const { Cell::new(None) };
-    static DEFERRED_LINES: RefCell<Vec<Box<dyn FnOnce()>>> = const { RefCell::new(Vec::new()) };
+    static DEFERRED_LINES: RefCell<Vec<DeferredLine>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Holds back this thread's log lines until it is dropped. A subscriber is user code, which may block or call the node,
 /// so it must not run under a driver's lock.
 #[doc(hidden)]
-pub struct LogDeferral(PhantomData<*const ()>);
+pub struct LogDeferral<'a> {
+    node_name: &'a str,
+    not_send: PhantomData<*const ()>,
+}
 
-impl LogDeferral {
+impl<'a> LogDeferral<'a> {
     #[inline]
-    pub fn start() -> Self {
+    pub fn start(node_name: &'a str) -> Self {
         DEFERRED_COUNT.set(Some(0));
-        Self(PhantomData)
+        Self { node_name, not_send: PhantomData }
     }
 
-    pub fn submit(write_line: impl FnOnce() + 'static) {
-        let Some(count) = DEFERRED_COUNT.get() else { return write_line() };
+    pub fn submit(write_line: impl FnOnce(Option<&str>) + 'static) {
+        let Some(count) = DEFERRED_COUNT.get() else { return write_line(None) };
         // The queue is gone only while the thread exits.
         if DEFERRED_LINES.try_with(|lines| lines.borrow_mut().push(Box::new(write_line))).is_ok() {
             DEFERRED_COUNT.set(Some(count + 1));
@@ -85,11 +93,11 @@ impl LogDeferral {
     }
 }
 
-impl Drop for LogDeferral {
+impl Drop for LogDeferral<'_> {
     #[inline]
     fn drop(&mut self) {
         if DEFERRED_COUNT.take() > Some(0) {
-            DEFERRED_LINES.take().into_iter().for_each(|write_line| write_line());
+            DEFERRED_LINES.take().into_iter().for_each(|write_line| write_line(Some(self.node_name)));
         }
     }
 }
@@ -112,7 +120,8 @@ impl LogLimiter {
 
     /// Returns the number of lines that were suppressed since the previous one, or `None` to suppress this one.
     pub fn admit_line(&self, now: Instant) -> Option<u64> {
-        let mut window = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        // A forked process can inherit the lock while it is held.
+        let mut window = self.0.try_lock().ok()?;
         let window = window.get_or_insert(Window { end: now, line_count: 0, suppressed_count: 0 });
         if now >= window.end {
             (window.end, window.line_count) = (now + WINDOW, 0);

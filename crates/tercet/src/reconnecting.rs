@@ -4,6 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tercet_proto::log_limited;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -138,27 +139,38 @@ impl Connector {
     /// A silent address must not delay the attempt that finds the new one, and a slow host must have all of
     /// `handoff_timeout`. So the oldest attempt runs to its end, and each further one replaces the one before it.
     async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> R {
-        let (mut oldest, mut newest) = (None, None);
+        let (mut oldest, mut newest, mut logged_error) = (None, None, None);
         loop {
-            let result = tokio::select! {
+            let (peer, result) = tokio::select! {
                 biased;
                 result = finish_attempt(&mut oldest) => result,
                 result = finish_attempt(&mut newest) => result,
                 () = backoff.wait_for_attempt() => {
-                    let attempt = Box::pin(async { self.node.connect::<R>(&(self.find_uri)()).await });
+                    let attempt = Box::pin(self.make_attempt::<R>((self.find_uri)()));
                     *(if oldest.is_none() { &mut oldest } else { &mut newest }) = Some(attempt);
                     continue;
                 }
             };
             backoff.record_answer();
+            let node = self.node.name();
             match result {
-                Ok(reference) => return reference,
+                Ok(reference) => {
+                    if logged_error.is_some() {
+                        log_limited!(INFO, node, %peer, "reconnected");
+                    }
+                    return reference;
+                }
+                Err(error) if logged_error.as_ref() == Some(&error) => {}
                 Err(error) => {
-                    tercet_proto::log_limited!(INFO, node = self.node.name(), %error, "cannot reconnect");
-                    *self.last_error.lock() = error;
+                    log_limited!(INFO, node, %peer, %error, "cannot reconnect");
+                    *self.last_error.lock() = logged_error.insert(error).clone();
                 }
             }
         }
+    }
+
+    async fn make_attempt<R: Remote>(&self, uri: Uri) -> (PeerDescription, Result<R, ReferenceError>) {
+        (describe_host(&uri), self.node.connect(&uri).await)
     }
 }
 
@@ -216,6 +228,9 @@ fn is_healthy(state: &ReferenceState) -> bool {
 }
 
 fn describe_silence(node: &Node, uri: &Uri) -> ReferenceError {
-    let host = PeerDescription::new(uri.node_id(), uri.addresses().iter().cloned());
-    ReferenceError::handoff_timeout(node.config().handoff_timeout, host)
+    ReferenceError::handoff_timeout(node.config().handoff_timeout, describe_host(uri))
+}
+
+fn describe_host(uri: &Uri) -> PeerDescription {
+    PeerDescription::new(uri.node_id(), uri.addresses().iter().cloned())
 }

@@ -1,0 +1,52 @@
+//! Log lines. This test has its own process, because it installs a global subscriber.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tercet::{AdministrationRef, Config, Node, Reconnecting};
+use tracing::field::Field;
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+
+static LINES: Mutex<Vec<BTreeMap<&str, String>>> = Mutex::new(Vec::new());
+
+struct LineRecorder;
+
+impl<S: Subscriber> Layer<S> for LineRecorder {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        let mut fields = BTreeMap::new();
+        event.record(&mut |field: &Field, value: &dyn Debug| _ = fields.insert(field.name(), format!("{value:?}")));
+        LINES.lock().unwrap().extend((*event.metadata().level() <= Level::INFO).then_some(fields));
+    }
+}
+
+#[tokio::test]
+async fn lines_name_both_nodes_and_do_not_repeat_for_each_attempt() -> anyhow::Result<()> {
+    tracing::subscriber::set_global_default(tracing_subscriber::registry().with(LineRecorder))?;
+    let host = Node::builder().name("host").listen("127.0.0.1:0".parse()?).start().await?;
+    let config = Config { handoff_timeout: Duration::from_secs(2), ..Config::default() };
+    let client = Node::builder().name("client").config(config).start().await?;
+    let uri = host.publish_administration("administration")?;
+    host.unpublish("administration");
+    let mut administration = Reconnecting::<AdministrationRef>::new(&client, uri);
+    administration.ready().await.unwrap_err();
+    host.publish_administration("administration")?;
+    administration.next_reference().await;
+    host.evict(client.id());
+
+    let lines = LINES.lock().unwrap().clone();
+    for (message, node, peer) in
+        [("cannot reconnect", &client, &host), ("reconnected", &client, &host), ("evict", &host, &client)]
+    {
+        let matches: Vec<_> =
+            lines.iter().filter(|fields| fields.values().any(|value| value.contains(message))).collect();
+        let [fields] = matches[..] else { panic!("expected one line with {message:?}: {lines:?}") };
+        assert!(
+            fields["node"].contains(node.name()) && fields["peer"].contains(&format!("{:.8}", peer.id())),
+            "{fields:?}"
+        );
+    }
+    Ok(())
+}
