@@ -97,7 +97,7 @@ impl Shared {
     /// Locks the state without advancing the endpoint's clock or waking the driver.
     #[inline]
     pub(crate) fn lock(&self) -> StateGuard<'_> {
-        StateGuard { state: self.state.lock(), _log_deferral: LogDeferral::start() }
+        StateGuard { state: self.state.lock(), _log_deferral: LogDeferral::start(&self.settings.telemetry.name) }
     }
 
     /// Locks the state, advances the endpoint's clock and returns the time.
@@ -164,7 +164,7 @@ impl Shared {
 /// The locked state. Its fields are dropped in order, so the endpoint's log lines reach the subscriber without the lock.
 pub(crate) struct StateGuard<'a> {
     state: MutexGuard<'a, State>,
-    _log_deferral: LogDeferral,
+    _log_deferral: LogDeferral<'a>,
 }
 
 impl Deref for StateGuard<'_> {
