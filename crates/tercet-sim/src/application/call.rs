@@ -10,12 +10,15 @@ use super::reference::Origin;
 use super::{Application, Task};
 use crate::content::{compute_digest, convert_outcome};
 use crate::ledger::{Detail, Operation, to_gift_id};
+use crate::scenario::Profile;
 use crate::simulation::World;
 
 /// The methods differ only in the grants that allow them.
 pub const METHODS: [&str; 3] = ["read", "write", "delete"];
 /// The longest transfer of a large payload, with 40% loss.
 const MAX_PAYLOAD_DURATION: Duration = Duration::from_secs(15);
+/// More pending calls can exceed the `max_buffered_bytes_per_peer` of [`Profile::LargeReplies`].
+const MAX_CALLS_WITHIN_SMALL_LIMIT: usize = 64;
 
 impl Application {
     pub fn call_each_reference(&mut self, world: &mut World) {
@@ -102,6 +105,9 @@ impl Application {
         let (id, pipelined_id) = match result {
             Ok(ids) => ids,
             Err(reason) => {
+                if world.scenario.profile == Profile::LargeReplies && self.calls.len() > MAX_CALLS_WITHIN_SMALL_LIMIT {
+                    world.ledger.permit_failure(Operation::Call(name));
+                }
                 streams.into_iter().for_each(|stream| self.close_stream(world, stream));
                 return self.record_end(world, name, Err(&CallError::NotExecuted(reason)));
             }

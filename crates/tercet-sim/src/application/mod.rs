@@ -179,7 +179,7 @@ impl Application {
             }
             Event::StreamReady(stream) => self.poll_stream(world, stream),
             Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
-            _ => world.timeline.count_variant("event", &event),
+            Event::RequestCancelled(_) | Event::RequestResumed(_) => world.timeline.count_variant("event", &event),
         }
     }
 

@@ -15,9 +15,9 @@ use crate::timeline::{Event, Timeline};
 pub const PORT: u16 = 7000;
 
 pub enum NetworkEvent {
-    DeliverDatagram { node: usize, datagram: Datagram },
-    DeliverSyn(tcp::SocketId),
-    DeliverError { node: usize, destination: SocketAddr, error: DatagramError },
+    Datagram { node: usize, datagram: Datagram },
+    Syn(tcp::SocketId),
+    IcmpError { node: usize, destination: SocketAddr, error: DatagramError },
 }
 
 #[derive(Clone)]
@@ -92,7 +92,7 @@ impl Network {
         let is_closed = !self.interfaces[node].is_running && !timeline.now.is_zero();
         if self.settings.has_icmp && !is_dropped && (is_rejected || is_too_big || is_closed) {
             let error = if is_too_big { DatagramError::TooBig { max_bytes } } else { DatagramError::PortClosed };
-            let event = Event::Network(NetworkEvent::DeliverError { node: sender, destination, error });
+            let event = Event::Network(NetworkEvent::IcmpError { node: sender, destination, error });
             timeline.schedule_event(timeline.now + 2 * link.latency, event);
         }
         let is_lost = is_rejected || is_too_big || is_dropped;
@@ -117,22 +117,22 @@ impl Network {
             if self.random.draw_bool(impairments.reordering) {
                 time += self.random.draw_delay(8 * self.settings.max_latency);
             }
-            timeline.schedule_event(time, Event::Network(NetworkEvent::DeliverDatagram { node, datagram }));
+            timeline.schedule_event(time, Event::Network(NetworkEvent::Datagram { node, datagram }));
         }
     }
 
     /// Applies `event` to a kernel, and returns the node whose process has input.
     pub fn handle_event(&mut self, timeline: &mut Timeline, event: NetworkEvent) -> usize {
         match event {
-            NetworkEvent::DeliverDatagram { node, datagram } => {
+            NetworkEvent::Datagram { node, datagram } => {
                 self.interfaces[node].datagrams.push_back(datagram);
                 node
             }
-            NetworkEvent::DeliverError { node, destination, error } => {
+            NetworkEvent::IcmpError { node, destination, error } => {
                 self.interfaces[node].errors.push((destination, error));
                 node
             }
-            NetworkEvent::DeliverSyn(socket) => self.receive_syn(timeline, socket),
+            NetworkEvent::Syn(socket) => self.receive_syn(timeline, socket),
         }
     }
 
@@ -147,7 +147,7 @@ impl Network {
         let time =
             timeline.now + self.random.draw_duration(10 * self.settings.max_latency..=self.settings.max_replay_delay);
         self.last_replay_time = self.last_replay_time.max(time);
-        timeline.schedule_event(time, Event::Network(NetworkEvent::DeliverDatagram { node, datagram }));
+        timeline.schedule_event(time, Event::Network(NetworkEvent::Datagram { node, datagram }));
     }
 
     fn find_node(&self, address: SocketAddr) -> Option<usize> {

@@ -41,7 +41,7 @@ impl Network {
         let listener = self.find_node(address);
         self.sockets.extend([node, listener.unwrap_or(node)].map(|node| Socket { node, ..Socket::default() }));
         if listener.is_some() {
-            let event = Event::Network(NetworkEvent::DeliverSyn(socket.peer()));
+            let event = Event::Network(NetworkEvent::Syn(socket.peer()));
             timeline.schedule_event(self.compute_arrival_time(timeline, socket), event);
         } else {
             self.send_segment(timeline, socket.peer(), Segment::Reset);
