@@ -676,6 +676,9 @@ impl Link {
         if std::mem::replace(&mut self.reported_status, flags) != flags {
             context.emit(TransportEvent::StatusChanged(self.key));
         }
+        if backlog.unacknowledged == 0 {
+            self.recovery.reset_backoff();
+        }
         self.recovery.update_timer(context, backlog.in_datagrams, self.compute_ack_deferral());
         if self.sender.messages().backlog().unacknowledged > 0 {
             self.liveness.record_unacknowledged_message(now);
@@ -694,7 +697,7 @@ impl Link {
 
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {
         self.liveness.handle_stall(now, stall);
-        self.recovery.reset_backoff();
+        self.recovery.handle_stall(now);
     }
 
     fn retransmit(&mut self, context: &mut Context, retransmission: &Retransmission) {
@@ -702,7 +705,7 @@ impl Link {
         // Pings to a silent peer continue when retransmissions have backed off.
         if self
             .recovery
-            .failing_since()
+            .unacknowledged_since()
             .is_some_and(|since| context.now - since.max(self.last_arrival()) >= PROBE_INTERVAL / 2)
         {
             self.liveness.start_probe(context.now);
@@ -718,10 +721,10 @@ impl Link {
     }
 
     fn compute_fallback_time(&self) -> Time {
-        let failing_since = self.recovery.failing_since().into_iter().chain(self.liveness.failing_since()).min();
+        let failing_since = self.recovery.unacknowledged_since().into_iter().chain(self.liveness.failing_since()).min();
         failing_since.filter(|_| self.paths.datagram.is_working()).map_or(Time::MAX, |since| {
             let timeout = if self.paths.connection.is_validated() { FALLBACK_TIMEOUT / 2 } else { FALLBACK_TIMEOUT };
-            since + timeout.min(self.liveness.lease_duration() / 8)
+            since + timeout.max(3 * self.min_round_trip()).min(self.liveness.lease_duration() / 8)
         })
     }
 

@@ -82,9 +82,9 @@ impl Recovery {
         self.timeout_count == 0 && !self.is_repair_due && (self.is_ack_deferred || self.timeout_at.is_none())
     }
 
-    /// Returns since when several transmissions in a row have had no acknowledgement.
-    pub fn failing_since(&self) -> Option<Time> {
-        (self.timeout_count > 1).then_some(self.unacknowledged_since)
+    /// Returns since when an acknowledgement has been due.
+    pub fn unacknowledged_since(&self) -> Option<Time> {
+        (self.timeout_count > 0 || self.timeout_at.is_some()).then_some(self.unacknowledged_since)
     }
 
     pub fn add_round_trip(&mut self, sample: Duration) {
@@ -135,6 +135,11 @@ impl Recovery {
     /// Forgets earlier timeouts, whose data has arrived on either path.
     pub fn reset_backoff(&mut self) {
         self.timeout_count = 0;
+    }
+
+    /// Excludes a stall of this node from the time without an acknowledgement.
+    pub fn handle_stall(&mut self, now: Time) {
+        self.unacknowledged_since = self.unacknowledged_since.max(now);
     }
 
     pub fn handle_ack(&mut self, now: Time, byte_count: usize) {

@@ -142,3 +142,18 @@ fn dial_many_silent_peers_only_once_a_dial_has_helped() {
         assert!(expected_counts.contains(&network.dial_count), "dial_count={}", network.dial_count);
     }
 }
+
+#[test]
+fn fall_back_in_time_although_pauses_have_inflated_the_round_trip() {
+    let mut network = Network::create_pair(100);
+    for _ in 0..4 {
+        network.call_and_run(1);
+        network.nodes[CLIENT].is_paused = true;
+        network.run_for(900);
+        network.nodes[CLIENT].is_paused = false;
+        network.run_for(1);
+    }
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.call_and_run(1100);
+    assert_eq!(network.nodes[CLIENT].message_bytes, 500);
+}
