@@ -37,13 +37,21 @@ pub(super) struct ProgressTimeouts {
     /// By [`StreamTerms::queue`].
     queues: BTreeMap<u64, Queue>,
     timers: TimerSet<ChannelKey>,
-    /// The last time at which the link waited for a connection slot; `Time::MAX` while it does.
-    slot_wait_end: Time,
+    /// The length of the link's past waits for a connection slot, and the start of the current one.
+    slot_wait_total: Duration,
+    slot_wait_start: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Progress {
+    time: Time,
+    /// How long the link had waited for slots until `time`.
+    slot_wait: Duration,
 }
 
 struct Channel {
     terms: StreamTerms,
-    progress_at: Time,
+    progress: Progress,
     /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
     is_started: bool,
     timer: Timer,
@@ -52,7 +60,7 @@ struct Channel {
 #[derive(Default)]
 struct Queue {
     /// The last progress of a started channel.
-    progress_at: Time,
+    progress: Progress,
     channel_count: usize,
 }
 
@@ -61,12 +69,12 @@ impl ProgressTimeouts {
         let mut timer = Timer::default();
         self.timers.arm(&mut timer, key, now + terms.timeout);
         self.queues.entry(terms.queue).or_default().channel_count += 1;
-        self.channels.insert(key, Channel { terms, progress_at: now, is_started: false, timer });
+        self.channels.insert(key, Channel { terms, progress: self.create_progress(now), is_started: false, timer });
     }
 
     /// Returns the time from which the channel's timeout was running.
     pub fn remove(&mut self, key: ChannelKey) -> Option<Time> {
-        let progress_at = self.progress_at(key);
+        let progress = self.find_progress(key)?;
         let mut channel = self.channels.remove(&key)?;
         self.timers.disarm(&mut channel.timer, key);
         let queue = self.queues.get_mut(&channel.terms.queue)?;
@@ -74,44 +82,40 @@ impl ProgressTimeouts {
         if queue.channel_count == 0 {
             self.queues.remove(&channel.terms.queue);
         }
-        progress_at
+        Some(progress.time)
     }
 
     pub fn terms(&self, key: ChannelKey) -> Option<StreamTerms> {
         Some(self.channels.get(&key)?.terms)
     }
 
-    /// Returns the last progress of the channel, or of the channels behind which it is queued.
-    fn progress_at(&self, key: ChannelKey) -> Option<Time> {
-        let Channel { terms, progress_at, is_started, .. } = *self.channels.get(&key)?;
-        Some(if is_started { progress_at } else { progress_at.max(self.queues[&terms.queue].progress_at) })
-    }
-
     pub fn set_timeout(&mut self, key: ChannelKey, timeout: Duration) {
         let Some(channel) = self.channels.get_mut(&key) else { return };
         channel.terms.timeout = timeout;
-        self.timers.arm(&mut channel.timer, key, channel.progress_at + timeout);
+        self.timers.arm(&mut channel.timer, key, channel.progress.time + timeout);
     }
 
     /// Records that the receiver reads the channel.
     pub fn record_start(&mut self, key: ChannelKey) {
         if let Some(channel) = self.channels.get_mut(&key).filter(|channel| !channel.is_started) {
             channel.is_started = true;
-            channel.progress_at = channel.progress_at.max(self.queues[&channel.terms.queue].progress_at);
+            channel.progress = channel.progress.max(self.queues[&channel.terms.queue].progress);
         }
     }
 
     pub fn record_progress(&mut self, key: ChannelKey, now: Time) {
+        let progress = self.create_progress(now);
         let Some(channel) = self.channels.get_mut(&key) else { return };
-        channel.progress_at = now;
+        channel.progress = progress;
         if channel.is_started {
-            self.queues.entry(channel.terms.queue).and_modify(|queue| queue.progress_at = now);
+            self.queues.entry(channel.terms.queue).and_modify(|queue| queue.progress = progress);
         }
     }
 
     pub fn observe_link(&mut self, link: &dyn StreamLink) {
         let is_waiting = link.slot_limit().is_some() && !link.is_suspect();
-        self.slot_wait_end = if is_waiting { Time::MAX } else { self.slot_wait_end.min(link.now()) };
+        self.slot_wait_total = self.create_progress(link.now()).slot_wait;
+        self.slot_wait_start = is_waiting.then(|| link.now());
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -127,13 +131,14 @@ impl ProgressTimeouts {
         let (now, queue_timeout) = (link.now(), link.config().stream_queue_timeout);
         loop {
             let key = self.timers.pop_expired(now)?;
-            let limit = find_memory_limit(key).or_else(|| link.slot_limit()).filter(|_| !link.is_suspect());
-            let resumed_at =
-                if limit.is_some() { now } else { self.progress_at(key)?.max(self.slot_wait_end.min(now)) };
+            let memory_limit = find_memory_limit(key).filter(|_| !link.is_suspect());
+            let limit = memory_limit.or_else(|| self.slot_wait_start.and(link.slot_limit()));
+            let progress = if memory_limit.is_some() { self.create_progress(now) } else { self.find_progress(key)? };
+            let resumed_at = progress.time + (self.create_progress(now).slot_wait - progress.slot_wait);
             let channel = self.channels.get_mut(&key)?;
             self.timers.disarm(&mut channel.timer, key);
             let timeout = channel.terms.timeout;
-            let (deadline, queue_deadline) = (resumed_at + timeout, channel.progress_at + queue_timeout.max(timeout));
+            let (deadline, queue_deadline) = (resumed_at + timeout, channel.progress.time + queue_timeout.max(timeout));
             if deadline <= now {
                 return Some((key, StreamError::Timeout { timeout }));
             }
@@ -144,5 +149,15 @@ impl ProgressTimeouts {
             let deadline = if limit.is_some() { deadline.max(now + RETRY_INTERVAL) } else { deadline };
             self.timers.arm(&mut channel.timer, key, deadline.min(queue_deadline));
         }
+    }
+
+    /// Returns the last progress of the channel, or of the channels behind which it is queued.
+    fn find_progress(&self, key: ChannelKey) -> Option<Progress> {
+        let Channel { terms, progress, is_started, .. } = *self.channels.get(&key)?;
+        Some(if is_started { progress } else { progress.max(self.queues[&terms.queue].progress) })
+    }
+
+    fn create_progress(&self, now: Time) -> Progress {
+        Progress { time: now, slot_wait: self.slot_wait_total + (now - self.slot_wait_start.unwrap_or(now)) }
     }
 }

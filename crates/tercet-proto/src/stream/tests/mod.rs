@@ -161,6 +161,18 @@ fn suspend_the_timeout_during_a_wait_for_a_slot_and_then_name_the_limit() {
 }
 
 #[test]
+fn extend_the_timeout_only_by_the_length_of_a_wait_for_a_slot() {
+    let mut pair = Pair::new(&Config::default());
+    pair.open_stream(TIMEOUT);
+    for (limit, seconds) in [(None, 20), (Limit::Connections.check(2, 1).err(), 50), (None, 9), (None, 1)] {
+        assert_eq!(pair.sender.errors, []);
+        (pair.sender.link.slot_limit, pair.receiver.link.slot_limit) = (limit, limit);
+        pair.advance_time(seconds * SECOND);
+    }
+    assert_eq!(pair.sender.errors, [StreamError::Timeout { timeout: TIMEOUT }]);
+}
+
+#[test]
 fn let_only_the_first_of_a_series_of_payloads_wait_for_credit() {
     let mut pair = Pair::new(&Config::default());
     for (length, expected_count) in [(100 * KIB, 1), (MIB, 1), (MIB, 3)] {
