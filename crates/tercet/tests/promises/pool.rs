@@ -1,4 +1,4 @@
-//! More peers than connections take turns, and none times out.
+//! More peers than connections wait for slots, and none times out.
 
 use futures_util::future::{join_all, try_join_all};
 use tercet::{Config, Node};
