@@ -57,7 +57,7 @@ impl RemoteMethod {
     /// Returns the reference, with the metadata of a new call.
     fn prepare_target(&self, py: Python<'_>) -> PyResult<tercet::Reference> {
         static INTERCEPT_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        let (target, mut metadata) = (self.target.get().get_inner()?, self.target.get().metadata.clone());
+        let (target, mut metadata) = (self.target.get().clone_inner()?, self.target.get().metadata.clone());
         if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
             let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
             metadata = intercept_call.call1((&self.name, metadata))?.extract::<Metadata>()?;

@@ -7,6 +7,7 @@ mod call;
 mod error;
 mod fork;
 mod hosting;
+mod logging;
 mod node;
 mod operation;
 mod reconnecting;
@@ -27,6 +28,7 @@ mod _native {
         call::{Call, RemoteMethod, enable_call_interception},
         fork::{finish_fork_in_child, finish_fork_in_parent, prepare_fork},
         hosting::{Context, Description, Request, RequestQueue},
+        logging::open_log_socket,
         node::{NativeNode, NodeKey, load_uri, save_uri},
         operation::{Notifier, Operation, Waiter},
         reconnecting::Reconnecting,

@@ -16,7 +16,7 @@ use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::reconnecting::Reconnecting;
 use crate::reference::Reference;
-use crate::runtime::get_runtime;
+use crate::runtime::ensure_runtime;
 use crate::value::{ReceivedValue, to_value};
 
 /// The part of `tercet.Node` that does not involve hosted Python objects.
@@ -66,7 +66,7 @@ impl NativeNode {
             builder = builder.config(load_config(config)?);
         }
         // Keeping the GIL excludes a fork between the creation of a socket and its registration.
-        let node = get_runtime()?.block_on(builder.start()).map_err(to_start_error)?;
+        let node = ensure_runtime()?.block_on(builder.start()).map_err(to_start_error)?;
         Ok(Self {
             id: node.id().to_string(),
             addresses: node.addresses().iter().map(Address::to_string).collect(),
@@ -85,7 +85,7 @@ impl NativeNode {
     }
 
     fn publish(&self, name: &str, reference: &Reference) -> PyResult<String> {
-        Ok(self.inner.get()?.publish(name, &reference.get_inner()?).map_err(to_value_error)?.expose())
+        Ok(self.inner.get()?.publish(name, &reference.clone_inner()?).map_err(to_value_error)?.expose())
     }
 
     fn publish_administration(&self, name: &str) -> PyResult<String> {
@@ -104,7 +104,7 @@ impl NativeNode {
     }
 
     fn keep_connected(&self, uri: &str) -> PyResult<Reconnecting> {
-        let _guard = get_runtime()?.enter();
+        let _guard = ensure_runtime()?.enter();
         let handle = tercet::Reconnecting::new(self.inner.get()?, uri.parse().map_err(to_value_error)?);
         Ok(Reconnecting(ProcessLocal::new(handle)))
     }

@@ -19,7 +19,7 @@ use pyo3::types::PyTuple;
 
 use crate::error::Error;
 use crate::fork::ProcessLocal;
-use crate::runtime::get_runtime;
+use crate::runtime::ensure_runtime;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,7 +55,7 @@ impl Operation {
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        let task = get_runtime()?.spawn(future);
+        let task = ensure_runtime()?.spawn(future);
         // The runtime is never shut down and the task is never aborted, so a `JoinError` is a panic.
         Ok(Self::new(task.map(|result| result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))))
     }

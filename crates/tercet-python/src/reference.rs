@@ -37,7 +37,7 @@ impl From<tercet::Reference> for Reference {
 }
 
 impl Reference {
-    pub fn get_inner(&self) -> Result<tercet::Reference, Error> {
+    pub fn clone_inner(&self) -> Result<tercet::Reference, Error> {
         self.inner.lock()?.clone().ok_or(Error::Usage("the reference was released"))
     }
 
@@ -63,13 +63,13 @@ impl Reference {
     /// The identity of the object, equal for all references to it. It can be None until `ready` completes.
     #[getter]
     fn object_id(&self) -> Option<String> {
-        Some(self.get_inner().ok()?.object_id()?.to_string())
+        Some(self.clone_inner().ok()?.object_id()?.to_string())
     }
 
     /// "pending", "healthy", "suspect", "draining", "failed" (it never worked) or "broken". It sends nothing.
     #[getter]
     fn reference_state(&self) -> Result<&'static str, Error> {
-        Ok(to_state_name(&self.get_inner()?.state()))
+        Ok(to_state_name(&self.clone_inner()?.state()))
     }
 
     /// Waits until `reference_state` is one of `states`, "failed" or "broken", and returns it.
@@ -78,7 +78,7 @@ impl Reference {
         if let Some(state) = states.iter().find(|state| !STATE_NAMES.contains(&state.as_str())) {
             return Err(to_value_error(format!("state must be one of {STATE_NAMES:?}, got {state:?}")));
         }
-        let inner = self.get_inner()?;
+        let inner = self.clone_inner()?;
         let is_expected = move |state: &ReferenceState| states.iter().any(|name| name == to_state_name(state));
         Ok(Operation::new(async move { Ok(to_state_name(&inner.wait_for_state(is_expected).await)) }))
     }
@@ -95,7 +95,7 @@ impl Reference {
         context: Option<&Context>,
         lazy: bool,
     ) -> PyResult<Self> {
-        let mut inner = self.get_inner()?;
+        let mut inner = self.clone_inner()?;
         if let Some(timeout) = timeout {
             inner = inner.with_timeout(parse_timeout("timeout", timeout)?);
         }
@@ -109,19 +109,19 @@ impl Reference {
 
     /// Waits until the host has confirmed the reference. From then on it does not depend on its giver.
     fn ready(&self) -> PyResult<Operation> {
-        let inner = self.get_inner()?;
+        let inner = self.clone_inner()?;
         Ok(Operation::new(async move { inner.ready().await.map(|()| NONE).map_err(Error::Reference) }))
     }
 
     /// Waits until the reference breaks, and returns the cause. The operation keeps the reference alive.
     fn closed(&self) -> PyResult<Operation> {
-        let inner = self.get_inner()?;
+        let inner = self.clone_inner()?;
         Ok(Operation::new(async move { Ok(inner.closed().await.to_string()) }))
     }
 
     /// Waits until the reference has capacity for another call, or is broken.
     fn writable(&self) -> PyResult<Operation> {
-        let inner = self.get_inner()?;
+        let inner = self.clone_inner()?;
         Ok(Operation::new(async move {
             inner.writable().await;
             Ok(NONE)
@@ -130,13 +130,13 @@ impl Reference {
 
     /// Asks the object for its name, documentation and methods.
     fn describe(&self) -> PyResult<Operation> {
-        let call = self.get_inner()?.describe();
+        let call = self.clone_inner()?.describe();
         Ok(Operation::new(call.map_ok(|description| ReceivedValue::from_data(&description)).map_err(Error::Call)))
     }
 
     /// Creates a certificate that the node `recipient_id` can redeem once, within `certificate_ttl`.
     fn issue_certificate(&self, recipient_id: &str) -> PyResult<Operation> {
-        let (inner, recipient_id) = (self.get_inner()?, recipient_id.parse().map_err(to_value_error)?);
+        let (inner, recipient_id) = (self.clone_inner()?, recipient_id.parse().map_err(to_value_error)?);
         Ok(Operation::new(async move {
             Ok(inner.issue_certificate(recipient_id).await.map_err(Error::Reference)?.to_string())
         }))
@@ -154,12 +154,12 @@ impl Reference {
         if let Some(lifetime) = lifetime {
             grant = grant.lifetime(parse_seconds("lifetime", lifetime)?);
         }
-        Ok(self.wrap_clone(self.get_inner()?.restrict(grant)))
+        Ok(self.wrap_clone(self.clone_inner()?.restrict(grant)))
     }
 
     /// Returns a reference that shares this one's order, and a handle that revokes every gift made through it.
     fn revocable(&self) -> PyResult<(Self, Revoker)> {
-        let (reference, revoker) = self.get_inner()?.revocable();
+        let (reference, revoker) = self.clone_inner()?.revocable();
         Ok((self.wrap_clone(reference), Revoker(ProcessLocal::new(revoker))))
     }
 

@@ -9,7 +9,7 @@ use tokio::runtime::{Builder, Runtime};
 const WORKER_THREAD_COUNT: usize = 1;
 
 /// Returns the runtime of this process. A forked child has none of its parent's threads, so it gets a new one.
-pub fn get_runtime() -> io::Result<&'static Runtime> {
+pub fn ensure_runtime() -> io::Result<&'static Runtime> {
     static RUNTIME: Mutex<Option<(u32, &'static Runtime)>> = Mutex::new(None);
     let mut current = RUNTIME.lock();
     if let Some((process_id, runtime)) = *current

@@ -17,7 +17,7 @@ use tokio::task::block_in_place;
 use crate::error::Error;
 use crate::fork::Slot;
 use crate::operation::{NONE, Operation};
-use crate::runtime::get_runtime;
+use crate::runtime::ensure_runtime;
 
 const CONSUMED: Error = Error::Usage("the ByteStream was already sent, saved or passed to read_all");
 
@@ -53,7 +53,7 @@ impl ByteStream {
     fn read_next(&self) -> io::Result<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
         let inner = self.inner.clone();
         // A local stream may read a file, which needs the runtime's thread pool.
-        let runtime = if self.is_received { None } else { Some(get_runtime()?) };
+        let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
         Ok(poll_fn(move |context| {
             let _guard = runtime.map(|runtime| runtime.enter());
             match &mut *inner.lock()? {

@@ -49,7 +49,7 @@ impl Converter {
         } else if let Ok(data) = object.cast::<PyByteArray>() {
             Ok(data.to_vec().into())
         } else if let Ok(reference) = object.cast::<Reference>() {
-            Ok(reference.get().get_inner()?.into())
+            Ok(reference.get().clone_inner()?.into())
         } else if let Ok(stream) = object.cast::<ByteStream>() {
             self.has_streams = true;
             stream.get().check_sendable()?;

@@ -98,3 +98,25 @@ def test_running_child_does_not_keep_the_parents_port() -> None:
             os.kill(child_id, signal.SIGKILL)
     """)
     assert lines == ["True"]
+
+
+def test_parent_and_child_each_log_their_own_refusals() -> None:
+    lines = list_output_lines("""
+        import contextlib, logging.handlers, queue
+
+        def print_refusal_record():
+            records = queue.SimpleQueue()
+            logging.basicConfig(level=logging.INFO, handlers=[logging.handlers.QueueHandler(records)], force=True)
+            with tercet.Node("127.0.0.1:0", allowed_peers=[]) as node, tercet.Node() as client:
+                with contextlib.suppress(tercet.BrokenReferenceError):
+                    client.connect(node.publish_administration("administration")).wait()
+                record = records.get()
+                print(record.name, record.levelname, f"peer={client.id}" in record.getMessage(), flush=True)
+
+        if os.fork() == 0:
+            print_refusal_record()
+            sys.exit()
+        os.wait()
+        print_refusal_record()
+    """)
+    assert lines == 2 * ["tercet INFO True"]

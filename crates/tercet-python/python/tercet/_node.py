@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
+from tercet._logging import start_log_thread
 from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
 
 
@@ -20,7 +21,7 @@ class Node:
         key: The node's identity. Default: a new key, so URIs do not survive a restart.
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
         max_handler_threads: Number of `def` methods that can run at the same time.
-        name: The node's name in `tercet top`.
+        name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
     """
 
@@ -35,6 +36,7 @@ class Node:
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
     ) -> None:
+        start_log_thread(os.getpid())
         self._executor = ThreadPoolExecutor(max_handler_threads, thread_name_prefix="tercet-handler")
         self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
         self._dispatchers: dict[asyncio.AbstractEventLoop | None, Dispatcher] = {}

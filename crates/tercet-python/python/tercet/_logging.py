@@ -1,0 +1,26 @@
+"""Forwards the Rust library's log events to the logger "tercet"."""
+
+import logging
+import socket
+import threading
+from functools import cache
+
+from tercet._native import open_log_socket
+
+_LEVELS = {"ERROR": logging.ERROR, "WARN": logging.WARNING, "INFO": logging.INFO}
+_MAX_LINE_BYTES = 8192
+
+
+@cache
+def start_log_thread(process_id: int) -> None:
+    """Starts one thread for each `process_id`: a forked child does not inherit its parent's."""
+    receiver = socket.socket(fileno=open_log_socket())
+    receiver.setblocking(True)  # Overrides `socket.setdefaulttimeout`.
+    threading.Thread(target=_forward_events, args=(receiver,), name="tercet-log", daemon=True).start()
+
+
+def _forward_events(receiver: socket.socket) -> None:
+    logger = logging.getLogger("tercet")
+    while line := receiver.recv(_MAX_LINE_BYTES):
+        level, _, message = line.decode(errors="replace").partition(" ")
+        logger.log(_LEVELS[level], "%s", message)
