@@ -44,3 +44,16 @@ Files of 256 MiB in the page cache; GB/s, medians of 3.
 | `copy_buf` into it | 0.93 |
 | `ByteStream::write_to_file`, which passes the chunks themselves to the blocking pool | 1.03 |
 
+| Source | Rate |
+|---|---|
+| A reader that copies from the CPU's cache | 2.26 (2.16 to 2.27) |
+| `from_reader(tokio::fs::File)`, which copies twice and switches threads | 1.30 (1.24 to 1.42) |
+| `ByteStream::open`, which reads cached pages in place with `RWF_NOWAIT` | 1.80 (1.69 to 2.00) |
+
+The first `ByteStream::open` read every chunk on the blocking pool. It saved a copy but was no faster than tokio's file
+(0.94 against 1.26).
+
+## Result
+
+Medians of 5: uploads 5.87 GB/s a core (3.51 to 5.97) against a floor of 7.22 (4.29 to 7.57), and downloads 4.15 (2.79 to
+4.34) against 4.51 (3.54 to 4.82). That is 81% and 92%, where the target is 95%. With 3,000 uploaders it was 52% (2 runs).

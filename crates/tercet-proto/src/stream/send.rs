@@ -7,10 +7,7 @@ use bytes::Bytes;
 
 use super::StreamId;
 use super::context::HeldBytes;
-use super::{
-    INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext,
-    StreamFrame,
-};
+use super::{MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame};
 use crate::config::KIB;
 use crate::transport::ChannelId;
 
