@@ -282,7 +282,13 @@ impl Review<'_> {
             ));
         }
         let light_calls = operations.iter().filter(|operation| operation.has_role(self.plan, &[Role::LightClient]));
-        let mut durations: Vec<_> = light_calls.map(|operation| operation.duration()).collect();
+        // Until each client has made some calls, the host cannot tell which one is light, and serves all in order.
+        let round = COMPUTE_DURATION * self.plan.nodes.len() as u32;
+        let compute_excess = |operation: &&Operation| {
+            let is_at_onset = operation.period.start < LOAD_START + 2 * round;
+            operation.duration().saturating_sub(if is_at_onset { round } else { Duration::ZERO })
+        };
+        let mut durations: Vec<_> = light_calls.map(compute_excess).collect();
         durations.sort();
         if let Some(p99) = durations.get(durations.len() * 99 / 100).filter(|&&p99| p99 > MAX_LIGHT_CLIENT_P99) {
             self.failures.push(format!("collapse: the light client's p99 is {p99:?} at {overload_factor}x"));
