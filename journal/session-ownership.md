@@ -17,8 +17,8 @@ be stated for one peer, and nothing could be moved to a second thread.
 
 ## Result
 
-The largest type is `Export`, with 20 fields and 57 methods in one file; `Endpoint` is a facade with one field. The layer
-grew from 4,600 to 9,700 lines and from 23 to 49 named constants, with the features of
+The largest type is `Export`, with 20 fields and 58 methods in one file; `Endpoint` is a facade with one field. The layer
+grew from 4,600 to 9,800 lines and from 23 to 50 named constants, with the features of
 [dropped calls](dropped-calls.md), [reply memory](reply-memory.md) and [handoffs](definite-handoffs.md).
 
 Instructions of all endpoints for one operation, with the transport and without sockets (callgrind, 64-byte payloads):
@@ -42,3 +42,7 @@ calls, and storing no grant for unrestricted rights, together brought it to 533.
 - A released reference that had made no call counted as not accepted, which broke its local gifts.
 - `Skip` moved a truncated queue past discarded calls, so a gift behind them was confirmed: one seed in about 33,000.
 - An expired export re-armed its timer forever while its failed streams were still counted.
+- The host kept a revocation only up to the latest expiry that it would then accept. A certificate from a giver with a fast
+  clock became acceptable after that, so a clock decided safety. The record now lasts until the true expiry, and is
+  shortened only when the session ends, together with the accepted expiry.
+- Breaking a reference from a position before its confirmation let earlier calls run after a failed handoff.
