@@ -34,11 +34,6 @@ impl<R: Remote> Gift<R> {
         Self { id, reference }
     }
 
-    pub(crate) fn revocable(self) -> (Self, GiftRevoker) {
-        let (reference, revoker) = self.reference.revocable();
-        (Self { reference, ..self }, GiftRevoker { id: self.id, revoker })
-    }
-
     /// Returns the reference. It is usable at once, before the handoff is confirmed.
     pub fn accept(self) -> R {
         let Some((history, gift)) = HISTORY.get().zip(self.id) else { return self.reference };
@@ -59,6 +54,10 @@ pub struct GiftRevoker {
 }
 
 impl GiftRevoker {
+    pub fn new<R>(gift: &Gift<R>, revoker: Revoker) -> Self {
+        Self { id: gift.id, revoker }
+    }
+
     /// Sends the revocation, and records the host's confirmation when it arrives.
     pub fn revoke(self) {
         tokio::spawn(async move {

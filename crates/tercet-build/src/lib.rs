@@ -8,7 +8,7 @@
 //!   +------put, get--------> shard <-----get, put, commit---+
 //! ```
 //!
-//! The [`scheduler`] hands the [`worker`] a read-only reference to each [`shard`] that stores an input, and a revocable
+//! The [`scheduler`] hands the [`worker`] a read-only reference to each [`shard`] that stores an input, and a writable
 //! one for the outputs. Blobs then flow between worker and shard, whether or not the scheduler is still alive.
 
 mod client;

@@ -32,7 +32,7 @@ pub trait Scheduler {
 pub trait Giver {
     /// Returns a read-only reference to a shard that stores an input of the job.
     async fn give_input(&self, shard_id: NodeId) -> Result<Gift<ShardRef>, BuildError>;
-    /// Returns a revocable reference for the job's outputs, on any healthy shard.
+    /// Returns a writable reference for the job's outputs, on any healthy shard.
     async fn give_output(&self) -> Result<Gift<OutputRef>, BuildError>;
 }
 
@@ -79,7 +79,7 @@ impl LeastLoadScheduler {
         let result = abandon_if_suspect(&worker, worker.with_context(context).run(assignment).cancel_on_drop()).await;
         if result.is_err() {
             // The worker may still be running. It stops when it learns of the revocation.
-            attempt.revoke_outputs();
+            attempt.revoke_gifts();
         }
         if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
     }
@@ -102,12 +102,20 @@ struct Attempt {
     job_id: JobId,
     worker_id: NodeId,
     input_shard_ids: BTreeSet<NodeId>,
-    /// `None` once the outputs are revoked.
+    /// `None` once the gifts are revoked.
     revokers: Mutex<Option<Vec<GiftRevoker>>>,
 }
 
 impl Attempt {
-    fn revoke_outputs(&self) {
+    /// Makes a revocable gift of `reference`, with only the rights in `grant`.
+    fn create_gift<R: Remote>(&self, reference: &R, grant: Grant, shard_id: NodeId) -> Result<Gift<R>> {
+        let (reference, revoker) = reference.restrict(grant.no_onward_gifts()).revocable();
+        let gift = Gift::new(reference, shard_id, self.worker_id);
+        self.revokers.lock().as_mut().ok_or(BuildError::Cancelled)?.push(GiftRevoker::new(&gift, revoker));
+        Ok(gift)
+    }
+
+    fn revoke_gifts(&self) {
         self.revokers.lock().take().into_iter().flatten().for_each(GiftRevoker::revoke);
     }
 }
@@ -118,15 +126,12 @@ impl Giver for Attempt {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
         let shard = self.shards.wait_for_node(shard_id).await?;
-        Ok(Gift::new(shard.restrict(Grant::new().methods(["get"]).no_onward_gifts()), shard_id, self.worker_id))
+        self.create_gift(&shard, Grant::new().methods(["get"]), shard_id)
     }
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {
         let (shard_id, shard) = self.shards.choose_node(|_| 0).await?;
         // The reference is passed on before the shard has created its object.
-        let output = shard.open_output(self.job_id).pipeline().restrict(Grant::new().no_onward_gifts());
-        let (gift, revoker) = Gift::new(output, shard_id, self.worker_id).revocable();
-        self.revokers.lock().as_mut().ok_or(BuildError::Cancelled)?.push(revoker);
-        Ok(gift)
+        self.create_gift(&shard.open_output(self.job_id).pipeline(), Grant::new(), shard_id)
     }
 }

@@ -49,7 +49,7 @@ async fn run_cluster(directory: &Path) -> Result<JobCounts> {
     println!(
         "Starting {scheduler_count} schedulers, {worker_count} workers and {shard_count} shards in {directory:?}."
     );
-    println!("Each job hands a worker read-only references to its inputs and a revocable one for its output.\n");
+    println!("Each job hands a worker read-only references to its inputs and a writable one for its output.\n");
     let program = std::env::current_exe()?;
     let create_command = |role: &str| {
         let mut command = Command::new(&program);
