@@ -141,7 +141,7 @@ impl Connector {
     async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> R {
         let (mut oldest, mut newest, mut logged_error) = (None, None, None);
         loop {
-            let (peer, result) = tokio::select! {
+            let (uri, result) = tokio::select! {
                 biased;
                 result = finish_attempt(&mut oldest) => result,
                 result = finish_attempt(&mut newest) => result,
@@ -152,25 +152,27 @@ impl Connector {
                 }
             };
             backoff.record_answer();
-            let node = self.node.name();
+            let (node, peer) = (self.node.name(), uri.node_id());
+            let address = Vec::from_iter(uri.addresses().iter().map(ToString::to_string)).join(",");
             match result {
                 Ok(reference) => {
                     if logged_error.is_some() {
-                        log_limited!(INFO, node, %peer, "reconnected");
+                        log_limited!(INFO, node, %peer, %address, "reconnected");
                     }
                     return reference;
                 }
                 Err(error) if logged_error.as_ref() == Some(&error) => {}
                 Err(error) => {
-                    log_limited!(INFO, node, %peer, %error, "cannot reconnect");
+                    log_limited!(INFO, node, %peer, %address, %error, "cannot reconnect");
                     *self.last_error.lock() = logged_error.insert(error).clone();
                 }
             }
         }
     }
 
-    async fn make_attempt<R: Remote>(&self, uri: Uri) -> (PeerDescription, Result<R, ReferenceError>) {
-        (describe_host(&uri), self.node.connect(&uri).await)
+    async fn make_attempt<R: Remote>(&self, uri: Uri) -> (Uri, Result<R, ReferenceError>) {
+        let result = self.node.connect(&uri).await;
+        (uri, result)
     }
 }
 
@@ -228,9 +230,6 @@ fn is_healthy(state: &ReferenceState) -> bool {
 }
 
 fn describe_silence(node: &Node, uri: &Uri) -> ReferenceError {
-    ReferenceError::handoff_timeout(node.config().handoff_timeout, describe_host(uri))
-}
-
-fn describe_host(uri: &Uri) -> PeerDescription {
-    PeerDescription::new(uri.node_id(), uri.addresses().iter().cloned())
+    let host = PeerDescription::new(uri.node_id(), uri.addresses().iter().cloned());
+    ReferenceError::handoff_timeout(node.config().handoff_timeout, host)
 }

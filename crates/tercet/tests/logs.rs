@@ -43,10 +43,7 @@ async fn lines_name_both_nodes_and_do_not_repeat_for_each_attempt() -> anyhow::R
         let matches: Vec<_> =
             lines.iter().filter(|fields| fields.values().any(|value| value.contains(message))).collect();
         let [fields] = matches[..] else { panic!("expected one line with {message:?}: {lines:?}") };
-        assert!(
-            fields["node"].contains(node.name()) && fields["peer"].contains(&format!("{:.8}", peer.id())),
-            "{fields:?}"
-        );
+        assert!(fields["node"].contains(node.name()) && fields["peer"] == peer.id().to_string(), "{fields:?}");
     }
     Ok(())
 }
