@@ -872,7 +872,11 @@ impl Link {
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
-        if is_challenge && self.paths.datagram.record_challenge(context) {
+        // A paused peer is silent on its connection too.
+        if is_challenge
+            && self.paths.datagram.record_challenge(context)
+            && now - self.last_arrival() < FALLBACK_TIMEOUT / 2
+        {
             context.record_blocked_udp();
             let (peer, address) = (self.node_id, self.paths.datagram.peer_address());
             log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");

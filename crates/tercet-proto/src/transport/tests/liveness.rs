@@ -157,3 +157,13 @@ fn fall_back_in_time_although_pauses_have_inflated_the_round_trip() {
     network.call_and_run(1100);
     assert_eq!(network.nodes[CLIENT].message_bytes, 500);
 }
+
+#[test]
+fn count_no_fallback_for_a_paused_peer_with_a_connection() {
+    let mut network = Network::create_pair(0);
+    network.start_stream(CLIENT, HOST, 100_000);
+    network.run_for(100);
+    network.nodes[HOST].is_paused = true;
+    network.call_and_run(5000);
+    assert_eq!(network.statistics(CLIENT).counters.path_fallbacks, 0);
+}
