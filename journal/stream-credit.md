@@ -32,7 +32,9 @@ opened one after another then held 165 MB.
 
 **Large payloads get memory for all of their bytes, or wait.** Letting a waiting payload send its first 128 KiB would start
 the dial earlier, but 7,000 such prefixes fill the node and none can finish. A payload above 256 KiB therefore costs a cold
-session one more round trip; the window that it opens spares the following ones.
+session one more round trip; the window that it opens spares the following ones. The simulator found that the calls behind a
+waiting payload can hold the memory that it needs. A payload is therefore refused, with the limit's name, once no waiter of
+the node was served for its timeout.
 
 **Many streams take large windows in order.** Dividing the session's budget evenly gave 10,000 uploads 4 KiB each.
 

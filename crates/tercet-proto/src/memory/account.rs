@@ -6,6 +6,8 @@
 //! - Up to seven eighths, a session may grow while more is free than it holds, so the largest holder waits first.
 //! - The rest is reserved for sessions within their guaranteed share, which are never refused.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::{Quota, Resource};
 use crate::LimitError;
 use crate::config::KIB;
@@ -94,6 +96,15 @@ impl MemoryAccount {
     /// Checks that a peer can have back `byte_count` bytes that it yielded while it was suspect.
     pub fn check_restoration(&self, byte_count: usize) -> Result<(), LimitError> {
         self.check_with_reserve(byte_count, 0)
+    }
+
+    /// Tells the node's other waiters that memory is being freed.
+    pub fn record_served_wait(&self) {
+        self.quota.served_wait_count().fetch_add(1, Relaxed);
+    }
+
+    pub fn served_wait_count(&self) -> usize {
+        self.quota.served_wait_count().load(Relaxed)
     }
 
     /// Returns the most that one session can hold, on a node that holds nothing else.

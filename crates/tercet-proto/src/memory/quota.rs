@@ -45,6 +45,8 @@ struct Root {
     limits: [(Limit, usize); 3],
     /// Credit that peers have not used yet.
     promised_bytes: AtomicUsize,
+    /// How many waits for memory have succeeded.
+    served_wait_count: AtomicUsize,
 }
 
 impl Quota {
@@ -55,7 +57,8 @@ impl Quota {
             (Limit::BufferedBytes, config.max_buffered_bytes),
             (Limit::Sessions, config.max_sessions),
         ];
-        Self::create_branch(Position::Root(Box::new(Root { limits, promised_bytes: AtomicUsize::new(0) })))
+        let (promised_bytes, served_wait_count) = Default::default();
+        Self::create_branch(Position::Root(Box::new(Root { limits, promised_bytes, served_wait_count })))
     }
 
     /// Returns the quota of `node_id` for gifts from this quota's holder.
@@ -118,6 +121,10 @@ impl Quota {
 
     pub(super) fn update_promised_bytes(&self, before: usize, after: usize) {
         self.find_root().1.promised_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+    }
+
+    pub(super) fn served_wait_count(&self) -> &AtomicUsize {
+        &self.find_root().1.served_wait_count
     }
 
     /// Returns the bytes that the whole node holds or has promised.

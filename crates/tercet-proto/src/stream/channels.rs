@@ -344,9 +344,18 @@ impl<T> Channels<T> {
         }
     }
 
+    /// The calls behind a payload can hold the memory for which it waits, so a wait ends once the node serves none.
     fn grant_payloads(&mut self, context: &mut StreamContext) {
-        while let Some(channel) = self.recv_payloads.grant_next(context) {
-            self.record_consumption(context, Recv(channel));
+        loop {
+            while let Some(channel) = self.recv_payloads.grant_next(context) {
+                self.record_consumption(context, Recv(channel));
+            }
+            let Some((channel, limit, stalled_since)) = self.recv_payloads.find_stalled() else { return };
+            let timeout = self.timeouts.terms(Recv(channel)).map_or(Duration::MAX, |terms| terms.timeout);
+            if context.link.now() < stalled_since + timeout.min(context.link.config().call_timeout) {
+                return;
+            }
+            self.fail(context, Recv(channel), StreamError::Broken(limit.into()));
         }
     }
 

@@ -17,8 +17,7 @@ pub(super) struct RecvPayloads {
     payloads: BTreeMap<ChannelId, RecvPayload>,
     /// The payloads that wait for credit.
     blocked: BTreeSet<ChannelId>,
-    /// Why they wait, and when to check again.
-    queue_limit: Option<(LimitError, Time)>,
+    wait: Option<MemoryWait>,
     allocated_bytes: usize,
     /// The part of `allocated_bytes` that came without credit.
     window_bytes: usize,
@@ -27,6 +26,15 @@ pub(super) struct RecvPayloads {
     window_used_at: Time,
     window_lifetime: Duration,
     report_interval: ReportInterval,
+}
+
+#[derive(Clone, Copy)]
+struct MemoryWait {
+    limit: LimitError,
+    retry_at: Time,
+    /// The node's count of served waits, and since when it has had this value.
+    served_count: usize,
+    stalled_since: Time,
 }
 
 struct RecvPayload {
@@ -47,7 +55,7 @@ impl RecvPayloads {
     pub fn remove(&mut self, channel: ChannelId) -> Option<Vec<u8>> {
         let payload = self.payloads.remove(&channel)?;
         if self.blocked.remove(&channel) && self.blocked.is_empty() {
-            self.queue_limit = None;
+            self.wait = None;
         }
         self.window_bytes -= if payload.uses_window { payload.length } else { 0 };
         payload
@@ -69,11 +77,18 @@ impl RecvPayloads {
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {
-        self.queue_limit.filter(|_| self.blocked.contains(&channel)).map(|(limit, _)| limit)
+        self.wait.filter(|_| self.blocked.contains(&channel)).map(|wait| wait.limit)
+    }
+
+    /// Returns the first payload that waits for memory, its limit, and since when no waiter of the node was served.
+    pub fn find_stalled(&self) -> Option<(ChannelId, LimitError, Time)> {
+        // A payload that is arriving frees its memory or times out by itself.
+        let wait = self.wait.filter(|_| self.allocated_bytes == 0)?;
+        Some((*self.blocked.first()?, wait.limit, wait.stalled_since))
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.compute_window_expiry().into_iter().chain(self.queue_limit.map(|(_, retry_at)| retry_at)).min()
+        self.compute_window_expiry().into_iter().chain(self.wait.map(|wait| wait.retry_at)).min()
     }
 
     pub fn record_timeout(&mut self, timeout: Duration) {
@@ -126,12 +141,18 @@ impl RecvPayloads {
             allocated_bytes => Limit::BufferedBytesPerPeer.check(allocated_bytes + length, maximum),
         };
         if let Err(limit) = admission.and_then(|()| context.account.check(length)) {
-            if self.queue_limit.replace((limit, now + RETRY_INTERVAL)).is_none() {
+            let served_count = context.account.served_wait_count();
+            let stalled_wait = self.wait.filter(|wait| wait.served_count == served_count && self.allocated_bytes == 0);
+            let stalled_since = stalled_wait.map_or(now, |wait| wait.stalled_since);
+            let wait = MemoryWait { limit, retry_at: now + RETRY_INTERVAL, served_count, stalled_since };
+            if self.wait.replace(wait).is_none() {
                 context.send_frame(StreamFrame::PayloadsQueued(limit));
             }
             return None;
         }
-        self.queue_limit = None;
+        if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
+            context.account.record_served_wait();
+        }
         self.blocked.remove(&channel);
         self.allocate(context, channel, false);
         context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });

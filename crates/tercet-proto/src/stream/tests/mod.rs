@@ -186,16 +186,29 @@ fn let_only_the_first_of_a_series_of_payloads_wait_for_credit() {
 }
 
 #[test]
-fn let_payloads_wait_for_memory_beyond_their_timeout() {
+fn let_payloads_wait_beyond_their_timeout_while_other_waiters_get_memory() {
     let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
     let mut other_account = MemoryAccount::new(&pair.receiver.quota);
     other_account.set(Category::IncomingCalls, 7 * MIB);
     (0..20).for_each(|_| pair.send_result(MIB));
-    pair.advance_time(3 * TIMEOUT);
+    for _ in 0..6 {
+        pair.advance_time(TIMEOUT / 2);
+        other_account.record_served_wait();
+    }
     assert_eq!(pair.receiver.account.total(), 0);
     drop(other_account);
     pair.advance_time(SECOND);
     assert_eq!(pair.receiver.payload_lengths, [MIB; 20]);
+}
+
+#[test]
+fn refuse_payloads_by_name_if_the_calls_behind_them_hold_the_memory() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    pair.receiver.account.set(Category::IncomingCalls, 4 * MIB);
+    (0..3).for_each(|_| pair.send_result(MIB));
+    pair.advance_time(TIMEOUT + SECOND);
+    assert_eq!(pair.sender.errors.len(), 3);
+    assert!(pair.sender.errors[0].to_string().contains("max_buffered_bytes = 8388608"));
 }
 
 #[test]
