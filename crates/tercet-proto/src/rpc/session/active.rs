@@ -88,7 +88,7 @@ impl<'a> ActiveSession<'a> {
             SessionMessage::RequestResolve(number) => self.imports.request_resolve(context, number),
             SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer().remove_revoker(context, revoker),
             SessionMessage::SendRevocation { revoker, last_expiry } => {
-                context.send(&ExportFrame::Revoke { revoker, last_expiry });
+                self.imports.issuer().send_revocation(context, revoker, last_expiry);
             }
             SessionMessage::ReportHostFailure(host) => self.report_host_failure(host),
         }

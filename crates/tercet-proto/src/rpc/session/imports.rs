@@ -475,7 +475,7 @@ impl Imports {
     }
 
     pub(super) fn is_awaiting_peer(&self) -> bool {
-        self.credit.used_bytes() + self.unconfirmed_count > 0 || self.awaits_resolve
+        self.credit.used_bytes() + self.unconfirmed_count > 0 || self.awaits_resolve || self.issuer.is_revoking()
     }
 
     pub(super) fn next_deadline(&self) -> Option<Time> {

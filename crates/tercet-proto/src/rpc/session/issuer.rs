@@ -22,6 +22,8 @@ pub(in crate::rpc) struct CertificateIssuer {
     /// When the host should have served the recipients of this node's certificates.
     host_idle_at: Time,
     revokers: LazyBox<BTreeSet<RevokerId>>,
+    /// The revokers whose `Revoke` frame the host has not confirmed.
+    pending_revocations: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame.
     keeps_open: bool,
 }
@@ -73,6 +75,15 @@ impl CertificateIssuer {
         }
     }
 
+    pub(super) fn send_revocation(&mut self, context: &mut Context<'_>, revoker: RevokerId, last_expiry: Time) {
+        self.pending_revocations.insert(revoker);
+        context.send(&ExportFrame::Revoke { revoker, last_expiry });
+    }
+
+    pub(super) fn is_revoking(&self) -> bool {
+        !self.pending_revocations.is_empty()
+    }
+
     pub(super) fn has_revokers(&self) -> bool {
         !self.revokers.is_empty()
     }
@@ -87,6 +98,10 @@ impl CertificateIssuer {
 
     /// Forgets a revoker that was released, or whose revocation the host has confirmed.
     pub(super) fn remove_revoker(&mut self, context: &mut Context<'_>, id: RevokerId) {
+        if self.pending_revocations.contains(&id) {
+            self.pending_revocations.remove(&id);
+            self.pending_revocations.free_if_empty();
+        }
         if self.revokers.contains(&id) {
             self.revokers.remove(&id);
             self.revokers.free_if_empty();
@@ -98,6 +113,7 @@ impl CertificateIssuer {
     }
 
     pub(super) fn fail_revokers(&mut self, context: &mut Context<'_>, error: &ReferenceError) {
+        self.pending_revocations = LazyBox::default();
         for &id in std::mem::take(&mut self.revokers).iter() {
             context.tables.revokers.unbind(&mut context.tables.outbox, id, context.link.key(), Some(error));
         }
