@@ -1,5 +1,6 @@
 //! Random calls, gifts, releases and revocations under random faults, judged by the history checker.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,7 +8,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tercet::{Bytes, CallError, Config, Paths, ReferenceState, RejectReason, Remote, Revoker};
-use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Options, Outcome, Recorder, ReferenceId, Verdict};
+use tercet_check::{
+    CallId, Event, GiftId, NodeName, ObjectId, Options, Outage, Outcome, Recorder, ReferenceId, Verdict,
+};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -202,6 +205,20 @@ fn get_name(node_index: usize) -> NodeName {
     NodeName { identity: node_index as u32, incarnation: 0 }
 }
 
+/// After a pause, a host refuses a part of its backlog as overloaded, and a caller may time out before it learns that.
+fn list_overload_periods(directory: &Path) -> Vec<Outage> {
+    let mut outages = Vec::new();
+    for path in tercet_check::list_logs(directory).unwrap() {
+        let history = tercet_check::read_log(&path).unwrap();
+        for record in history.records {
+            let Event::Pause { duration_us } = record.event else { continue };
+            let interval_us = record.time_us - duration_us..record.time_us + TIMEOUT.as_micros() as u64;
+            outages.push(Outage { identity: history.node.identity, interval_us });
+        }
+    }
+    outages
+}
+
 async fn check_seed(seed: u64) -> tercet_check::Counts {
     let config = Config {
         handoff_timeout: 2 * TIMEOUT,
@@ -227,6 +244,7 @@ async fn check_seed(seed: u64) -> tercet_check::Counts {
     };
     wait_until(&format!("the tables of seed {seed} are empty"), || peers.iter().all(is_drained)).await;
     tercet_check::seal_directory(directory.path()).unwrap();
+    let options = Options { outages: list_overload_periods(directory.path()), ..options };
     let report = tercet_check::check_directory(directory.path(), &options).unwrap();
     assert_eq!(report.verdict, Verdict::Pass, "seed {seed}: {report}");
     report.counts
