@@ -116,7 +116,7 @@ pub struct Request {
     pub is_cancelled: bool,
     /// The metadata of [`OutgoingCall`].
     pub metadata: Box<[u8]>,
-    /// When the packet with the call arrived.
+    /// When the packet with the call arrived, or when a handoff or an earlier payload stopped blocking it.
     pub arrived_at: Time,
     /// The number of other calls of the caller's session that have not started.
     pub later_call_count: usize,

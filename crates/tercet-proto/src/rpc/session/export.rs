@@ -39,6 +39,8 @@ pub(super) struct Export {
     scan_at: Time,
     /// The deadline of the latest call that started.
     busy_until: Time,
+    /// Until this time, the queued calls waited for something other than the CPU.
+    blocked_until: Time,
     is_blocker_reported: bool,
     drops: DropLog,
     forks: Forks,
@@ -111,6 +113,7 @@ impl Export {
             is_truncated: false,
             scan_at: Time::MAX,
             busy_until: Time::ZERO,
+            blocked_until: Time::ZERO,
             is_blocker_reported: false,
             drops: DropLog::default(),
             forks: Forks::default(),
@@ -199,6 +202,7 @@ impl Export {
     }
 
     pub fn confirm(&mut self, context: &mut Context<'_>, Confirmation { object, rights, parent }: Confirmation) {
+        self.record_blocked_time(context.now());
         (self.object, self.rights, self.parent) = (Some(object), rights, parent);
         if self.error().is_some() {
             return self.leave_parent(context);
@@ -216,6 +220,7 @@ impl Export {
     }
 
     pub fn open(&mut self, context: &mut Context<'_>) {
+        self.record_blocked_time(context.now());
         if matches!(self.state, State::Confirmed) {
             (self.state, self.parent, self.is_blocker_reported) = (State::Open, None, false);
             self.send_confirmation(context);
@@ -245,6 +250,13 @@ impl Export {
 
     pub fn accept(&mut self) {
         self.acceptance = Acceptance::Accepted;
+    }
+
+    /// Precedes a change that may let queued calls start, so that their wait is not taken for an overload.
+    pub fn record_blocked_time(&mut self, now: Time) {
+        if !self.is_ready() {
+            self.blocked_until = now;
+        }
     }
 
     pub fn release(&mut self, context: &mut Context<'_>, certificates: IssuedCertificates) {
@@ -528,6 +540,7 @@ impl Export {
     }
 
     pub fn complete_payload(&mut self, context: &Context<'_>, position: Position, payload: Vec<u8>) {
+        self.record_blocked_time(context.now());
         self.queue.complete_payload(position, payload, context.now());
         self.scan_at = self.scan_at.min(self.compute_earliest_scan(context.now()));
     }
@@ -579,7 +592,7 @@ impl Export {
             deadline: Some(deadline).filter(|&time| time < Time::MAX && !flags.contains(CallFlags::PROVISIONAL)),
             is_cancelled: flags.contains(CallFlags::CANCELLED),
             metadata,
-            arrived_at,
+            arrived_at: arrived_at.max(self.blocked_until),
             later_call_count: 0,
             is_refusable: is_droppable && !context.is_loopback() && !object.options.serves_during_drain,
         });
@@ -685,6 +698,7 @@ impl Export {
 
     #[cold]
     fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+        self.record_blocked_time(context.now());
         let Some(queued) = self.queue.remove_queued(position) else { return };
         let counters = context.link.counters();
         match reason {

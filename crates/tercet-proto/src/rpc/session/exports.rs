@@ -116,7 +116,12 @@ impl Exports {
                 let certificates = IssuedCertificates { last_expiry, ..certificates };
                 self.table.update(context, reference, |export, context| export.release(context, certificates));
             }
-            ExportFrame::Accept(reference) => drop(self.table.update(context, reference, |export, _| export.accept())),
+            ExportFrame::Accept(reference) => {
+                self.table.update(context, reference, |export, context| {
+                    export.record_blocked_time(context.now());
+                    export.accept();
+                });
+            }
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
             ExportFrame::Issued(certificates) => {

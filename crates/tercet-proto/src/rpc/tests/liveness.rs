@@ -137,3 +137,17 @@ fn keep_a_revocation_until_a_certificate_from_a_fast_clock_expires() {
     network.run_for(SECOND);
     assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(ReferenceError::Revoked));
 }
+
+#[test]
+fn exclude_the_wait_behind_a_giver_from_the_queueing_delay() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].start_call(reference, create_call(vec![1])).unwrap();
+    let (blocker, gift) = (network.take_request(HOST).unwrap(), network.give_reference(reference));
+    network.endpoints[CALLEE].start_call(gift, create_call(vec![2])).unwrap();
+    assert!(network.take_request(HOST).is_none());
+
+    let expected = network.now;
+    network.endpoints[HOST].finish_request(blocker.id, Ok(OutgoingMessage::default()));
+    assert_eq!(network.take_request(HOST).unwrap().arrived_at, expected);
+}
