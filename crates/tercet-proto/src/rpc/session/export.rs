@@ -292,8 +292,11 @@ impl Export {
         if self.error().is_some() {
             return;
         }
-        self.state = State::Broken(Box::new(error.clone()));
+        let previous_state = std::mem::replace(&mut self.state, State::Broken(Box::new(error.clone())));
         if self.release.is_none() {
+            if matches!(previous_state, State::Unconfirmed { .. }) && self.kind != Kind::LocalGift {
+                log_refusal(context, &error);
+            }
             let first_unstarted = Some(self.queue.first_unstarted());
             context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted });
         }
@@ -734,4 +737,8 @@ fn discard_call(context: &mut Context<'_>, queued: QueuedCall) {
         context.fail_stream(stream, StreamError::Stopped);
     }
     context.tables.outbox.discard_message(queued.message);
+}
+
+pub(super) fn log_refusal(context: &Context<'_>, error: &ReferenceError) {
+    crate::log_limited!(INFO, peer = %context.peer.node_id(), %error, "refused a certificate or a lookup");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use super::dispatcher::{Dispatcher, FinishedCall};
-use super::export::{Export, Source};
+use super::export::{Export, Source, log_refusal};
 use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
 use super::ledger::Ledger;
@@ -19,9 +19,7 @@ use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, Refe
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
-use crate::{
-    ForeignGift, Limit, LimitError, ReferenceError, Request, RequestError, RevokerId, StreamId, Time, log_limited,
-};
+use crate::{ForeignGift, Limit, LimitError, ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Exports {
@@ -591,6 +589,6 @@ fn request_local_fork(context: &mut Context<'_>, number: ReferenceNumber, gift: 
 
 /// `is_proof`: no copy of the peer's calls on the reference has run or will run.
 fn refuse_reference(context: &mut Context<'_>, reference: ReferenceNumber, error: ReferenceError, is_proof: bool) {
-    log_limited!(INFO, peer = %context.peer.node_id(), %error, "refused a certificate or a lookup");
+    log_refusal(context, &error);
     context.send(&ImportFrame::Break { reference, error, first_unstarted: is_proof.then_some(Position(0)) });
 }
