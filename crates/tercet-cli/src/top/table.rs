@@ -201,7 +201,7 @@ mod tests {
                 "node_id": NodeId::from_bytes([id; 32]), "address": "127.0.0.1:1", "uses_datagrams": true,
                 "has_connection": false, "round_trip_us": 0, "held_reference_count": 0, "hosted_reference_count": 0,
                 "incoming_call_count": 0, "stream_count": 0, "buffered_bytes": 0, "bytes_sent": 0,
-                "bytes_received": bytes_received,
+                "bytes_received": bytes_received, "is_suspect": false, "datagram_bytes": 1232,
             });
             serde_json::from_value(peer).unwrap()
         });
