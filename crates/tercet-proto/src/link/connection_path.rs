@@ -168,6 +168,11 @@ impl ConnectionPath {
         self.activity.has_dial_failed
     }
 
+    /// Returns how many consecutive dials of this node have failed.
+    pub fn dial_failure_count(&self) -> u8 {
+        self.activity.dial_failure_count
+    }
+
     /// Whether bulk data must use datagrams.
     pub fn is_unavailable(&self) -> bool {
         self.activity.has_dial_failed && self.activity.wait_start.is_none()

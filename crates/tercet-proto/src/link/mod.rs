@@ -184,11 +184,11 @@ impl Link {
     }
 
     pub fn status(&self) -> Status {
-        Status {
-            is_suspect: self.liveness.is_suspect(),
-            // A slot would not help a link whose peer has failed.
-            slot_wait_start: self.paths.connection.wait_start().filter(|_| !self.liveness.is_suspect()),
-        }
+        let is_suspect = self.liveness.is_suspect();
+        // A slot would not help a link whose peer has failed, or is behind a one-way partition.
+        let slot_wait_start =
+            self.paths.connection.wait_start().filter(|_| !is_suspect && !self.paths.have_both_failed());
+        Status { is_suspect, slot_wait_start }
     }
 
     pub fn statistics(&self) -> PeerStatistics {

@@ -28,6 +28,11 @@ impl PathSet {
         self.datagram.is_proven() || (self.datagram.address().is_some() && !self.connection.is_validated())
     }
 
+    /// Whether datagrams get no answer, and the latest dial failed too.
+    pub fn have_both_failed(&self) -> bool {
+        !self.datagram.is_working() && self.connection.dial_failure_count() > 0
+    }
+
     /// Returns when the datagram path must next prove itself with a ping.
     pub fn next_challenge_at(&self) -> Option<Time> {
         let is_unproven = self.datagram.allowance().is_some() || !self.uses_datagrams();
@@ -72,7 +77,9 @@ impl PathSet {
 
     /// Call it only if `has_datagram_data`.
     pub fn take_datagram_segment(&mut self, sender: &mut Sender, max_length: usize) -> Option<SegmentHeader> {
-        let segment = sender.take_message_segment(PathKind::Datagram, max_length);
+        // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
+        let is_stream_first = sender.is_stream_repair_next() && !self.connection.carries_bulk();
+        let segment = if is_stream_first { None } else { sender.take_message_segment(PathKind::Datagram, max_length) };
         let segment = segment.or_else(|| sender.take_stream_segment(PathKind::Datagram, max_length))?;
         if segment.channel != ChannelId::MESSAGES || sender.has_message_backlog() {
             self.tokens.consume(segment.length);

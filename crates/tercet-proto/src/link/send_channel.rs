@@ -80,7 +80,11 @@ impl SendChannel {
     }
 
     pub(super) fn has_data(&self) -> bool {
-        self.sent < self.end || !self.repair.is_empty()
+        self.sent < self.end || self.has_repair()
+    }
+
+    pub(super) fn has_repair(&self) -> bool {
+        !self.repair.is_empty()
     }
 
     pub(super) fn write_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {

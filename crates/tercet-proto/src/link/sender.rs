@@ -120,12 +120,23 @@ impl Sender {
         self.has_stream_data() && self.messages.reliable() < self.streams.announcement_end
     }
 
-    /// Returns whether `ack` reports a new loss.
+    /// Whether the next stream repairs a loss, and the message channel has none to repair.
+    pub(super) fn is_stream_repair_next(&self) -> bool {
+        let stream = self.streams.schedule.front().and_then(|channel| self.streams.channels.get(channel));
+        stream.is_some_and(|stream| stream.channel.has_repair()) && !self.messages.has_repair()
+    }
+
+    /// Returns whether `ack` reports a new loss. A stream with a new loss moves to the front of the schedule.
     pub(super) fn acknowledge(&mut self, &Ack { channel, offset, gap }: &Ack) -> bool {
         if channel == ChannelId::MESSAGES {
             return self.messages.acknowledge(offset, gap);
         }
-        self.update_stream(channel, |stream| stream.channel.acknowledge(offset, gap)) == Some(true)
+        let is_loss = self.update_stream(channel, |stream| stream.channel.acknowledge(offset, gap)) == Some(true);
+        if is_loss {
+            self.streams.schedule.retain(|&scheduled| scheduled != channel);
+            self.streams.schedule.push_front(channel);
+        }
+        is_loss
     }
 
     pub(super) fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {

@@ -99,3 +99,24 @@ fn back_off_while_the_peer_answers_pings_but_acknowledges_no_data() {
     network.run_for(10_000);
     assert!(network.datagram_count < 40, "datagram_count={}", network.datagram_count);
 }
+
+#[test]
+fn repair_a_stream_that_fills_the_window_before_sending_new_bytes() {
+    for is_message in [false, true] {
+        let mut network = Network::create_pair(0);
+        let [lossy_channel, other_channel] = [(); 2].map(|()| network.start_stream(CLIENT, HOST, 0));
+        network.run_for(100);
+        (network.max_datagram_bytes, network.lost_indexes) = (Some(1232), vec![network.datagram_count + 2]);
+        network.link(CLIENT, HOST).write_channel(lossy_channel, vec![0; 14_000].into());
+        network.run_node(CLIENT);
+        if is_message {
+            network.send_message(CLIENT, HOST, 30_000);
+        } else {
+            network.link(CLIENT, HOST).write_channel(other_channel, vec![0; 30_000].into());
+        }
+        network.run_for(1000);
+        assert_eq!(network.nodes[HOST].stream_bytes, if is_message { 14_000 } else { 44_000 });
+        let timeout_count = network.statistics(CLIENT).counters.retransmissions;
+        assert!(timeout_count <= 1, "timeout_count={timeout_count}, is_message={is_message}");
+    }
+}

@@ -190,3 +190,32 @@ fn start_few_transfers_while_many_handshakes_wait() {
     network.run_for(100);
     assert_eq!(count_transfers(&network), 100);
 }
+
+#[test]
+fn report_no_slot_wait_behind_a_one_way_partition() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config { max_connections: 1, ..Config::default() }, false);
+    let hosts = [HOST, network.add_node(&Config::default(), true)];
+    hosts.into_iter().for_each(|host| network.connect(CLIENT, host));
+    network.run_for(100);
+    hosts.into_iter().for_each(|host| network.link(CLIENT, host).probe());
+    network.run_for(100);
+    for host in hosts {
+        network.set_firewall(host, Firewall::Drop, Firewall::Drop);
+        network.start_stream(CLIENT, host, 1000);
+    }
+    let mut queued_sample_count = 0;
+    for sample_index in 0..100 {
+        hosts.into_iter().for_each(|host| _ = network.send_message(host, CLIENT, 4));
+        network.run_for(200);
+        // By then, a dial to each host has timed out.
+        if sample_index >= 40 {
+            queued_sample_count += network.statistics(CLIENT).queued_connection_count;
+            for host in hosts {
+                let link = network.link(CLIENT, host);
+                assert_eq!((link.is_suspect(), link.slot_wait_start()), (false, None), "sample_index={sample_index}");
+            }
+        }
+    }
+    assert!(queued_sample_count > 0);
+}
