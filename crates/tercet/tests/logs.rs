@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tercet::{AdministrationRef, Config, Node, Reconnecting};
+use tercet::{AdministrationRef, Config, Grant, Node, Reconnecting, ReferenceError, Remote};
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
@@ -33,13 +33,28 @@ async fn lines_name_both_nodes_and_do_not_repeat_for_each_attempt() -> anyhow::R
     let mut administration = Reconnecting::<AdministrationRef>::new(&client, uri);
     administration.ready().await.unwrap_err();
     host.publish_administration("administration")?;
-    administration.next_reference().await;
+    let reference = administration.next_reference().await.unwrap();
+
+    let recipient = Node::builder().name("recipient").start().await?;
+    let (revocable, revoker) = reference.revocable();
+    let short_lived = reference.restrict(Grant::new().lifetime(Duration::from_millis(1)));
+    let revoked = revocable.issue_certificate(recipient.id()).await?;
+    let expired = short_lived.issue_certificate(recipient.id()).await?;
+    revoker.revoke().await?;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    for (certificate, expected) in [(revoked, ReferenceError::Revoked), (expired, ReferenceError::GiftExpired)] {
+        assert_eq!(recipient.redeem::<AdministrationRef>(certificate).ready().await, Err(expected));
+    }
     host.evict(client.id());
 
     let lines = LINES.lock().unwrap().clone();
-    for (message, node, peer) in
-        [("cannot reconnect", &client, &host), ("reconnected", &client, &host), ("evict", &host, &client)]
-    {
+    for (message, node, peer) in [
+        ("cannot reconnect", &client, &host),
+        ("reconnected", &client, &host),
+        ("evict", &host, &client),
+        (&ReferenceError::Revoked.to_string(), &host, &recipient),
+        (&ReferenceError::GiftExpired.to_string(), &host, &recipient),
+    ] {
         let matches: Vec<_> =
             lines.iter().filter(|fields| fields.values().any(|value| value.contains(message))).collect();
         let [fields] = matches[..] else { panic!("expected one line with {message:?}: {lines:?}") };
