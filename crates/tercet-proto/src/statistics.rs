@@ -77,7 +77,7 @@ define_totals! {
         pub handshakes_completed: u64,
         /// Handshakes that were answered with a retry delay.
         pub handshakes_deferred: u64,
-        /// Connections closed to give another session a turn.
+        /// Connections closed to free a slot.
         pub connections_evicted: u64,
         /// Sessions ended by their lease.
         pub leases_expired: u64,

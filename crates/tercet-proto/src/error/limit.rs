@@ -8,7 +8,7 @@ use crate::wire::wire_struct;
 
 /// A request that exceeds a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{requested} exceeds {limit} = {maximum}")]
+#[error("the required total of {requested} exceeds {limit} = {maximum}")]
 pub struct LimitError {
     /// The limit that was reached.
     pub limit: Limit,
