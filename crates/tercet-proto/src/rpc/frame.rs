@@ -9,7 +9,7 @@ use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
 use crate::stream::StreamFrame;
-use crate::wire::{Malformed, Wire, wire_enum, wire_struct};
+use crate::wire::{Malformed, Wire, decode_list, wire_enum, wire_struct};
 use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, Time};
 
 pub(super) const MAX_METHOD_NAME_BYTES: usize = 255;
@@ -98,7 +98,7 @@ pub(super) enum ExportFrame<'a> {
     /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
     HostFailed(NodeId),
     /// To a draining host: all certificates that were issued in the session.
-    Issued(IssuedCertificates),
+    Issued(IssueHistory),
     /// To the giver of a promise whose callee has refused the gift. Without it, the giver sends no `Resolve` for a
     /// result that the callee hosts.
     RequestResolve(PlaceholderNumber),
@@ -125,7 +125,7 @@ wire_enum!(ExportFrame<'a> {
     8 => Revoke { revoker, last_expiry },
     9 => KeepOpen(is_kept_open),
     10 => HostFailed(host),
-    11 => Issued(certificates),
+    11 => Issued(history),
     12 => RequestResolve(placeholder),
     13 => Wormhole { reference, serial, bytes },
 });
@@ -265,6 +265,26 @@ wire_struct!(IssuedCertificates { count, last_expiry });
 impl IssuedCertificates {
     pub fn record(&mut self, expiry: Time) {
         *self = Self { count: self.count + 1, last_expiry: self.last_expiry.max(expiry) };
+    }
+}
+
+/// Checkpoints of a session's certificates, oldest first. In each, the serials below `count` expire by `last_expiry`.
+/// The last covers every certificate.
+pub(super) struct IssueHistory(pub Vec<IssuedCertificates>);
+
+impl IssueHistory {
+    pub const INTERVALS_PER_TTL: u32 = 16;
+    /// The intervals of one TTL, the expired certificates before them, and the current interval.
+    pub const MAX_CHECKPOINTS: usize = Self::INTERVALS_PER_TTL as usize + 2;
+}
+
+impl Wire<'_> for IssueHistory {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.0.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        decode_list(input, Self::MAX_CHECKPOINTS).map(Self)
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use super::dispatcher::{Dispatcher, FinishedCall};
+use super::drain::AwaitedCertificates;
 use super::export::{Export, Source, log_refusal};
 use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
@@ -35,8 +36,7 @@ pub(in crate::rpc) struct Exports {
     /// Counts the reference and placeholder numbers that this node has allocated.
     number_count: u64,
     /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
-    awaited_certificates: Option<Box<IssuedCertificates>>,
-    redeemed_count: u64,
+    awaited_certificates: AwaitedCertificates,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
 }
@@ -122,9 +122,8 @@ impl Exports {
             }
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
-            ExportFrame::Issued(certificates) => {
-                let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
-                self.awaited_certificates = Some(Box::new(IssuedCertificates { last_expiry, ..certificates }));
+            ExportFrame::Issued(history) => {
+                self.awaited_certificates.record_report(history, context.now() + context.config().certificate_ttl);
             }
             ExportFrame::RequestResolve(placeholder) => {
                 match self.placeholders.get_mut(&placeholder) {
@@ -304,7 +303,6 @@ impl Exports {
         redemption: Redemption,
     ) -> Result<(), ReferenceError> {
         let Redemption { claims, fork, refusal } = redemption;
-        self.redeemed_count += 1;
         let (names_promise, Claims { object, reference, fence, issued_at, grant, revokers, .. }) =
             (claims.names_promise(), *claims);
         let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
@@ -505,15 +503,14 @@ impl Exports {
     }
 
     pub(super) fn awaits_certificates(&self) -> bool {
-        self.awaited_certificates.is_some()
+        !self.awaited_certificates.is_empty()
     }
 
     /// Tells a peer with references that this node will shut down. Others learn it with their next confirmation.
     pub fn announce_drain(&mut self, context: &mut Context<'_>) {
         if self.table.len() > 0 && !context.peer.is_ended() {
             context.send(&ImportFrame::Draining);
-            let last_expiry = context.now() + context.config().handoff_timeout;
-            self.awaited_certificates = Some(Box::new(IssuedCertificates { count: u64::MAX, last_expiry }));
+            self.awaited_certificates.await_report(context.now() + context.config().handoff_timeout);
         }
     }
 
@@ -546,9 +543,7 @@ impl Exports {
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) -> Time {
         self.ledger.purge(context.now(), context.config().certificate_ttl);
-        self.awaited_certificates
-            .take_if(|awaited| awaited.count <= self.redeemed_count || awaited.last_expiry <= context.now());
-        let deadline = self.awaited_certificates.as_ref().map_or(Time::MAX, |awaited| awaited.last_expiry);
+        let deadline = self.awaited_certificates.advance(&self.ledger, context.now());
         self.dispatcher
             .advance(context, &mut self.table)
             .min(deadline)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Context;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
-use crate::rpc::frame::{ExportFrame, IssuedCertificates};
+use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::{ReferenceNumber, Serial};
 use crate::{Certificate, NodeId, ReferenceError, RevokerId, Time};
@@ -19,6 +19,10 @@ const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(4);
 pub(in crate::rpc) struct CertificateIssuer {
     /// Their count is the next serial.
     issued: IssuedCertificates,
+    /// Earlier values of `issued`, oldest first, from which a draining host learns which serials have expired.
+    checkpoints: LazyBox<Vec<IssuedCertificates>>,
+    /// The first certificate with this expiry or a later one is preceded by a checkpoint.
+    next_checkpoint_expiry: Time,
     /// When the host should have served the recipients of this node's certificates.
     host_idle_at: Time,
     revokers: LazyBox<BTreeSet<RevokerId>>,
@@ -53,7 +57,7 @@ impl CertificateIssuer {
             revokers: gift.revokers.clone(),
             expected_delay: (self.host_idle_at - now).min(MAX_EXPECTED_DELAY),
         };
-        self.issued.record(claims.expiry());
+        self.record_certificate(&claims);
         self.host_idle_at = now + claims.expected_delay + if gift.is_lazy { Duration::ZERO } else { DELAY_PER_GIFT };
         let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
         let wormhole = context.link.seal_wormhole(claims.serial.0, wormhole_end).unwrap_or_default();
@@ -62,9 +66,24 @@ impl CertificateIssuer {
         Some(Certificate { claims, mac, addresses, wormhole })
     }
 
+    fn record_certificate(&mut self, claims: &Claims) {
+        if self.next_checkpoint_expiry <= claims.expiry() {
+            self.next_checkpoint_expiry = claims.expiry() + claims.ttl / IssueHistory::INTERVALS_PER_TTL;
+            // Checkpoints are cumulative, so the next one covers the certificates of a removed one.
+            if self.checkpoints.len() + 1 == IssueHistory::MAX_CHECKPOINTS {
+                self.checkpoints.remove(0);
+            }
+            if self.issued.count > 0 {
+                self.checkpoints.push(self.issued);
+            }
+        }
+        self.issued.record(claims.expiry());
+    }
+
     /// Lets a draining host wait for the gifts that are under way.
     pub(super) fn report_certificates(&self, context: &mut Context<'_>) {
-        context.send(&ExportFrame::Issued(self.issued));
+        let checkpoints = self.checkpoints.iter().copied().chain([self.issued]).collect();
+        context.send(&ExportFrame::Issued(IssueHistory(checkpoints)));
     }
 
     /// Records a gift that the host accepts until `expiry`.

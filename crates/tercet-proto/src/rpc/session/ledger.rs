@@ -49,6 +49,18 @@ impl Ledger {
         std::mem::replace(bitmap, *bitmap | bit) & bit == 0
     }
 
+    /// Returns the first serial from `serial` on that has no record of a redemption, or the largest serial.
+    pub fn find_unused_serial(&self, Serial(mut serial): Serial) -> Serial {
+        let Some(records) = &self.0 else { return Serial(serial) };
+        for (&index, &(bitmap, _)) in records.redeemed.range(serial / 64..) {
+            if index != serial / 64 {
+                break;
+            }
+            serial = serial.saturating_add((bitmap >> (serial % 64)).trailing_ones().into());
+        }
+        Serial(serial)
+    }
+
     /// Makes `rights` depend on each of `revokers`. Their groups are first checked for use at `purge_at`.
     pub fn add_revokers(
         &mut self,

@@ -9,6 +9,7 @@ mod call_queue;
 mod context;
 mod credit;
 mod dispatcher;
+mod drain;
 mod export;
 mod export_table;
 mod exports;

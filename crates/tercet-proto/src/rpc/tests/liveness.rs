@@ -5,6 +5,22 @@ use super::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 impl Network {
+    /// Issues, redeems and releases certificates of `reference` for at least `duration`.
+    fn run_handoffs(&mut self, reference: ReferenceId, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            let certificate = self.issue_certificate(reference);
+            self.redeem_and_release(certificate);
+        }
+    }
+
+    fn redeem_and_release(&mut self, certificate: Certificate) {
+        let gift = self.endpoints[CALLEE].redeem(certificate);
+        self.run_for(SECOND / 20);
+        self.endpoints[CALLEE].release_reference(gift);
+        self.run_for(SECOND / 20);
+    }
+
     /// Passes a reference of `CALLER` to `CALLEE` in a call.
     fn give_reference(&mut self, reference: ReferenceId) -> ReferenceId {
         let (inbox, mut call) = (self.obtain_reference(CALLER, CALLEE), OutgoingCall::default());
@@ -116,6 +132,43 @@ fn drain_until_each_issued_certificate_is_released_or_expired() {
         network.run_for(SECOND);
         assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
     }
+}
+
+#[test]
+fn finish_a_drain_despite_an_expired_unredeemed_certificate() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.issue_certificate(reference);
+    network.run_handoffs(reference, 2 * config.certificate_ttl);
+    network.endpoints[HOST].start_drain();
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
+
+    let certificate = network.issue_certificate(reference);
+    network.run_handoffs(reference, config.certificate_ttl / 2);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
+    network.redeem_and_release(certificate);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
+}
+
+#[test]
+fn drain_under_load_until_the_unredeemed_certificate_expires() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_handoffs(reference, 2 * config.certificate_ttl);
+    let expiry = network.issue_certificate(reference).claims.expiry();
+    network.run_handoffs(reference, config.certificate_ttl / 2);
+    network.endpoints[HOST].start_drain();
+    assert!(!network.endpoints[HOST].is_drained());
+    network.run_for(Duration::ZERO);
+    while network.now < expiry {
+        assert_eq!(network.endpoints[HOST].remote_reference_count(), 1, "{:?} before expiry", expiry - network.now);
+        network.run_handoffs(reference, SECOND / 10);
+    }
+    network.run_for(expiry + config.certificate_ttl / 16 - network.now);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
 }
 
 #[test]
