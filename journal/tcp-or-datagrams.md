@@ -37,5 +37,5 @@ wake-up of a cold process, whichever socket causes it.
 - With `Auto`, schedulers open hundreds of connections while they connect to all their nodes at once, presumably because
   handshakes that wait 250 ms for the CPU are also tried over TCP. The connections close when idle.
 
-**Repeated at e7662eb**, with three alternating runs ([scale.md](../docs/scale.md#datagrams-or-tcp-alone)). The slowest `auto` run
+**Repeated at e7662eb**, with three alternating runs ([scale.md](figures-of-version-2.md#datagrams-or-tcp-alone)). The slowest `auto` run
 had a lower job p99 than the fastest TCP run in all six experiments, and `auto` used 22% less CPU time in total.

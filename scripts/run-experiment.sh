@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/scale.md. Further arguments, such as `--output DIR`, go to `tercet-grid run`.
+# Runs one of the variants of a workload that are listed below. Further arguments, such as `--output DIR`, go to `tercet-grid run`.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -87,7 +87,7 @@ case $experiment in
             {at_s=1.2, kind=\"kill_giver\", target=\"schedulers\", trigger=\"after_send\", length_s=60}"
         ;;
     *)
-        echo "error: unknown experiment '$experiment'; docs/scale.md lists them" >&2
+        echo "error: unknown experiment '$experiment'; $0 lists them" >&2
         exit 2
         ;;
 esac

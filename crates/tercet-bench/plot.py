@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the output files of tercet-bench. Needs matplotlib."""
+"""Draws plots from the output files of tercet-bench. Needs matplotlib."""
 
 import argparse
 import json

@@ -100,7 +100,10 @@ impl Scenario {
                     operation: Operation::SMALL_CALL,
                     schedule: Schedule::RepeatedContact { window: SECOND },
                 };
-                plan.add_comparison(MAIN_VARIANT, System::UdpFloor, load, &[P50Ms, P99Ms, CpuUsPerOp]);
+                // A dropped capnp-rpc client keeps its connection, so its earlier contact would not end.
+                for system in [System::Tercet, System::Tonic, System::Tarpc, System::UdpFloor] {
+                    plan.add_trial(MAIN_VARIANT, Trial::new(system, load), &[P50Ms, P99Ms, CpuUsPerOp]);
+                }
             }
             Self::Isolation => plan.add_isolation(),
             Self::Overload => plan.add_overload(),
