@@ -45,7 +45,7 @@ impl Sub for Time {
 pub(crate) struct Timer(Option<Time>);
 
 impl Timer {
-    pub fn get_deadline(&self) -> Option<Time> {
+    pub fn deadline(&self) -> Option<Time> {
         self.0
     }
 }

@@ -191,7 +191,7 @@ impl SessionTable {
 
     pub fn set_deadline(&mut self, key: SessionKey, deadline: Time) {
         let timer = &mut self.entries[key].timer;
-        if timer.get_deadline().is_some_and(|armed| deadline > armed + MAX_TIMER_LEAD) {
+        if timer.deadline().is_some_and(|armed| deadline > armed + MAX_TIMER_LEAD) {
             self.timers.disarm(timer, key);
         }
         self.timers.arm(timer, key, deadline);

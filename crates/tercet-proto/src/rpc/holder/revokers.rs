@@ -111,7 +111,7 @@ impl Revokers {
 
     fn report_result(&mut self, outbox: &mut Outbox, id: RevokerId) {
         let Some(revoker) = self.entries.get_mut(&id) else { return };
-        if revoker.hosts.is_empty() && revoker.timer.get_deadline().is_some() {
+        if revoker.hosts.is_empty() && revoker.timer.deadline().is_some() {
             self.timers.disarm(&mut revoker.timer, id);
             outbox.emit(Event::Revoked { revoker: id, result: revoker.result.clone() });
         }

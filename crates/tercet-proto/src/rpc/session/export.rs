@@ -326,7 +326,7 @@ impl Export {
     /// has ended and must be removed.
     #[inline]
     pub fn advance(&mut self, context: &mut Context<'_>) -> bool {
-        let armed_deadline = self.timer.get_deadline().unwrap_or(Time::MAX);
+        let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
         if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
             self.scan_at = Time::MAX;
