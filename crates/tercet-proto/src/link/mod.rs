@@ -115,12 +115,6 @@ impl Link {
             Address::Name { port, .. } => port == source.address.port(),
         });
         let datagram_address = dial_address.filter(|_| is_initiator && context.config.paths == Paths::Auto);
-        let datagram = DatagramPath::new(
-            context,
-            datagram_address.unwrap_or(source.address),
-            datagram_address.is_some(),
-            has_connection,
-        );
         let mut link = Self {
             key,
             node_id,
@@ -136,8 +130,12 @@ impl Link {
             recovery: Recovery::new(),
             liveness: Liveness::new(context, info.lease_duration, is_initiator),
             paths: PathSet::new(
-                context,
-                datagram,
+                DatagramPath::new(
+                    context,
+                    datagram_address.unwrap_or(source.address),
+                    datagram_address.is_some(),
+                    has_connection,
+                ),
                 ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
             ),
             may_give: false,

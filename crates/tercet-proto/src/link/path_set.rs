@@ -3,12 +3,12 @@
 //! Small messages use datagrams even beside a connection, so that they pass bulk transfers. Short and slow streams use
 //! datagrams unless a connection is open. Bulk data waits for a connection, unless dials fail.
 
+use super::Sender;
 use super::acks::AckScheduler;
 use super::connection_path::ConnectionPath;
 use super::datagram_path::DatagramPath;
 use super::sender::BULK_BYTES;
 use super::token_bucket::TokenBucket;
-use super::{Context, Sender};
 use crate::Time;
 use crate::transport::packet::{ChannelId, PathKind, SegmentHeader};
 
@@ -19,8 +19,8 @@ pub(super) struct PathSet {
 }
 
 impl PathSet {
-    pub fn new(context: &Context, datagram: DatagramPath, connection: ConnectionPath) -> Self {
-        Self { datagram, connection, tokens: TokenBucket::new(context) }
+    pub fn new(datagram: DatagramPath, connection: ConnectionPath) -> Self {
+        Self { datagram, connection, tokens: TokenBucket::new() }
     }
 
     /// A blocked or unvalidated path is still tried until a connection replaces it.

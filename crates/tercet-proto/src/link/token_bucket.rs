@@ -1,6 +1,5 @@
 //! The bytes of streams and message backlogs that a link may send in datagrams. Short and slow ones need no connection.
 
-use super::{Context, PROBE_INTERVAL};
 use crate::Time;
 
 const BURST_BYTES: u32 = 256 << 10;
@@ -13,13 +12,8 @@ pub(super) struct TokenBucket {
 }
 
 impl TokenBucket {
-    /// The streams of a stampede's sessions wait for a slot unless they are tiny.
-    pub fn new(context: &Context) -> Self {
-        if context.pool.is_throttled(context.now) {
-            Self { byte_count: BURST_BYTES / 64, refilled_at: Some(context.now + PROBE_INTERVAL) }
-        } else {
-            Self { byte_count: BURST_BYTES, refilled_at: None }
-        }
+    pub fn new() -> Self {
+        Self { byte_count: BURST_BYTES, refilled_at: None }
     }
 
     pub fn covers(&self, byte_count: usize) -> bool {

@@ -47,8 +47,6 @@ use crate::{
 
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
-/// While this many handshakes wait, transfers start slowly. The kernel's work for them is beyond the driver's priorities.
-const STAMPEDE_HANDSHAKE_COUNT: usize = 48;
 
 pub(crate) enum TransportEvent {
     /// A first message whose credential the RPC layer must look up for `admit_initiation`.
@@ -305,9 +303,6 @@ impl Transport {
     }
 
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
-        if self.handshakes.queued_count() >= STAMPEDE_HANDSHAKE_COUNT {
-            self.context.pool.throttle(self.context.now);
-        }
         let job = self.handshakes.poll_job(self.context.now, |id, max_length, output| {
             let pending = self.sessions.find(id).and_then(|key| self.sessions.pending_mut(key));
             let bytes = pending.map_or(&[][..], |pending| pending.sender.messages().read(0, max_length));

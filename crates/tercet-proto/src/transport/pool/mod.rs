@@ -101,15 +101,6 @@ impl Pool {
         self.slots.request(now, kind, session)
     }
 
-    /// Starts few bulk transfers for a moment, because more urgent work waits.
-    pub fn throttle(&mut self, now: Time) {
-        self.slots.throttle(now);
-    }
-
-    pub fn is_throttled(&self, now: Time) -> bool {
-        self.slots.is_throttled(now)
-    }
-
     pub fn cancel_request(&mut self, ticket: Ticket) {
         self.slots.cancel(ticket);
     }

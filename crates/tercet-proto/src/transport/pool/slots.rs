@@ -61,20 +61,11 @@ pub(super) struct SlotAllocator {
     ticket_count: u64,
     /// When each unused grant stops delaying others, since its peer may have failed.
     recent_grants: VecDeque<Time>,
-    last_grant_at: Time,
-    throttled_until: Time,
 }
 
 impl SlotAllocator {
     pub fn new(limit: usize) -> Self {
-        Self {
-            limit,
-            budgets: Default::default(),
-            ticket_count: 0,
-            recent_grants: VecDeque::new(),
-            last_grant_at: Time::ZERO,
-            throttled_until: Time::ZERO,
-        }
+        Self { limit, budgets: Default::default(), ticket_count: 0, recent_grants: VecDeque::new() }
     }
 
     pub fn limit(&self) -> usize {
@@ -83,15 +74,6 @@ impl SlotAllocator {
 
     pub fn set_limit(&mut self, limit: usize) {
         self.limit = limit;
-    }
-
-    /// Allows only eight grants in the next `TIME_SLICE`.
-    pub fn throttle(&mut self, now: Time) {
-        self.throttled_until = now + TIME_SLICE;
-    }
-
-    pub fn is_throttled(&self, now: Time) -> bool {
-        now < self.throttled_until
     }
 
     pub fn queue_length(&self, kind: SlotKind) -> usize {
@@ -154,9 +136,9 @@ impl SlotAllocator {
     }
 
     fn can_reserve(&self, now: Time, kind: SlotKind) -> bool {
-        let is_paced = self.recent_grants.len() == MAX_RECENT_GRANTS && now < self.recent_grants[0];
-        let is_throttled = self.is_throttled(now) && now < self.last_grant_at + TIME_SLICE / 8;
-        self.count_free(kind) > 0 && !(kind == SlotKind::Accept && (is_paced || is_throttled))
+        let is_paced =
+            kind == SlotKind::Accept && self.recent_grants.len() == MAX_RECENT_GRANTS && now < self.recent_grants[0];
+        self.count_free(kind) > 0 && !is_paced
     }
 
     fn reserve(&mut self, now: Time, kind: SlotKind) -> Slot {
@@ -165,7 +147,6 @@ impl SlotAllocator {
                 self.recent_grants.pop_front();
             }
             self.recent_grants.push_back(now + TIME_SLICE);
-            self.last_grant_at = now;
         }
         self.budgets[kind as usize].reserved_count += 1;
         Slot(kind)

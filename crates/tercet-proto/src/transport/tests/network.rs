@@ -94,8 +94,7 @@ impl Network {
             let client = network.add_node(&Config::default(), true);
             network.connect(client, HOST);
         }
-        // Many handshakes at once throttle the pool for a while.
-        network.run_for(if client_count > 10 { 1300 } else { 3 });
+        network.run_for(3);
         (1..=client_count).for_each(|client| network.link(client, HOST).probe());
         network.run_for(3);
         (network.datagram_count, network.datagram_bytes) = (0, 0);

@@ -173,25 +173,6 @@ fn free_the_slot_of_a_paused_peer_before_it_is_suspect() {
 }
 
 #[test]
-fn start_few_transfers_while_many_handshakes_wait() {
-    let mut network = Network::create_star(&Config::default(), 0);
-    for _ in 0..100 {
-        let client = network.add_node(&Config::default(), true);
-        network.connect(client, HOST);
-    }
-    network.run_for(3);
-    for client in 1..=100 {
-        network.send_message(client, HOST, 4);
-        network.start_stream(HOST, client, 20 * KIB);
-    }
-    let count_transfers = |network: &Network| network.nodes.iter().filter(|node| node.stream_bytes > 0).count();
-    network.run_for(200);
-    assert!((1..=8).contains(&count_transfers(&network)));
-    network.run_for(100);
-    assert_eq!(count_transfers(&network), 100);
-}
-
-#[test]
 fn report_no_slot_wait_behind_a_one_way_partition() {
     let mut network = Network::create_star(&Config::default(), 0);
     network.add_node(&Config { max_connections: 1, ..Config::default() }, false);
