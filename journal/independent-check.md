@@ -223,3 +223,87 @@ Simulator seed 7096274 failed at 0449a16, because one corrupt `VersionMismatch` 
 succeeded. Six swaps in a diagnostic run recovered in 0.9 to 1.2 s, so steal is the suspected cause. One run at 95ffc3e had
 missed it and the job p99 on a slow machine, and so did one at 008c617 with 40% steal (14.3 ms). That code then passed
 on an uncontended machine, with a job p99 of 4.5 ms and a recovery of 0.93 s.
+
+## Check of protocol version 3
+
+A model that wrote none of the library made this check. It did write the workload and the checker's new rules, which nobody
+else has reviewed. The program is now in the repository ([cluster-simulation.md](cluster-simulation.md)), and uses **default
+timeouts and limits**. One round is five runs of 22 to 128 real processes: two with faults on every role, two with healthy
+workers beside slow, hung, greedy and dead ones, and one in overload.
+
+| Run | Calls | Gifts | Order races | Unknown outcomes | Failures |
+|---|---|---|---|---|---|
+| Real processes at `937ea26`, seeds 10 to 14 | 607,150 | 90,129 | 49,315 | 39,934 | 0 |
+| At `f1bc528`, seeds 20 to 24 | 578,189 | 94,847 | 49,565 | 35,107 | 1, below |
+| **At `fb9e82e`, seeds 30 to 34** | 740,014 | 101,260 | 47,781 | 14,953 | 0 |
+| 130 simulated clusters at `fb9e82e` | 4,396,811 | 324,742 | 156,228 | 61,472 | 0 |
+| Protocol seeds 3,070,000 to 3,139,999 at `fb9e82e` | 13,289,717 | Not counted | 2,121,022 | 583,476 | 0 |
+
+Seed 24 had a goodput of 61% at twice the host's capacity, while the machine's load average was about 100. The check assumes
+that the host has a core. The same seed and binary passed on reserved cores, which seed 34 also used.
+
+| Promise | Cases in the last round of real processes (196 faults) |
+|---|---|
+| At most once, on the right object, in order, in time; honest outcomes; the true caller and deadline | 740,014 calls |
+| Gift order; a handoff ends in time, and no call starts after it has failed; grants | 101,260 gifts, of which 8,238 failed |
+| A certificate works once, and only for its recipient | 5,172 improper presentations |
+| No call starts after `revoke()` returns | 7,143 |
+| Operations among healthy nodes succeed soon, also once their giver has failed | 446,086 calls, 52,205 handoffs, 37,282 transfers |
+| An outage shorter than the lease ends no session | 92,595 |
+| A killed host is noticed in 2 s; a silent one is suspect in 3 s | 224; 3,918 |
+| State is within its limits, charged bytes equal held bytes, and nothing remains at the end | Each process that reached the end |
+| Goodput, a light client's latency and recovery in overload | One run |
+
+Not checked: the user's scale and stampedes; that givers relay no bytes; draining; name resolution; forks and key erasure.
+Clock skew, replay, cancellation and detached calls are only in the protocol simulator, and small MTUs only in the simulators.
+
+### Findings
+
+All came from the simulators or the fuzzer, and all were fixed in the library. Several appeared once in tens of thousands of
+seeds, and only 70,000 seeds ran on the final code, so a longer run may find more.
+
+| Defect | Found by |
+|---|---|
+| **A call ran after `revoke()` had returned.** With a fast clock at the giver, the host forgot the revocation before the certificate expired. | Seed 919093 |
+| **A gift overtook calls that never ran**, after a refusal had truncated the giver's queue. | 33167 |
+| **Handlers saw deadlines up to 480 ms early**, and calls were dropped early, after a pause. | Clusters 72, 174, 334 |
+| **One flipped bit reset a healthy session**: a partition sent a valid reset for another partition's session. | 13476 |
+| A reference returned a result after its handoff had failed. | 922601 |
+| A gift of a promise was refused without any fault. | 70575 |
+| A large call with a short timeout broke its reference. | 2905, 56753 |
+| A timer was armed in the past forever; a closed channel was retransmitted forever. | Many seeds; the `session` fuzz target |
+| A payload waited an hour for memory. | 1094379 |
+| Transfers to a silent peer outlived their timeout until the lease ended. | 9742, 958343, 2043620 |
+| A small stream's retransmission starved for 24 s. | 2014610 |
+| Handoffs and a revocation timed out with blocked UDP, one connection or a corrupt record. | 2591, 928695, 944807, 1015244 |
+
+A seed reproduces its defect only on the commit at which it was found.
+
+### The checks that had been narrowed
+
+| Check | Now |
+|---|---|
+| Inferred refusals | Only calls that a refusing host reports are exempt. If such a call's large payload had not arrived, all unexecuted calls with streams or large payloads in that seed are. |
+| No time bound for large calls and streams | Their timeout plus 15 s from the last progress or change of faults, and a lease more if detached |
+| `handoff_timeout` of 250 ms; stalls of every handshake step | On every network and clock. The final recovery check has no stalls, and a latency that fits the timeout. |
+| TCP corruption; pools of one or two connections without UDP | Masked faults again |
+| The MTU fault dropped almost nothing | It goes down to 1,280 bytes. |
+| The random fault test guessed whether a gift was confirmed | It reads the reference's state. |
+| The grid's gap between pauses, and its skipped work after a failure | Restored by the grid's author; not reviewed here |
+| The sampler's bounded CPU time | Unchanged |
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| A timed-out call no longer has to run later | The design changed. Its replacements assert the exact calls that ran. |
+| The gap rule accepts a call that is dropped at its deadline | With a shared clock, yes. Without one, a gap shows only through an early result or a gift made while the call was pending. |
+| The light client may wait one fair round at the onset of an overload | **No**, for the first two rounds. Its p99 had been the maximum of 58 samples. A second model checked this change. |
+| The simulator allows a reference to break when a detached call expires, and a refusal beyond 64 pending calls under a limit of 128 KiB | Both are the specified behavior. |
+| It does not check early drops in a seed in which `revoke()` timed out | No, for those seeds |
+| The random fault test declares a paused host as overloaded until 800 ms after the pause | **No**, but sound: a refusal that the caller never sees looks like a gap. Only the comparison of times is waived. The overload scenario does the same for its host. |
+
+**The random fault test still fails now and then on a heavily loaded machine.** Its author saw one `ReferenceOrder` in 100 runs
+after that change. It did not recur in 236 runs here, and is not diagnosed. An unseen refusal outside a pause would explain it, but
+a wrong answer is not excluded. Six of those runs reported `UnboundedCall`. The two that were inspected were calls of 88 and 226 KB
+with correct results after 7.4 and 4.3 s. Their timeout of 800 ms counts from the last progress, which the test does not allow for.
