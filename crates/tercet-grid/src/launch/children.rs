@@ -16,7 +16,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::personality::{self, Persona};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::Errno,
@@ -99,11 +98,6 @@ pub(super) struct Children {
 impl Children {
     pub fn new(plan: &Plan, directory: &Path) -> Result<Self> {
         raise_descriptor_limit(plan.get_local_nodes().len() as u64)?;
-        if !plan.is_fleet()
-            && let Err(error) = disable_address_randomization()
-        {
-            eprintln!("warning: cannot disable address randomization, so nodes use more CPU: {error}");
-        }
         let (shared_cores, pinned_cores) = divide_cores(plan)?;
         sched_setaffinity(None, &shared_cores)?;
         let (notification_reader, notification_writer) = io::pipe()?;
@@ -233,10 +227,4 @@ fn divide_cores(plan: &Plan) -> Result<(CpuSet, HashMap<NodeIndex, CpuSet>)> {
         });
     }
     Ok((shared_cores, pinned_cores))
-}
-
-/// Gives all children one memory layout, which lowers the CPU time of thousands of processes that share cores
-/// (`journal/shared-cores.md`). Only for nodes that listen on loopback addresses.
-fn disable_address_randomization() -> nix::Result<()> {
-    personality::set(personality::get()? | Persona::ADDR_NO_RANDOMIZE).map(drop)
 }
