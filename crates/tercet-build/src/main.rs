@@ -12,7 +12,7 @@ use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 /// A cluster that runs the commands of a build.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = tercet::format_version())]
 enum Command {
     /// Start a cluster on this machine, and restart each of its processes that ends
     Cluster(ClusterOptions),

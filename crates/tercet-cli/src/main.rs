@@ -24,7 +24,7 @@ use crate::terminal::Format;
 
 /// Call, inspect and monitor Tercet nodes.
 #[derive(Parser)]
-#[command(name = "tercet", version, after_help = exit::HELP)]
+#[command(name = "tercet", version = tercet::format_version(), after_help = exit::HELP)]
 struct Options {
     #[command(subcommand)]
     command: Command,

@@ -28,7 +28,7 @@ const EXIT_VOID: u8 = 3;
 /// A build grid on Tercet. Without a command, it runs a short demonstration.
 #[derive(Parser)]
 #[command(
-    version,
+    version = tercet::format_version(),
     after_help = "Exit status: 0 if the promises and limits hold, 1 if not, 2 for bad input, 3 for a void run."
 )]
 struct Arguments {

@@ -46,3 +46,6 @@ pub use time::Time;
 pub use transport::io::*;
 pub use transport::record::{Record, RecordReader};
 pub use uri::Uri;
+
+/// The protocol version of this release. A handshake with a node that lacks it fails with `VersionMismatch`.
+pub const PROTOCOL_VERSION: u8 = 4;

@@ -135,7 +135,12 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 pub use tercet_macros::interface;
 pub use tercet_proto::{
     Address, CallError, Certificate, Config, ConfigError, Counters, Grant, Limit, LimitError, NodeId, NodeKey,
-    ObjectId, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError, ReferenceState,
-    RejectReason, RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
+    ObjectId, PROTOCOL_VERSION, ParseError, Paths, PeerDescription, PeerStatistics, QueueTimeout, ReferenceError,
+    ReferenceState, RejectReason, RequestError, SessionError, Statistics, StreamError, UnknownReason, Uri,
 };
 pub use value::Value;
+
+/// Returns the release and its [`PROTOCOL_VERSION`] for a program's `--version`, such as `0.2.0 (protocol 4)`.
+pub fn format_version() -> String {
+    format!("{} (protocol {PROTOCOL_VERSION})", env!("CARGO_PKG_VERSION"))
+}

@@ -76,7 +76,7 @@ pub(super) struct Versions {
 wire_struct!(Versions { oldest, latest });
 
 impl Versions {
-    pub const SUPPORTED: Self = Self { oldest: 3, latest: 3 };
+    pub const SUPPORTED: Self = Self { oldest: crate::PROTOCOL_VERSION, latest: crate::PROTOCOL_VERSION };
 
     /// Returns the latest version in both ranges.
     pub fn negotiate(self, remote: Self) -> Option<u8> {
