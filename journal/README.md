@@ -1,0 +1,86 @@
+# Journal
+
+One file for each design decision, with the options that lost. Figures are those of the entry's time;
+[docs/performance.md](../docs/performance.md) has the current ones.
+
+## Handoffs and order
+
+| Entry | Conclusion |
+|---|---|
+| [deposit-free-certificates](deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
+| [ordering](ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
+| [wormhole](wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
+| [definite-handoffs](definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
+| [dropped-calls](dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
+| [call-options](call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
+| [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
+
+## Sessions and transport
+
+| Entry | Conclusion |
+|---|---|
+| [transport-and-handshake](transport-and-handshake.md) | A session owns no socket, and its first message carries calls. |
+| [tcp-or-datagrams](tcp-or-datagrams.md) | Datagrams with TCP beat TCP alone by 3x to 24x in the tail under loss. |
+| [session-cost](session-cost.md) | Tickets spare a returning peer the public-key work. |
+| [session-ownership](session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |
+| [first-contact-under-loss](first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
+| [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
+| [datagrams-of-a-session](datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
+| [deferred-acks](deferred-acks.md) | A sparse call takes two datagrams. |
+| [wake-ups](wake-ups.md) | Prompt acknowledgements. Replaced by deferred-acks. |
+| [repair-order](repair-order.md) | A repair precedes new bytes. |
+| [sockets-and-names](sockets-and-names.md) | A dynamic platform trait has no measurable cost. |
+| [secrets](secrets.md) | Secrets come from no generator in the process. |
+
+## Streams and memory
+
+| Entry | Conclusion |
+|---|---|
+| [stream-credit](stream-credit.md) | Real bytes are charged, not reservations. |
+| [connection-slots](connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. |
+| [pool-fairness](pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
+| [streamed-byte](streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
+| [reply-memory](reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |
+
+## CPU and scheduling
+
+| Entry | Conclusion |
+|---|---|
+| [service-order](service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
+| [admission-and-idle-sessions](admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
+| [overload](overload.md) | A call is refused when it would start, and only heavy callers have a queue. |
+| [blocked-handlers](blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
+| [handler-scheduling](handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
+| [multi-core-host](multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
+| [offload](offload.md) | Bursts of handshakes run on other threads. |
+| [wide-jobs](wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
+| [spinning](spinning.md) | The driver polls only between close packets. |
+| [call-cost](call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
+
+## Payloads, Python and the build cluster
+
+| Entry | Conclusion |
+|---|---|
+| [payload-encoding](payload-encoding.md) | References and streams are indexes into tables beside the payload. |
+| [payload-codec](payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
+| [python-bindings](python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
+| [python-threads](python-threads.md) | The package's runtime has one thread. |
+| [real-build](real-build.md) | Bazel drives the main job, as a check on generated load. |
+
+## Testing and measuring
+
+| Entry | Conclusion |
+|---|---|
+| [simulation](simulation.md) | The simulator drives the production state machine, with real cryptography. |
+| [cluster-simulation](cluster-simulation.md) | Whole nodes run on one runtime with paused time. |
+| [history-checking](history-checking.md) | Every call is checked, from summaries of logs that survive a kill. |
+| [independent-check](independent-check.md) | A second program and checker test the promises without their authors' assumptions. |
+| [fault-workloads](fault-workloads.md) | Open-loop load follows from the seed, and continues while nodes die. |
+| [grid-launcher](grid-launcher.md) | One plan, and no coordinator. |
+| [grid-scoring](grid-scoring.md) | Start and end records in a mapped log are scored after the run. |
+| [grid-without-polling](grid-without-polling.md) | The grid uses default settings and the library's failure detection. |
+| [grpc-baseline](grpc-baseline.md) | All systems run under one harness. |
+| [job-roofline](job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
+| [shared-cores](shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
+| [baseline](baseline.md), [figures-of-version-2](figures-of-version-2.md), [cost-of-the-new-core](cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
+| [fleet](fleet.md), [fleet-of-version-3](fleet-of-version-3.md) | A fleet shows extra round trips and full links, which loopback hides. |
