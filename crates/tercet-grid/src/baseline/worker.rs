@@ -128,7 +128,7 @@ impl<S: System> Target<S> {
         let shape = CallShape::draw(&self.group.driver.workload().calls, rng);
         self.reference.query_unscored(shape).map(move |is_success| {
             let now = self.group.driver.now();
-            if let Activity::Transfer(transfer) = activity {
+            for transfer in activity.list_transfers() {
                 self.start_transfer(now, transfer);
             }
             is_success.then(|| now.saturating_sub(shape.service_time))

@@ -71,7 +71,7 @@ pub fn list_volume_assignments(driver: &Driver) -> Option<[Assignment; 2]> {
             class: Class::Probe(index),
             start_us: probe.start.as_micros() as u64,
             duration_us: 0,
-            activity: Activity::Transfer(Transfer { is_upload: true, byte_count }),
+            activity: Activity::Transfer { read_bytes: 0, write_bytes: byte_count },
         },
         worker: probe.worker,
         handoffs: vec![Handoff { shard: probe.shard, object_index: Some(0), is_used: true, giver_call_count: 0 }],

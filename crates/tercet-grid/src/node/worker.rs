@@ -105,13 +105,11 @@ impl RunningJob {
     fn make_first_call(&mut self, reference: &Arc<ScoredReference>) -> impl Future<Output = Option<Duration>> + use<> {
         let driver = self.worker.driver;
         let shape = CallShape::draw(&driver.workload().calls, &mut self.rng);
-        let follow_up = match self.job.activity {
-            Activity::Transfer(transfer) => Some((reference.clone(), transfer)),
-            _ => None,
-        };
+        let transfers: Vec<_> =
+            self.job.activity.list_transfers().map(|transfer| (reference.clone(), transfer)).collect();
         reference.recorded.query_unscored(shape).map(move |is_success| {
             let now = driver.now();
-            if let Some((reference, transfer)) = follow_up {
+            for (reference, transfer) in transfers {
                 reference.start_transfer(now, transfer);
             }
             is_success.then(|| now.saturating_sub(shape.service_time))

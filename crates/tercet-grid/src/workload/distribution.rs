@@ -20,6 +20,11 @@ pub enum Distribution {
 }
 
 impl Distribution {
+    /// Returns the distribution that is always 0.
+    pub fn zero() -> Self {
+        Self::Fixed(0.0)
+    }
+
     /// Draws a value.
     pub fn sample(&self, rng: &mut impl Rng) -> f64 {
         match self {

@@ -191,6 +191,8 @@ pub struct Stampede {
     pub objects: u32,
     pub giver_calls: u32,
     pub read_bytes: Distribution,
+    #[serde(default = "Distribution::zero")]
+    pub write_bytes: Distribution,
     pub hold_s: f64,
 }
 

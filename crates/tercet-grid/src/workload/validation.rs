@@ -65,7 +65,7 @@ impl Workload {
         ensure!(!stampede.get_label().is_empty(), "`shard` is {:?}; expected \"fresh:LABEL\"", stampede.shard);
         check_numbers!(stampede, 1.0, MAX_COUNT, [recipients, givers, objects]);
         check_numbers!(stampede, 0.0, MAX_SECONDS, [window_ms, hold_s, giver_calls]);
-        check_distributions!(stampede, 0.0, MAX_STREAM_BYTES, [read_bytes]);
+        check_distributions!(stampede, 0.0, MAX_STREAM_BYTES, [read_bytes, write_bytes]);
         self.check_start(stampede.at_s)
     }
 

@@ -111,9 +111,9 @@ fn draw_stampedes(plan: &Plan, scheduler: NodeIndex) -> Vec<Assignment> {
                 class: Class::Stampede(index),
                 start_us: stampede.start.as_micros() as u64 + (rng.random::<f64>() * spec.window_ms * 1e3) as u64,
                 duration_us: (spec.hold_s * 1e6) as u64,
-                activity: match spec.read_bytes.sample_integer(rng) {
-                    0 => Activity::Hold,
-                    byte_count => Activity::Transfer(Transfer { is_upload: false, byte_count }),
+                activity: Activity::Transfer {
+                    read_bytes: spec.read_bytes.sample_integer(rng),
+                    write_bytes: spec.write_bytes.sample_integer(rng),
                 },
             };
             let (object_index, giver_call_count) = (Some(rng.random_range(0..spec.objects)), spec.giver_calls);

@@ -71,10 +71,21 @@ pub enum Activity {
     Busy,
     /// Makes one last call on each used reference.
     Idle,
-    /// Only holds its references.
-    Hold,
-    /// Makes one transfer on each used reference.
-    Transfer(Transfer),
+    /// Makes one download and one upload on each used reference. A size of 0 omits that transfer.
+    Transfer { read_bytes: u64, write_bytes: u64 },
+}
+
+impl Activity {
+    /// Returns the transfers that follow the first result of each used reference.
+    pub fn list_transfers(self) -> impl Iterator<Item = Transfer> {
+        let byte_counts = match self {
+            Self::Transfer { read_bytes, write_bytes } => [read_bytes, write_bytes],
+            Self::Busy | Self::Idle => [0, 0],
+        };
+        let transfers = std::iter::zip([false, true], byte_counts)
+            .map(|(is_upload, byte_count)| Transfer { is_upload, byte_count });
+        transfers.filter(|transfer| transfer.byte_count > 0)
+    }
 }
 
 /// One reference of an assignment.

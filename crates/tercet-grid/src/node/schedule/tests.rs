@@ -92,3 +92,21 @@ fn a_stampede_reaches_each_recipient_once_within_its_window() {
     assert!(gifts.iter().all(|gift| (3_000_000..3_100_000).contains(&gift.job.start_us)));
     assert!(draw_assignments(&plan, 0).is_sorted_by_key(|assignment| assignment.job.start_us));
 }
+
+#[test]
+fn a_stampede_job_has_a_transfer_for_each_nonzero_size() {
+    for (sizes, expected) in [
+        ("read_bytes = { fixed = 0 }", vec![]),
+        ("read_bytes = { fixed = 0 }, write_bytes = { fixed = 7 }", vec![(true, 7)]),
+        ("read_bytes = { fixed = 5 }, write_bytes = { fixed = 7 }", vec![(false, 5), (true, 7)]),
+    ] {
+        let plan = plan_smoke(&[&format!(
+            "stampede=[{{ at_s = 2, shard = 'fresh:hot', recipients = 1, window_ms = 1, givers = 1, objects = 1, \
+             giver_calls = 0, hold_s = 1, {sizes} }}]"
+        )]);
+        let assignments = draw_all_assignments(&plan);
+        let job = assignments.iter().find(|assignment| assignment.job.class == Class::Stampede(0)).unwrap().job;
+        let transfers = job.activity.list_transfers().map(|transfer| (transfer.is_upload, transfer.byte_count));
+        assert_eq!(transfers.collect::<Vec<_>>(), expected);
+    }
+}

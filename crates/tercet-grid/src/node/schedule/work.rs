@@ -79,7 +79,7 @@ impl WorkRates {
 
     /// Returns, for each of the `reference_count` references that `job` uses, whether the job uploads to it.
     pub fn find_outputs(&self, workload: &Workload, job: Job, reference_count: usize) -> Vec<bool> {
-        let is_upload = matches!(job.activity, Activity::Transfer(Transfer { is_upload: true, .. }));
+        let is_upload = job.activity.list_transfers().any(|transfer| transfer.is_upload);
         let mut outputs = vec![is_upload; reference_count];
         for Work { reference_index, operation, .. } in self.draw_transfers(workload, job, reference_count) {
             outputs[reference_index] |= matches!(operation, Operation::Transfer(Transfer { is_upload: true, .. }));
