@@ -28,7 +28,7 @@
 //! | Notice a failed host, and reconnect | [`Remote::state`], [`Reconnecting`] |
 //! | Annotate or refuse calls | [`Interceptor`], [`Metadata`] |
 //! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
-//! | Transfer large data | [`ByteStream`] |
+//! | Transfer large data, or a sequence of messages | [`ByteStream`], [`MessageStream`] |
 //! | Call without generated code | [`Reference`], [`Value`], [`DynamicObject`] |
 //! | Observe a node | [`TraceContext`], [`Node::record_metrics`], [`Node::check_health`], [`Administration`] |
 
@@ -48,6 +48,7 @@ mod dynamic;
 pub mod fuzzing;
 mod held_call;
 mod interceptor;
+mod message_stream;
 mod metadata;
 mod nested_error;
 mod node;
@@ -74,6 +75,7 @@ pub use call::Call;
 pub use context::Context;
 pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, TypeDescription};
 pub use interceptor::{CallInfo, Interceptor};
+pub use message_stream::{MessageError, MessageStream};
 pub use metadata::Metadata;
 /// The version of the `metrics` crate for which a recorder must be installed.
 pub use metrics;

@@ -48,7 +48,9 @@ impl TypeCollector {
         let name = remove_module_paths(type_name);
         if self.visited.insert(type_name) {
             let description = self.describe_members(observe, path, shape);
-            if !matches!(shape, Shape::Anonymous(_)) && !type_name.starts_with("core::result::") {
+            if !matches!(shape, Shape::Anonymous(_) | Shape::Struct(["$messages", ..]))
+                && !type_name.starts_with("core::result::")
+            {
                 self.types.push(TypeDescription { name: name.clone(), ..description });
             }
         }

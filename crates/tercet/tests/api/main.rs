@@ -11,6 +11,7 @@ mod handoff;
 mod interceptors;
 mod interface;
 mod lifecycle;
+mod message_streams;
 mod mistakes;
 mod network;
 mod pipelining;
