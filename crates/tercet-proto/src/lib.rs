@@ -26,6 +26,7 @@ mod statistics;
 mod stream;
 mod text;
 mod time;
+mod transfer;
 mod transport;
 mod uri;
 mod wire;

@@ -61,6 +61,12 @@ define_totals! {
         pub counters: Counters,
         /// Sessions that wait for a connection slot of this node.
         pub queued_connection_count: usize,
+        /// Sessions whose streams or large messages wait for this node's network link, counted once for each direction.
+        pub queued_transfer_count: usize,
+        /// Bytes of outgoing streams and large messages that count against the transfer scheduler's limit.
+        pub outgoing_transfer_bytes: usize,
+        /// Bytes of incoming streams and large messages that count against the transfer scheduler's limit.
+        pub incoming_transfer_bytes: usize,
     }
 
     /// Totals since a node started.

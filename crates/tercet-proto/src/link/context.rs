@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 
 use super::acks::MAX_ACK_DELAY;
 use super::round_trip::RoundTripEstimator;
+use crate::transfer::Transfers;
 use crate::transport::packet::{BASE_DATAGRAM_BYTES, Segment};
 use crate::transport::pool::Pool;
 use crate::transport::{SessionKey, TransportEvent};
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub config: Arc<Config>,
     pub counters: Counters,
     pub pool: Pool,
+    pub transfers: Transfers,
     pub inputs: VecDeque<Input>,
     pub(super) link_count: u32,
     /// The size of all out-of-order segments.
@@ -65,6 +67,7 @@ impl Context {
             config,
             counters: Counters::default(),
             inputs: VecDeque::new(),
+            transfers: Transfers::default(),
             link_count: 0,
             reassembly_bytes: 0,
             rng,

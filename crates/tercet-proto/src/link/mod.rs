@@ -46,6 +46,7 @@ use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::prefetch::prefetch_value;
+use crate::transfer::Direction;
 use crate::transport::packet::{
     Ack, ChannelId, Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind, SealedHeader, Segment,
     SegmentHeader, Source, Timestamp,
@@ -88,6 +89,8 @@ pub(crate) struct Link {
     paths: PathSet,
     /// This node holds references to the peer's objects.
     may_give: bool,
+    /// The peer's latest datagram had a `Congested` frame.
+    is_peer_congested: bool,
     /// The messages received since the link was last silent for a renewal interval.
     recent_message_count: u8,
     /// Why the session is closing, and when it stops waiting for acknowledgements.
@@ -139,6 +142,7 @@ impl Link {
                 ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
             ),
             may_give: false,
+            is_peer_congested: false,
             recent_message_count: 0,
             closing: None,
             reported_status: [false; 2],
@@ -179,6 +183,7 @@ impl Link {
         self.paths.connection.id().inspect(|&id| context.pool.close(context.now, id));
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
         context.link_count -= 1;
+        context.transfers.remove_session(context.now, self.key);
     }
 
     pub fn status(&self) -> Status {
@@ -211,6 +216,10 @@ impl Link {
     /// Whether the peer is known to have completed the handshake.
     pub fn is_confirmed(&self) -> bool {
         self.response.is_empty()
+    }
+
+    pub fn is_peer_congested(&self) -> bool {
+        self.is_peer_congested
     }
 
     pub fn last_arrival(&self) -> Time {
@@ -380,6 +389,9 @@ impl Link {
     pub fn receive_segment(&mut self, context: &mut Context, segment: Segment) -> bool {
         let (session, channel) = (self.key, segment.channel);
         let may_buffer = context.reassembly_bytes < context.config.max_buffered_bytes / 16;
+        if channel != ChannelId::MESSAGES {
+            context.transfers[Direction::Incoming].record_loss(session, self.receiver.count_skipped_bytes(&segment));
+        }
         // A stream's segment has already waited at the front of the queue.
         let mut index = if channel == ChannelId::MESSAGES { context.inputs.len() } else { 0 };
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
@@ -428,6 +440,7 @@ impl Link {
         if source.connection.is_none() {
             self.paths.connection.set_peer_signal(None);
             self.liveness.set_keep_alive_interval(None);
+            self.is_peer_congested = false;
         }
         match (source.connection, self.paths.datagram.address()) {
             (Some(id), _) => self.attach_connection(context, id, source.address),
@@ -455,7 +468,11 @@ impl Link {
         self.liveness.align_renewals(context, timestamp.sent_at);
         self.clock.add_sample(now, timestamp.sent_at);
         if let Some(echo) = timestamp.echo {
+            let previous_minimum = self.min_round_trip();
             self.recovery.add_round_trip(now - echo);
+            let (peer, is_minimum) =
+                (self.paths.datagram.peer_address().ip(), self.min_round_trip() != previous_minimum);
+            context.transfers.add_round_trip(now, self.key, peer, now - echo, is_minimum);
             context.add_round_trip(now - echo);
         }
         // Only the latest packet can defer acknowledgements.
@@ -491,6 +508,7 @@ impl Link {
         }
         if is_loss {
             self.recovery.handle_loss(context.now);
+            context.transfers[Direction::Outgoing].record_loss(self.key, ack.gap);
         }
         if after.on_connection() < before.on_connection() {
             self.paths.connection.record_progress(after.unacknowledged == 0);
@@ -520,6 +538,7 @@ impl Link {
                 self.acks.defer_until(align_deadline(context.now + deferral, deferral / 2, 0));
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
+            Frame::Congested => self.is_peer_congested = true,
             Frame::ImmediateAck => self.acks.mark_urgent(),
             Frame::Connection(signal) => self.paths.connection.set_peer_signal(Some(signal)),
             Frame::KeepAlive(interval) => self.liveness.set_keep_alive_interval(Some(interval)),
@@ -663,6 +682,7 @@ impl Link {
     pub fn finish_poll(&mut self, context: &mut Context) -> Time {
         let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
         if let Some(id) = self.paths.connection.id() {
+            context.pool.set_bulk_only(id, self.paths.datagram.is_proven());
             context.pool.record_session_state(id, self.is_idle() && self.is_confirmed(), round_trip);
             self.paths.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
             if self.has_record(now) {
@@ -868,6 +888,7 @@ impl Link {
     fn write_datagram(&mut self, context: &mut Context, buffer: &mut Vec<u8>, end: usize) {
         let (now, frames_end, bytes_in_flight) = (context.now, end - TAG_BYTES, self.sender.backlog().in_datagrams);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
+        let had_stream_data = self.sender.has_stream_data();
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
         // A paused peer is silent on its connection too.
@@ -905,7 +926,10 @@ impl Link {
                 self.recovery.set_ack_deferred(true);
             }
         }
-        if self.recovery.record_datagram(bytes_in_flight, self.sender.backlog().in_datagrams) {
+        // Other sessions wait for the acknowledgement of an allowance's last bytes.
+        let ends_allowance =
+            had_stream_data && !self.sender.has_stream_data() && context.transfers[Direction::Outgoing].is_contended();
+        if self.recovery.record_datagram(bytes_in_flight, self.sender.backlog().in_datagrams) || ends_allowance {
             Frame::ImmediateAck.encode(buffer);
         }
         // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
@@ -939,6 +963,9 @@ impl Link {
         }
         if needs_answer {
             self.paths.datagram.request_ping();
+        }
+        if context.transfers[Direction::Incoming].is_contended() {
+            Frame::Congested.encode(buffer);
         }
         // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
         if self.may_give && !self.is_directly_reachable {

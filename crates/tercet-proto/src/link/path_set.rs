@@ -97,7 +97,7 @@ impl PathSet {
     }
 
     fn has_bulk_streams(&self, sender: &Sender) -> bool {
-        sender.has_bulk_streams() || !self.tokens.covers(sender.stream_backlog().unsent)
+        !self.tokens.covers(sender.stream_backlog().unsent)
     }
 
     fn sends_messages_on_connection(&self, sender: &Sender) -> bool {

@@ -61,6 +61,15 @@ impl Receiver {
         !self.streams.is_empty()
     }
 
+    /// Returns how many bytes are missing between the stream's latest bytes and `segment`.
+    pub fn count_skipped_bytes(&self, segment: &Segment) -> u64 {
+        let Some(channel) = self.streams.get(&segment.channel) else { return 0 };
+        let last_segment = channel.out_of_order.last_key_value();
+        segment.offset.saturating_sub(
+            last_segment.map_or(channel.delivered, |(start, bytes)| start.saturating_add(bytes.len() as u64)),
+        )
+    }
+
     /// Passes each byte to `deliver` once and in order. Returns whether the sender should learn of a
     /// duplicate or a gap at once. A segment that is dropped here is retransmitted.
     pub fn receive(&mut self, segment: Segment, may_buffer: bool, mut deliver: impl FnMut(Bytes)) -> bool {

@@ -9,7 +9,7 @@ use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::transport::packet::{Ack, ChannelId, PathKind, SegmentHeader};
 
-/// A backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
+/// A message backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
 pub(super) const BULK_BYTES: usize = 64 * KIB;
 
 #[derive(Default)]
@@ -26,8 +26,6 @@ struct Streams {
     /// Streams with data to send.
     schedule: VecDeque<ChannelId>,
     backlog: Backlog,
-    /// The unacknowledged bytes of streams that are not finished.
-    unfinished_bytes: usize,
     /// The message offset by which every open stream was announced.
     announcement_end: u64,
 }
@@ -37,7 +35,6 @@ impl Empty for Streams {
         channels: BTreeMap::new(),
         schedule: VecDeque::new(),
         backlog: Backlog { unacknowledged: 0, unsent: 0, in_datagrams: 0 },
-        unfinished_bytes: 0,
         announcement_end: 0,
     };
 }
@@ -46,7 +43,6 @@ impl Empty for Streams {
 struct Stream {
     channel: SendChannel,
     is_scheduled: bool,
-    is_finished: bool,
 }
 
 impl Sender {
@@ -71,12 +67,7 @@ impl Sender {
         self.update_stream(channel, |stream| stream.channel.write(bytes));
     }
 
-    pub fn finish(&mut self, channel: ChannelId) {
-        self.update_stream(channel, |stream| stream.is_finished = true);
-    }
-
     pub fn close(&mut self, channel: ChannelId) {
-        self.finish(channel);
         if let Some(stream) = self.streams.channels.remove(&channel) {
             self.streams.backlog.replace(stream.channel.backlog(), Backlog::default());
             self.streams.trim_schedule();
@@ -103,11 +94,6 @@ impl Sender {
 
     pub(super) fn has_stream_data(&self) -> bool {
         !self.streams.schedule.is_empty()
-    }
-
-    /// Whether streams of unknown length have a large backlog.
-    pub(super) fn has_bulk_streams(&self) -> bool {
-        self.streams.unfinished_bytes >= BULK_BYTES
     }
 
     /// Whether messages should use a connection that is open.
@@ -207,11 +193,9 @@ impl Streams {
     fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut Stream) -> T) -> Option<T> {
         let stream = self.channels.get_mut(&channel)?;
         let before = stream.channel.backlog();
-        self.unfinished_bytes -= stream.count_unfinished_bytes();
         let output = change(stream);
         // Spare capacity is not charged, and a session can have thousands of streams.
         stream.channel.free_empty_tail();
-        self.unfinished_bytes += stream.count_unfinished_bytes();
         self.backlog.replace(before, stream.channel.backlog());
         if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
             self.schedule.push_back(channel);
@@ -230,11 +214,5 @@ impl Streams {
             }
             self.schedule.pop_front();
         }
-    }
-}
-
-impl Stream {
-    fn count_unfinished_bytes(&self) -> usize {
-        if self.is_finished { 0 } else { self.channel.backlog().unacknowledged }
     }
 }

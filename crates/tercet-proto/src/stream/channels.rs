@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::context::ChannelKey::{self, Recv, Send};
+use super::queue_status::QueueStatus;
 use super::recv::RecvStreams;
 use super::recv_payload::RecvPayloads;
 use super::send::SendStreams;
@@ -15,6 +16,7 @@ use super::table::create_abort_error;
 use super::timeout::ProgressTimeouts;
 use super::{DataError, PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms, compare_counts};
 use crate::memory::Category;
+use crate::transfer::Direction::{Incoming, Outgoing};
 use crate::transport::ChannelId;
 use crate::{ReferenceError, StreamError, Time};
 
@@ -25,13 +27,14 @@ pub(super) struct Channels<T> {
     send_payloads: SendPayloads,
     recv_payloads: RecvPayloads,
     timeouts: ProgressTimeouts,
+    queue_status: QueueStatus,
     events: VecDeque<StreamEvent<T>>,
 }
 
 impl<T> Channels<T> {
     pub fn new() -> Self {
-        let (owners, send, recv, send_payloads, recv_payloads, timeouts, events) = Default::default();
-        Self { owners, send, recv, send_payloads, recv_payloads, timeouts, events }
+        let (owners, send, recv, send_payloads, recv_payloads, timeouts, queue_status, events) = Default::default();
+        Self { owners, send, recv, send_payloads, recv_payloads, timeouts, queue_status, events }
     }
 
     pub fn len(&self) -> usize {
@@ -56,7 +59,15 @@ impl<T> Channels<T> {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let Self { recv, recv_payloads, timeouts, .. } = self;
-        [recv.next_deadline(), recv_payloads.next_deadline(), timeouts.next_deadline()].into_iter().flatten().min()
+        [
+            recv.next_deadline(),
+            recv_payloads.next_deadline(),
+            timeouts.next_deadline(),
+            self.queue_status.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn open_send(
@@ -220,7 +231,7 @@ impl<T> Channels<T> {
                     self.record_consumption(context, Send(channel));
                 }
                 self.send.handle_credit(channel, limit);
-                self.send_payloads.handle_credit(context, channel);
+                self.send_payloads.handle_credit(channel, limit);
             }
             StreamFrame::Stop { channel, error } => {
                 if error == StreamError::Stopped {
@@ -236,6 +247,7 @@ impl<T> Channels<T> {
             }
             StreamFrame::PayloadWindow(byte_count) => self.send_payloads.handle_window(byte_count),
             StreamFrame::PayloadsQueued(limit) => self.send_payloads.handle_queued(limit),
+            StreamFrame::TransfersQueued(is_queued) => self.queue_status.handle_report(is_queued),
             StreamFrame::SetTimeout { channel, is_upload, timeout } => {
                 let key = if is_upload { Recv(channel) } else { Send(channel) };
                 if self.is_at_host(key) {
@@ -250,7 +262,7 @@ impl<T> Channels<T> {
         self.recv.handle_timeout(context);
         self.recv_payloads.handle_timeout(context);
         self.grant_payloads(context);
-        self.timeouts.observe_link(context.link);
+        self.observe_waits(context);
         while let Some((key, error)) = self.timeouts.pop_expired(context.link, |key| match key {
             Send(channel) => self.send_payloads.find_queue_limit(channel),
             Recv(channel) => self.recv_payloads.find_queue_limit(channel),
@@ -260,7 +272,6 @@ impl<T> Channels<T> {
     }
 
     pub fn advance(&mut self, context: &mut StreamContext, path_window: &mut usize) {
-        self.timeouts.observe_link(context.link);
         context.account.set(Category::SendStreams, self.count_send_bytes(context));
         context.account.set(Category::RecvStreams, self.count_recv_bytes());
         if context.link.is_suspect() {
@@ -270,9 +281,22 @@ impl<T> Channels<T> {
         self.grant_payloads(context);
         self.recv.send_credit(context, path_window);
         context.account.set_promised_bytes(self.recv.promised_bytes() + self.recv_payloads.promised_bytes());
+        self.send_payloads.write_admitted(context);
         if self.send.len() > 0 {
             self.send.advance(context, self.send_payloads.count_stream_bytes(context.link));
         }
+        context.report_in_flight(
+            Outgoing,
+            context.link.count_stream_bytes().unacknowledged + self.send.count_expected_bytes(),
+        );
+        context.report_in_flight(Incoming, self.recv.in_flight_bytes() + self.recv_payloads.in_flight_bytes());
+        let (now, key) = (context.link.now(), context.link.key());
+        if self.owners.is_empty()
+            && let Some(transfers) = context.link.transfers()
+        {
+            transfers.remove_session(now, key);
+        }
+        self.observe_waits(context);
     }
 
     pub fn set_timeout(&mut self, context: &mut StreamContext, key: ChannelKey, timeout: Duration) {
@@ -296,7 +320,13 @@ impl<T> Channels<T> {
         self.owners.insert(key, (id, owner));
     }
 
+    fn observe_waits(&mut self, context: &mut StreamContext) {
+        self.queue_status.observe_schedulers(context);
+        self.timeouts.observe_link(context.link, self.queue_status.is_queued());
+    }
+
     fn record_timeout(&mut self, timeout: Duration) {
+        self.queue_status.record_timeout(timeout);
         self.recv.record_timeout(timeout);
         self.recv_payloads.record_timeout(timeout);
     }
@@ -322,6 +352,7 @@ impl<T> Channels<T> {
     }
 
     fn store_data(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) -> Result<(), DataError> {
+        context.record_transfer(Incoming, bytes.len());
         let key = Recv(channel);
         if !self.recv_payloads.contains(channel) {
             self.timeouts.record_progress(key, context.link.now());

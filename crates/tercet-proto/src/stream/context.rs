@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
 use crate::memory::MemoryAccount;
+use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{Config, LimitError, Time};
 
@@ -34,6 +35,52 @@ impl StreamContext<'_, '_> {
         self.link.config().max_buffered_bytes_per_peer / 2
     }
 
+    /// Returns how many more bytes may be in flight. If none, the session advances again once it has an allowance.
+    pub(super) fn poll_allowance(&mut self, direction: Direction) -> usize {
+        self.update_scheduler(direction, TransferScheduler::poll_allowance).unwrap_or(usize::MAX)
+    }
+
+    /// Takes up to `demand` bytes of the session's allowance, and returns their number.
+    pub(super) fn take_allowance(&mut self, direction: Direction, demand: usize) -> usize {
+        let byte_count = if demand == 0 { 0 } else { demand.min(self.poll_allowance(direction)) };
+        if byte_count > 0 {
+            self.update_scheduler(direction, |scheduler, now, key| scheduler.consume_allowance(now, key, byte_count));
+        }
+        byte_count
+    }
+
+    pub(super) fn is_contended(&mut self, direction: Direction) -> bool {
+        self.link.transfers().is_some_and(|transfers| transfers[direction].is_contended())
+    }
+
+    pub(super) fn record_transfer(&mut self, direction: Direction, byte_count: usize) {
+        self.update_scheduler(direction, |scheduler, _, key| scheduler.record_transfer(key, byte_count));
+    }
+
+    pub(super) fn report_in_flight(&mut self, direction: Direction, byte_count: usize) {
+        let round_trip = self.link.min_round_trip();
+        self.update_scheduler(direction, |scheduler, now, key| {
+            scheduler.report_in_flight(now, key, byte_count, round_trip)
+        });
+    }
+
+    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
+        self.record_transfer(Direction::Outgoing, bytes.len());
+        self.link.write_channel(channel, bytes);
+        if self.is_contended(Direction::Outgoing) {
+            self.link.request_ack();
+        }
+    }
+
+    fn update_scheduler<T>(
+        &mut self,
+        direction: Direction,
+        change: impl FnOnce(&mut TransferScheduler, Time, SessionKey) -> T,
+    ) -> Option<T> {
+        let (now, key) = (self.link.now(), self.link.key());
+        Some(change(&mut self.link.transfers()?[direction], now, key))
+    }
+
     pub(super) fn compute_credit_lifetime(&self) -> Duration {
         CREDIT_LIFETIME + 2 * self.link.round_trip()
     }
@@ -60,7 +107,8 @@ pub(crate) trait StreamLink {
     fn count_stream_bytes(&self) -> HeldBytes;
     fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
     fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
-    fn finish_channel(&mut self, channel: ChannelId);
+    fn transfers(&mut self) -> Option<&mut Transfers>;
+    fn is_peer_congested(&self) -> bool;
     fn request_ack(&mut self);
     fn open_channel(&mut self, key: ChannelKey);
     fn close_channel(&mut self, key: ChannelKey);
@@ -120,8 +168,12 @@ impl StreamLink for LinkHandle<'_> {
         self.write_channel(channel, bytes);
     }
 
-    fn finish_channel(&mut self, channel: ChannelId) {
-        self.finish_send_channel(channel);
+    fn transfers(&mut self) -> Option<&mut Transfers> {
+        self.transfers()
+    }
+
+    fn is_peer_congested(&self) -> bool {
+        self.is_peer_congested()
     }
 
     fn request_ack(&mut self) {

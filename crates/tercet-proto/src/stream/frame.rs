@@ -46,6 +46,9 @@ pub(crate) enum StreamFrame {
     /// Blocked payloads wait because of this limit.
     PayloadsQueued(LimitError),
 
+    /// Whether the session waits for a transfer scheduler of the frame's sender, which suspends progress timeouts.
+    TransfersQueued(bool),
+
     /// From a caller to the host, for a channel whose call may have ended.
     SetTimeout {
         channel: ChannelId,
@@ -55,7 +58,7 @@ pub(crate) enum StreamFrame {
 }
 
 impl StreamFrame {
-    pub const TAGS: RangeInclusive<u8> = 32..=40;
+    pub const TAGS: RangeInclusive<u8> = 32..=41;
 }
 
 wire_enum!(StreamFrame {
@@ -68,4 +71,5 @@ wire_enum!(StreamFrame {
     38 => PayloadWindow(byte_count),
     39 => PayloadsQueued(error),
     40 => SetTimeout { channel, is_upload, timeout },
+    41 => TransfersQueued(is_queued),
 });

@@ -7,6 +7,7 @@ mod buffer;
 mod channels;
 mod context;
 mod frame;
+mod queue_status;
 mod recv;
 mod recv_payload;
 mod send;

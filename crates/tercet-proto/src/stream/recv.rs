@@ -15,6 +15,7 @@ use super::{
 };
 use crate::config::KIB;
 use crate::time::{Timer, TimerSet};
+use crate::transfer::Direction::Incoming;
 use crate::transport::ChannelId;
 use crate::{Limit, LimitError, Time};
 
@@ -48,6 +49,8 @@ struct Usage {
     uncredited: usize,
     /// Unused credit beyond each stream's minimum window.
     promised: usize,
+    /// The bytes that are known to be sent or have credit, and have not arrived.
+    in_flight: usize,
 }
 
 /// The offsets satisfy `consumed <= received <= max_limit`.
@@ -107,6 +110,10 @@ impl RecvStreams {
 
     pub fn count_bytes(&self) -> usize {
         self.usage.buffered + self.streams.len() * STREAM_OVERHEAD_BYTES
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        self.usage.in_flight
     }
 
     pub fn promised_bytes(&self) -> usize {
@@ -193,6 +200,11 @@ impl RecvStreams {
                     return;
                 }
             }
+            if self.streams.get(&channel).is_some_and(|stream| stream.length.is_none())
+                && context.poll_allowance(Incoming) == 0
+            {
+                return;
+            }
             self.credit_queue.pop_front();
             let is_alone = budget.stream_count == 1;
             self.update(context, channel, |stream, context| {
@@ -203,6 +215,7 @@ impl RecvStreams {
                 if let Some(Reader { window, .. }) = &stream.reader {
                     *path_window = window.enlarged_size().unwrap_or(0);
                 }
+                let limit = stream.admit_limit(context, limit);
                 if limit > stream.limit {
                     stream.send_limit(context, channel, limit);
                 }
@@ -221,6 +234,7 @@ impl RecvStreams {
                 if stream.compute_shrink_time(context) <= now || stream.limit == 0 {
                     let retained_limit = limit.min(stream.received + MIN_WINDOW_BYTES as u64);
                     limit = stream.resize_window(context, &budget, 0).max(retained_limit);
+                    limit = stream.admit_limit(context, limit);
                 }
                 if limit != stream.limit || stream.compute_report_time(report_interval) <= now {
                     stream.send_limit(context, channel, limit);
@@ -279,6 +293,7 @@ impl Usage {
     fn replace(&mut self, before: Self, after: Self) {
         self.buffered = self.buffered + after.buffered - before.buffered;
         self.uncredited = self.uncredited + after.uncredited - before.uncredited;
+        self.in_flight = self.in_flight + after.in_flight - before.in_flight;
         self.promised = self.promised + after.promised - before.promised;
     }
 
@@ -321,7 +336,9 @@ impl RecvStream {
 
     fn compute_usage(&self) -> Usage {
         let limit = self.length.unwrap_or(u64::MAX).min(self.limit);
+        let expected_end = self.length.unwrap_or(self.compute_admitted_end());
         Usage {
+            in_flight: (expected_end - self.received) as usize,
             buffered: (self.received - self.consumed) as usize,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,
@@ -365,6 +382,16 @@ impl RecvStream {
         };
         reader.window.resize(now, size, demand);
         self.consumed + size as u64
+    }
+
+    fn compute_admitted_end(&self) -> u64 {
+        self.limit.max(self.received).max(self.initial_end.unwrap_or(0))
+    }
+
+    /// Reduces `limit` to what the session's allowance covers.
+    fn admit_limit(&self, context: &mut StreamContext, limit: u64) -> u64 {
+        let start = if self.length.is_some() { limit } else { self.compute_admitted_end().min(limit) };
+        start + context.take_allowance(Incoming, (limit - start) as usize) as u64
     }
 
     fn send_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {

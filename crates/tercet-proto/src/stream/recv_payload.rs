@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::timeout::ReportInterval;
 use super::{DataError, INITIAL_PAYLOAD_WINDOW_BYTES, StreamContext, StreamFrame, compare_counts};
 use crate::memory::{Category, RETRY_INTERVAL};
+use crate::transfer::Direction::Incoming;
 use crate::transport::ChannelId;
 use crate::{Limit, LimitError, Time};
 
@@ -17,6 +18,10 @@ pub(super) struct RecvPayloads {
     payloads: BTreeMap<ChannelId, RecvPayload>,
     /// The payloads that wait for credit.
     blocked: BTreeSet<ChannelId>,
+    /// The payload that has memory, but credit for only a part of its bytes.
+    partially_credited: Option<ChannelId>,
+    /// The bytes that senders may send, and that have not arrived.
+    in_flight_bytes: usize,
     wait: Option<MemoryWait>,
     allocated_bytes: usize,
     /// The part of `allocated_bytes` that came without credit.
@@ -42,12 +47,21 @@ struct RecvPayload {
     /// Allocated with the credit, or with the first byte.
     buffer: Option<Vec<u8>>,
     uses_window: bool,
+    /// The offset up to which the sender may send.
+    limit: usize,
     reported_at: Time,
+}
+
+impl RecvPayload {
+    fn count_in_flight(&self) -> usize {
+        self.limit.saturating_sub(self.buffer.as_ref().map_or(0, Vec::len))
+    }
 }
 
 impl RecvPayloads {
     pub fn insert(&mut self, channel: ChannelId, length: usize, now: Time) {
-        self.payloads.insert(channel, RecvPayload { length, buffer: None, uses_window: false, reported_at: now });
+        self.payloads
+            .insert(channel, RecvPayload { length, buffer: None, uses_window: false, limit: 0, reported_at: now });
         self.window_used_at = now;
     }
 
@@ -57,6 +71,8 @@ impl RecvPayloads {
         if self.blocked.remove(&channel) && self.blocked.is_empty() {
             self.wait = None;
         }
+        self.partially_credited.take_if(|credited| *credited == channel);
+        self.in_flight_bytes -= payload.count_in_flight();
         self.window_bytes -= if payload.uses_window { payload.length } else { 0 };
         payload
             .buffer
@@ -70,6 +86,10 @@ impl RecvPayloads {
 
     pub fn allocated_bytes(&self) -> usize {
         self.allocated_bytes
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
     }
 
     pub fn promised_bytes(&self) -> usize {
@@ -108,7 +128,8 @@ impl RecvPayloads {
         channel: ChannelId,
         bytes: &[u8],
     ) -> Result<bool, DataError> {
-        let Some(RecvPayload { length, buffer: Some(buffer), reported_at, .. }) = self.payloads.get_mut(&channel)
+        let Some(RecvPayload { length, buffer: Some(buffer), reported_at, limit, .. }) =
+            self.payloads.get_mut(&channel)
         else {
             self.admit_uncredited(context, channel)?;
             return self.handle_data(context, channel, bytes);
@@ -123,16 +144,20 @@ impl RecvPayloads {
             self.allocated_bytes += released_bytes;
             context.account.add(Category::RecvStreams, released_bytes);
         }
+        self.in_flight_bytes -= limit.saturating_sub(buffer.len()).min(bytes.len());
         buffer.extend_from_slice(bytes);
         if buffer.len() < length && now - *reported_at >= self.report_interval.duration() {
             *reported_at = now;
-            context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });
+            context.send_frame(StreamFrame::Credit { channel, limit: *limit as u64, is_progress: true });
         }
         Ok(buffer.len() == length)
     }
 
-    /// Grants credit to the first blocked payload if there is memory for it, and returns its channel.
+    /// Grants credit to the next payload if there is memory and an allowance for it, and returns its channel.
     pub fn grant_next(&mut self, context: &mut StreamContext) -> Option<ChannelId> {
+        if let Some(channel) = self.partially_credited {
+            return self.extend_credit(context, channel);
+        }
         let (now, channel) = (context.link.now(), *self.blocked.first()?);
         let length = self.payloads[&channel].length;
         let maximum = context.link.config().max_buffered_bytes_per_peer;
@@ -153,9 +178,12 @@ impl RecvPayloads {
         if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
             context.account.record_served_wait();
         }
+        if context.poll_allowance(Incoming) == 0 {
+            return None;
+        }
         self.blocked.remove(&channel);
         self.allocate(context, channel, false);
-        context.send_frame(StreamFrame::Credit { channel, limit: length as u64, is_progress: true });
+        self.extend_credit(context, channel);
         let window = (2 * self.allocated_bytes).min(context.compute_stream_share());
         if window > INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window {
             (self.window_used_at, self.window_lifetime) = (now, context.compute_credit_lifetime());
@@ -184,8 +212,25 @@ impl RecvPayloads {
     }
 
     pub fn audit(&self) -> Result<(), String> {
+        compare_counts(
+            "payloads in flight",
+            self.in_flight_bytes,
+            self.payloads.values().map(RecvPayload::count_in_flight).sum(),
+        )?;
         let buffers = self.payloads.values().filter_map(|payload| payload.buffer.as_ref());
         compare_counts("incoming payloads", self.allocated_bytes, buffers.map(Vec::capacity).sum())
+    }
+
+    /// Returns `channel` unless the session has no allowance.
+    fn extend_credit(&mut self, context: &mut StreamContext, channel: ChannelId) -> Option<ChannelId> {
+        let payload = self.payloads.get_mut(&channel)?;
+        let byte_count @ 1.. = context.take_allowance(Incoming, payload.length - payload.limit) else { return None };
+        self.in_flight_bytes -= payload.count_in_flight();
+        payload.limit += byte_count;
+        self.in_flight_bytes += payload.count_in_flight();
+        self.partially_credited = (payload.limit < payload.length).then_some(channel);
+        context.send_frame(StreamFrame::Credit { channel, limit: payload.limit as u64, is_progress: true });
+        Some(channel)
     }
 
     fn admit_uncredited(&mut self, context: &mut StreamContext, channel: ChannelId) -> Result<(), DataError> {
@@ -216,7 +261,9 @@ impl RecvPayloads {
         let Some(payload) = self.payloads.get_mut(&channel) else { return };
         (payload.buffer, payload.uses_window) = (Some(Vec::with_capacity(payload.length)), uses_window);
         self.allocated_bytes += payload.length;
-        self.window_bytes += if uses_window { payload.length } else { 0 };
+        payload.limit = if uses_window { payload.length } else { 0 };
+        self.window_bytes += payload.limit;
+        self.in_flight_bytes += payload.limit;
         context.account.add(Category::RecvStreams, payload.length);
     }
 }

@@ -9,6 +9,7 @@ use super::StreamId;
 use super::context::HeldBytes;
 use super::{MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame};
 use crate::config::KIB;
+use crate::transfer::Direction::Outgoing;
 use crate::transport::ChannelId;
 
 /// Sources are read while the session has fewer unsent bytes.
@@ -91,10 +92,15 @@ impl SendStreams {
         self.usage.reserved + self.streams.len() * STREAM_OVERHEAD_BYTES
     }
 
+    /// Returns the bytes that sources are about to write.
+    pub fn count_expected_bytes(&self) -> usize {
+        self.usage.claimed + self.usage.reserved
+    }
+
     /// `held` is what the link holds for all of the streams.
     pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, held: HeldBytes) -> Poll<usize> {
         let (id, previous, writer) = self.update(channel, |stream, others| {
-            let (credit, previous) = (stream.count_credit(others), stream.writer);
+            let (credit, previous) = (stream.count_credit(context, others), stream.writer);
             let capacity = match previous {
                 Writer::Finished => return (stream.id, previous, previous),
                 Writer::Queued => 0,
@@ -103,6 +109,14 @@ impl SendStreams {
                     credit.min(compute_free_share(context, held.unacknowledged + others.reserved))
                 }
                 Writer::Reading { reserved, .. } => credit.min(others.compute_room(context, held)).max(reserved),
+            };
+            let capacity = match previous {
+                Writer::Claimed { capacity: admitted @ 1.. } | Writer::Reading { reserved: admitted @ 1.., .. }
+                    if context.is_contended(Outgoing) =>
+                {
+                    capacity.min(admitted)
+                }
+                _ => context.take_allowance(Outgoing, capacity),
             };
             stream.writer = match (capacity, credit) {
                 (1.., _) => Writer::Claimed { capacity },
@@ -147,7 +161,7 @@ impl SendStreams {
         self.update(channel, |stream, _| {
             (stream.offset, stream.writer) = (stream.offset + length as u64, Writer::Idle)
         });
-        context.link.write_channel(channel, chunk.split_to(length));
+        context.write_channel(channel, chunk.split_to(length));
         Poll::Ready(())
     }
 
@@ -155,7 +169,6 @@ impl SendStreams {
         self.update(channel, |stream, _| {
             if std::mem::replace(&mut stream.writer, Writer::Finished) != Writer::Finished {
                 context.send_frame(StreamFrame::End { channel, length: stream.offset });
-                context.link.finish_channel(channel);
             }
         });
     }
@@ -177,13 +190,17 @@ impl SendStreams {
         }
         while let Some(&channel) = self.waiters.front()
             && let room @ 1.. = self.usage.compute_room(context, held)
+            && context.poll_allowance(Outgoing) > 0
         {
             self.waiters.pop_front();
             if self.streams.get(&channel).is_some_and(|stream| stream.writer == Writer::Queued) {
                 self.update(channel, |stream, others| {
-                    let capacity = room.min(stream.count_credit(others));
-                    stream.writer =
-                        if context.table.wake(stream.id) { Writer::Claimed { capacity } } else { Writer::Idle };
+                    let capacity = room.min(stream.count_credit(context, others));
+                    stream.writer = if context.table.wake(stream.id) {
+                        Writer::Claimed { capacity: context.take_allowance(Outgoing, capacity) }
+                    } else {
+                        Writer::Idle
+                    };
                 });
             }
         }
@@ -237,8 +254,9 @@ impl SendStream {
     }
 
     /// A stream takes at most half of the initial credit that the `others` have left.
-    fn count_credit(&self, others: Usage) -> usize {
+    fn count_credit(&self, context: &StreamContext, others: Usage) -> usize {
         let limit = match self.credit {
+            Credit::Initial if context.link.is_peer_congested() => 0,
             Credit::Initial => (SESSION_INITIAL_CREDIT_BYTES.saturating_sub(others.initial) / 2) as u64,
             Credit::Requested => 0,
             Credit::Granted { limit } => limit,

@@ -1,17 +1,20 @@
-//! The outgoing large payloads of a session. One is sent whole: at once if it fits the window, or else after credit.
+//! The outgoing large payloads of a session. One that does not fit the window waits for credit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
 use super::context::{HeldBytes, StreamLink};
 use super::{INITIAL_PAYLOAD_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, compare_counts};
+use crate::transfer::Direction::Outgoing;
 use crate::transport::ChannelId;
 use crate::{Limit, LimitError};
 
 #[derive(Default)]
 pub(super) struct SendPayloads {
     payloads: BTreeMap<ChannelId, SendPayload>,
+    /// The payloads with unused credit.
+    writable: BTreeSet<ChannelId>,
     /// A payload is one allocation, so it counts in full until the receiver has all of it.
     byte_count: usize,
     /// The part of `byte_count` that uses the window.
@@ -25,37 +28,50 @@ pub(super) struct SendPayloads {
 struct SendPayload {
     kind: PayloadKind,
     length: usize,
-    state: State,
-}
-
-#[derive(PartialEq)]
-enum State {
-    InWindow,
-    Blocked(Bytes),
-    Credited,
+    uses_window: bool,
+    /// The bytes that the link does not have yet.
+    unwritten: Bytes,
+    /// How many of `unwritten` the receiver accepts.
+    credit: usize,
 }
 
 impl SendPayloads {
     pub fn insert(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
         let length = bytes.len();
         self.byte_count += length;
-        let state = if self.window_bytes + length <= INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window {
+        let uses_window = self.window_bytes + length <= INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window
+            && !context.link.is_peer_congested();
+        let credit = if uses_window { length } else { 0 };
+        self.payloads.insert(channel, SendPayload { kind, length, uses_window, unwritten: bytes, credit });
+        if uses_window {
             self.window_bytes += length;
-            context.link.write_channel(channel, bytes);
-            context.link.finish_channel(channel);
-            State::InWindow
+            self.writable.insert(channel);
+            self.write_admitted(context);
         } else {
             context.send_frame(StreamFrame::Blocked { channel, offset: 0 });
-            State::Blocked(bytes)
-        };
-        self.payloads.insert(channel, SendPayload { kind, length, state });
+        }
     }
 
     pub fn remove(&mut self, channel: ChannelId) {
         let Some(payload) = self.payloads.remove(&channel) else { return };
+        self.writable.remove(&channel);
         self.byte_count -= payload.length;
-        if payload.state == State::InWindow {
+        if payload.uses_window {
             self.window_bytes -= payload.length;
+        }
+    }
+
+    /// Writes the bytes that have credit, as far as the session's allowance covers them.
+    pub fn write_admitted(&mut self, context: &mut StreamContext) {
+        while let Some(&channel) = self.writable.first()
+            && let Some(payload) = self.payloads.get_mut(&channel)
+            && let length @ 1.. = context.take_allowance(Outgoing, payload.credit)
+        {
+            context.write_channel(channel, payload.unwritten.split_to(length));
+            payload.credit -= length;
+            if payload.credit == 0 {
+                self.writable.remove(&channel);
+            }
         }
     }
 
@@ -88,17 +104,20 @@ impl SendPayloads {
     }
 
     pub fn find_queue_limit(&self, channel: ChannelId) -> Option<LimitError> {
-        self.queue_limit
-            .filter(|_| matches!(self.payloads.get(&channel), Some(SendPayload { state: State::Blocked(_), .. })))
+        let payload = self.payloads.get(&channel)?;
+        self.queue_limit.filter(|_| payload.credit == 0 && payload.unwritten.len() == payload.length)
     }
 
-    pub fn handle_credit(&mut self, context: &mut StreamContext, channel: ChannelId) {
-        if let Some(payload) = self.payloads.get_mut(&channel)
-            && let State::Blocked(bytes) = &mut payload.state
-        {
-            context.link.write_channel(channel, std::mem::take(bytes));
-            context.link.finish_channel(channel);
-            (payload.state, self.queue_limit) = (State::Credited, None);
+    pub fn handle_credit(&mut self, channel: ChannelId, limit: u64) {
+        let Some(payload) = self.payloads.get_mut(&channel) else { return };
+        let offset = payload.length - payload.unwritten.len();
+        let credit = (limit.min(payload.length as u64) as usize).saturating_sub(offset);
+        if credit > payload.credit {
+            if offset + payload.credit == 0 {
+                self.queue_limit = None;
+            }
+            payload.credit = credit;
+            self.writable.insert(channel);
         }
     }
 

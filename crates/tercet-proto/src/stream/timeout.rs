@@ -112,8 +112,9 @@ impl ProgressTimeouts {
         }
     }
 
-    pub fn observe_link(&mut self, link: &dyn StreamLink) {
-        let is_waiting = link.slot_limit().is_some() && !link.is_suspect();
+    /// `is_queued` tells whether the session waits for a transfer scheduler, which counts as a wait for a slot.
+    pub fn observe_link(&mut self, link: &dyn StreamLink, is_queued: bool) {
+        let is_waiting = (is_queued || link.slot_limit().is_some()) && !link.is_suspect();
         self.slot_wait_total = self.create_progress(link.now()).slot_wait;
         self.slot_wait_start = is_waiting.then(|| link.now());
     }

@@ -9,6 +9,7 @@ use super::table::{SessionTable, State};
 use super::{ChannelId, SessionKey, TransportEvent};
 use crate::handshake::Handshakes;
 use crate::link::{Backlog, Context, Input, Link, Sender, Status, create_connection_limit_error};
+use crate::transfer::Transfers;
 use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 
 /// The unacknowledged bytes of a session.
@@ -93,13 +94,6 @@ impl LinkHandle<'_> {
         }
     }
 
-    /// Records that the last byte was written. A channel that is known to be short needs no connection.
-    pub fn finish_send_channel(&mut self, channel: ChannelId) {
-        if let Some(sender) = self.update_sender() {
-            sender.finish(channel);
-        }
-    }
-
     /// Discards the channel, including bytes that were not delivered.
     pub fn close_send_channel(&mut self, channel: ChannelId) {
         if let Some(sender) = self.update_sender() {
@@ -125,6 +119,16 @@ impl LinkHandle<'_> {
         if let Some(link) = self.sessions.schedule(self.key) {
             link.request_ack();
         }
+    }
+
+    /// Returns the partition's schedulers, unless the session has no link to schedule.
+    pub fn transfers(&mut self) -> Option<&mut Transfers> {
+        self.link().is_some().then_some(&mut self.context.transfers)
+    }
+
+    /// Whether the peer has withdrawn the initial credit of new transfers.
+    pub fn is_peer_congested(&self) -> bool {
+        self.link().is_some_and(Link::is_peer_congested)
     }
 
     pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {

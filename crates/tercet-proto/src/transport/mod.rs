@@ -39,6 +39,7 @@ use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
 use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
 use crate::prefetch::prefetch_value;
+use crate::transfer::Direction;
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
@@ -62,7 +63,7 @@ pub(crate) enum TransportEvent {
     },
     /// Bytes were sent or acknowledged.
     BacklogReduced(SessionKey),
-    /// `is_suspect` or `slot_wait_start` changed.
+    /// `is_suspect` or `slot_wait_start` changed, or a transfer scheduler has granted an allowance.
     StatusChanged(SessionKey),
     /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
     Ended {
@@ -97,7 +98,7 @@ impl Transport {
     pub fn create_partition(&mut self, index: u8) -> Self {
         let handshakes = self.handshakes.create_partition(index);
         self.partition_count.fetch_max(usize::from(index) + 1, Relaxed);
-        Self {
+        let mut partition = Self {
             partition_index: index.into(),
             partition_count: self.partition_count.clone(),
             ..Self::from_handshakes(
@@ -107,7 +108,9 @@ impl Transport {
                 self.context.config.clone(),
                 self.now(),
             )
-        }
+        };
+        partition.context.transfers = self.context.transfers.create_partition();
+        partition
     }
 
     fn from_handshakes(
@@ -167,6 +170,9 @@ impl Transport {
             session_count: self.sessions.live_count(),
             connection_count: self.context.pool.connection_count(),
             queued_connection_count: self.context.pool.queued_count(),
+            queued_transfer_count: self.context.transfers.count_queued(),
+            outgoing_transfer_bytes: self.context.transfers[Direction::Outgoing].in_flight_bytes(),
+            incoming_transfer_bytes: self.context.transfers[Direction::Incoming].in_flight_bytes(),
             queued_handshake_count: self.handshakes.queued_count(),
             buffered_bytes: self.context.reassembly_bytes(),
             counters,
@@ -192,7 +198,7 @@ impl Transport {
 
     #[inline]
     pub fn has_inputs(&self) -> bool {
-        !(self.context.inputs.is_empty() && self.loopback.is_empty())
+        !(self.context.inputs.is_empty() && self.loopback.is_empty()) || self.context.transfers.is_grant_due()
     }
 
     #[inline(never)]
@@ -209,7 +215,8 @@ impl Transport {
                 }
             }
         }
-        self.loopback.take_messages()
+        let granted_session = self.context.transfers.poll_grant(self.context.now);
+        granted_session.map(TransportEvent::StatusChanged).or_else(|| self.loopback.take_messages())
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -225,10 +232,15 @@ impl Transport {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        [self.sessions.next_deadline(), self.handshakes.next_deadline(), self.context.pool.next_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.sessions.next_deadline(),
+            self.handshakes.next_deadline(),
+            self.context.pool.next_deadline(),
+            self.context.transfers.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self) {
@@ -239,6 +251,7 @@ impl Transport {
         }
         self.update_handshakes(Handshakes::handle_timeout);
         self.context.pool.handle_timeout(self.context.now);
+        self.context.transfers.handle_timeout(self.context.now);
         self.handle_pool_events();
     }
 
@@ -549,6 +562,7 @@ impl Transport {
     }
 
     pub fn accept_connection(&mut self, address: SocketAddr) -> Option<ConnectionId> {
+        self.context.pool.close_surplus_connections(self.context.now, self.partition_count.load(Relaxed));
         self.context.pool.accept(self.context.now, canonicalize(address))
     }
 

@@ -1,5 +1,6 @@
 //! Credit, memory and timeouts of streams and payloads.
 
+mod scheduling;
 mod support;
 
 use std::task::Poll::{Pending, Ready};

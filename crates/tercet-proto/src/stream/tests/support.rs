@@ -11,6 +11,7 @@ use crate::stream::context::{ChannelKey, HeldBytes, StreamLink};
 use crate::stream::{
     PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTable, StreamTerms, Streams,
 };
+use crate::transfer::Transfers;
 use crate::transport::{ChannelId, SessionKey};
 use crate::wire::Wire;
 use crate::{Config, LimitError, StreamError, Time};
@@ -23,6 +24,8 @@ pub struct MockLink {
     pub now: Time,
     pub is_suspect: bool,
     pub slot_limit: Option<LimitError>,
+    pub transfers: Option<Transfers>,
+    pub is_peer_congested: bool,
     config: Config,
     channels: BTreeSet<ChannelKey>,
     output: Vec<(ChannelId, Bytes)>,
@@ -84,7 +87,13 @@ impl StreamLink for MockLink {
         self.output.push((channel, bytes));
     }
 
-    fn finish_channel(&mut self, _: ChannelId) {}
+    fn transfers(&mut self) -> Option<&mut Transfers> {
+        self.transfers.as_mut()
+    }
+
+    fn is_peer_congested(&self) -> bool {
+        self.is_peer_congested
+    }
 
     fn request_ack(&mut self) {}
 

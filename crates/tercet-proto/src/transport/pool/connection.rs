@@ -99,9 +99,7 @@ impl Connection {
     /// Returns a key that sorts the least productive connection first, or `None` during the connection's time slice.
     /// Connections share the node's bandwidth, so the slice and the tolerated silence grow with the pool's `scale`.
     pub fn rank_for_eviction(&self, now: Time, scale: u32) -> Option<(u64, Time)> {
-        let max_silence =
-            if self.is_session_idle { EVICTION_INTERVAL } else { TIME_SLICE * scale / 4 + self.round_trip };
-        let is_idle = now - self.active_at >= max_silence + self.round_trip;
+        let is_idle = self.find_idle_start(now, scale).is_some();
         let slice_end = match self.stage {
             Stage::Validated if is_idle => return Some((0, self.active_at)),
             Stage::Validated | Stage::Anonymous => self.stage_start + TIME_SLICE * scale.min(4) + 4 * self.round_trip,
@@ -110,6 +108,13 @@ impl Connection {
             Stage::Draining => Time::MAX,
         };
         (now >= slice_end).then(|| (self.compute_productivity(now), self.active_at))
+    }
+
+    /// Returns the time of the last traffic, if the connection counts as idle.
+    pub fn find_idle_start(&self, now: Time, scale: u32) -> Option<Time> {
+        let max_silence =
+            if self.is_session_idle { EVICTION_INTERVAL } else { TIME_SLICE * scale / 4 + self.round_trip };
+        (now - self.active_at >= max_silence + self.round_trip).then_some(self.active_at)
     }
 
     fn step_deadline(&self) -> Time {

@@ -7,7 +7,7 @@
 mod connection;
 mod slots;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,8 @@ use crate::{Config, ConnectionId, IoEvent, Time};
 
 /// The unit of a pool's scale. A shortage of descriptors reduces the limit to no less.
 const SMALL_POOL_SIZE: usize = 64;
+/// A node that has accepted more connections for bulk data closes the idle ones.
+const RETAINED_BULK_CONNECTIONS: usize = 128;
 
 pub(crate) enum PoolEvent {
     /// The request with this ticket has reached the front of its queue.
@@ -38,6 +40,8 @@ pub(crate) struct Pool {
     config: Arc<Config>,
     slots: SlotAllocator,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
+    /// Accepted connections whose sessions also have datagrams. It can name closed connections.
+    bulk_connections: BTreeSet<ConnectionId>,
     next_id: u64,
     /// The driver holds an incoming connection for which there was no slot.
     is_accept_waiting: bool,
@@ -56,6 +60,7 @@ impl Pool {
             slots: SlotAllocator::new(config.max_connections),
             config,
             connections: FxHashMap::default(),
+            bulk_connections: BTreeSet::new(),
             next_id: 0,
             is_accept_waiting: false,
             descriptor_shortage: None,
@@ -250,6 +255,34 @@ impl Pool {
 
     pub fn next_deadline(&self) -> Option<Time> {
         self.timers.next_deadline().into_iter().chain(self.has_waiters().then_some(self.next_eviction_at)).min()
+    }
+
+    /// Records whether the connection's session can do without it, because its datagrams work.
+    pub fn set_bulk_only(&mut self, id: ConnectionId, is_bulk_only: bool) {
+        if is_bulk_only && self.connections.get(&id).is_some_and(|connection| connection.kind == SlotKind::Accept) {
+            self.bulk_connections.insert(id);
+        } else {
+            self.bulk_connections.remove(&id);
+        }
+    }
+
+    /// Closes idle connections beyond this partition's part of `RETAINED_BULK_CONNECTIONS`. The transfer scheduler keeps
+    /// the number of active ones small.
+    pub fn close_surplus_connections(&mut self, now: Time, partition_count: usize) {
+        self.bulk_connections
+            .retain(|id| self.connections.get(id).is_some_and(|connection| connection.stage() == Stage::Validated));
+        let surplus_count @ 1.. =
+            self.bulk_connections.len().saturating_sub(RETAINED_BULK_CONNECTIONS / partition_count)
+        else {
+            return;
+        };
+        let mut idle_connections: Vec<_> = self
+            .bulk_connections
+            .iter()
+            .filter_map(|&id| Some((self.connections[&id].find_idle_start(now, 1)?, id)))
+            .collect();
+        idle_connections.sort_unstable();
+        idle_connections.into_iter().take(surplus_count).for_each(|(_, id)| self.reclaim(now, id));
     }
 
     pub fn handle_timeout(&mut self, now: Time) {

@@ -10,8 +10,7 @@ fn send_slow_and_short_streams_without_a_connection() {
     let log = network.start_stream(CLIENT, HOST, 0);
     for _ in 0..50 {
         network.link(CLIENT, HOST).write_channel(log, vec![0; 20 * KIB].into());
-        let payload = network.start_stream(CLIENT, HOST, 100 * KIB);
-        network.link(CLIENT, HOST).finish_send_channel(payload);
+        network.start_stream(CLIENT, HOST, 100 * KIB);
         network.run_for(200);
     }
     assert_eq!((network.nodes[HOST].stream_bytes, network.dial_count), (50 * 120 * KIB, 0));

@@ -79,7 +79,7 @@ fn back_off_beyond_a_second_and_resume_at_the_first_answer() {
 fn acknowledge_stream_bytes_at_once_on_request() {
     for (is_requested, expected_ms) in [(false, 15..20), (true, 1..4)] {
         let mut network = Network::create_pair(0);
-        let channel = network.start_stream(CLIENT, HOST, 100_000);
+        let channel = network.start_stream(CLIENT, HOST, 300_000);
         network.run_for(100);
         network.link(CLIENT, HOST).write_channel(channel, vec![0; 100_000].into());
         if is_requested {

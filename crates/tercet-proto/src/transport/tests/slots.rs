@@ -4,7 +4,7 @@ use super::network::{CLIENT, Firewall, HOST, Network};
 use crate::config::KIB;
 use crate::{Config, Limit, Paths, SessionError};
 
-const STREAM_BYTES: usize = 64 * KIB;
+const STREAM_BYTES: usize = 257 * KIB;
 
 /// The host has two slots for accepted connections.
 fn create_small_host(client_count: usize) -> Network {

@@ -1,0 +1,68 @@
+//! Streams and payloads behind a transfer scheduler.
+
+use std::task::Poll::{Pending, Ready};
+
+use super::support::{End, Pair, TIMEOUT};
+use crate::config::MIB;
+use crate::transfer::Direction::{self, Incoming, Outgoing};
+use crate::transfer::tests::{create_keys, fill_limit};
+use crate::{Config, Time};
+
+fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
+    match direction {
+        Outgoing => &mut pair.sender,
+        Incoming => &mut pair.receiver,
+    }
+}
+
+/// Returns a pair in which other sessions use the whole limit of `direction`.
+fn create_congested_pair(direction: Direction) -> Pair {
+    let mut pair = Pair::new(&Config::default());
+    pair.sender.link.is_peer_congested = matches!(direction, Incoming);
+    fill_limit(select_end(&mut pair, direction).link.transfers.insert(Default::default()), direction);
+    pair
+}
+
+#[test]
+fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
+    for direction in [Outgoing, Incoming] {
+        let mut pair = create_congested_pair(direction);
+        let (writer, reader) = pair.open_stream(TIMEOUT);
+        pair.send_result(100_000);
+        assert_eq!((pair.sender.write(writer, 1000), pair.receiver.read(reader)), (0, Pending));
+        pair.advance_time(3 * TIMEOUT);
+        assert_eq!((&*pair.sender.errors, &*pair.receiver.errors), (&[][..], &[][..]));
+        assert!(pair.receiver.payload_lengths.is_empty() && pair.receiver.account.total() < 10_000);
+
+        let link = &mut select_end(&mut pair, direction).link;
+        let transfers = link.transfers.as_mut().unwrap();
+        create_keys(100).into_iter().for_each(|key| transfers.remove_session(link.now, key));
+        assert!(transfers.poll_grant(link.now).is_some());
+        pair.exchange_frames();
+        assert_eq!(pair.sender.write(writer, 1000), 1000);
+        pair.exchange_frames();
+        assert_eq!((pair.receiver.read(reader), &*pair.receiver.payload_lengths), (Ready(Ok(1000)), &[100_000][..]));
+        pair.advance_time(2 * TIMEOUT);
+        assert_eq!((pair.sender.errors.len(), pair.receiver.errors.len()), (1, 1));
+    }
+}
+
+#[test]
+fn transfer_a_large_payload_in_many_grants() {
+    for direction in [Outgoing, Incoming] {
+        let mut pair = create_congested_pair(direction);
+        let transfers = select_end(&mut pair, direction).link.transfers.as_mut().unwrap();
+        for key in create_keys(100) {
+            transfers[direction].report_in_flight(Time::ZERO, key, 1, TIMEOUT);
+        }
+        pair.send_result(MIB);
+        pair.exchange_frames();
+        let mut grant_count = 0;
+        while select_end(&mut pair, direction).link.transfers.as_mut().unwrap().poll_grant(Time::ZERO).is_some() {
+            grant_count += 1;
+            pair.exchange_frames();
+        }
+        assert_eq!(pair.receiver.payload_lengths, [MIB]);
+        assert!(grant_count > 8, "grant_count={grant_count}");
+    }
+}
