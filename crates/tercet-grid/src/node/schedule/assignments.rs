@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
-    Activity, Assignment, Handoff, Job, Transfer,
+    Activity, Assignment, Handoff, Job,
     intensity::{Intensity, compute_rate_factors},
 };
 use crate::{
