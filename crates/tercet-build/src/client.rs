@@ -17,7 +17,7 @@ use crate::{
     error::retry_operation,
     pool::{Pool, abandon_if_suspect},
     scheduler::{Execution, SchedulerRef},
-    shard::ShardRef,
+    shard::{ShardRef, open_blob},
 };
 
 /// Limits the queueing and all attempts of a job. Failed nodes are noticed without it.
@@ -180,7 +180,7 @@ impl Client {
 
     async fn open_blob(&self, blob: Blob, offset: u64) -> Result<ByteStream> {
         let Some(shard_id) = blob.shard else { return Ok(Bytes::new().into()) };
-        self.shards.get(shard_id)?.get(blob.digest, offset).await?
+        open_blob(&self.shards.get(shard_id)?, blob.digest, offset).await
     }
 
     fn find_record_shard(&self, key: Digest) -> Result<ShardRef> {

@@ -10,9 +10,13 @@ use crate::{BuildError, Job, Result, job_directory::JobDirectory, run_blocking};
 /// A process that another job is starting can briefly hold a descriptor through which the program was written.
 const BUSY_PROGRAM_DELAY: Duration = Duration::from_millis(10);
 const MAX_BUSY_PROGRAM_RETRIES: usize = 100;
+/// Kills its own process group at the end of its standard input, which is when the worker has died.
+const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read line; kill -s KILL 0";
 
-/// Returns the exit code of the command of `job`. Its process group is killed when the future ends or is dropped.
-pub async fn run_command(job: &Job, directory: &JobDirectory) -> Result<i32> {
+/// Returns the exit code of the command of `job`, or `None` at its timeout.
+///
+/// Its process group is killed when the future ends or is dropped, or this process dies.
+pub async fn run_command(job: &Job, directory: &JobDirectory) -> Result<Option<i32>> {
     let Some((program, arguments)) = job.arguments.split_first() else {
         return Err(BuildError::InvalidArgument("the command has no arguments".into()));
     };
@@ -25,20 +29,26 @@ pub async fn run_command(job: &Job, directory: &JobDirectory) -> Result<i32> {
         ProcessGroup::start(command)
     };
     let mut group = run_blocking(start_group).await?;
-    let status =
-        tokio::time::timeout(job.timeout, group.leader.wait()).await.or(Err(BuildError::Timeout(job.timeout)))??;
-    Ok(status.code().unwrap_or(128 + status.signal().unwrap_or_default()))
+    let status = tokio::time::timeout(job.timeout, group.command.wait()).await.ok().transpose()?;
+    // The logs must not grow after they are hashed.
+    group.kill_processes();
+    group.command.wait().await?;
+    Ok(status.map(|status| status.code().unwrap_or(128 + status.signal().unwrap_or_default())))
 }
 
 /// Kills its processes on drop.
 struct ProcessGroup {
-    leader: Child,
-    id: Option<Pid>,
+    /// The group's leader.
+    watchdog: Child,
+    command: Child,
 }
 
 impl ProcessGroup {
     fn start(mut command: Command) -> Result<Self> {
-        let mut result = command.process_group(0).spawn();
+        let mut watchdog = Command::new("/bin/sh");
+        watchdog.args(["-c", WATCHDOG_SCRIPT]).env_clear().stdin(Stdio::piped()).stdout(Stdio::null());
+        let watchdog = watchdog.process_group(0).spawn()?;
+        let mut result = command.process_group(Pid::as_raw(read_pid(&watchdog))).spawn();
         for _ in 0..MAX_BUSY_PROGRAM_RETRIES {
             if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ExecutableFileBusy) {
                 std::thread::sleep(BUSY_PROGRAM_DELAY);
@@ -46,16 +56,20 @@ impl ProcessGroup {
             }
         }
         let program = command.as_std().get_program();
-        let leader =
+        let command =
             result.map_err(|error| BuildError::InvalidArgument(format!("cannot start {program:?}: {error}")))?;
-        Ok(Self { id: read_pid(&leader), leader })
+        Ok(Self { watchdog, command })
+    }
+
+    fn kill_processes(&self) {
+        // This fails if every process has already ended.
+        _ = read_pid(&self.watchdog).map(|id| kill_process_group(id, Signal::KILL));
     }
 }
 
 impl Drop for ProcessGroup {
     fn drop(&mut self) {
-        // This fails if every process has already ended.
-        _ = self.id.map(|id| kill_process_group(id, Signal::KILL));
+        self.kill_processes();
     }
 }
 

@@ -39,8 +39,12 @@ impl Digest {
 
     /// Computes the digest of the file at `path`. It blocks the thread.
     pub fn hash_file(function: HashFunction, path: &Path) -> io::Result<Self> {
+        Self::hash_reader(function, File::open(path)?)
+    }
+
+    pub(crate) fn hash_reader(function: HashFunction, reader: impl io::Read) -> io::Result<Self> {
         let mut hasher = Hasher::new(function);
-        io::copy(&mut io::BufReader::with_capacity(64 << 10, File::open(path)?), &mut hasher)?;
+        io::copy(&mut io::BufReader::with_capacity(64 << 10, reader), &mut hasher)?;
         Ok(hasher.finish())
     }
 

@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, NestedCallError};
+use tercet::{CallError, Limit, NestedCallError, RejectReason, UnknownReason};
 use tokio::time::Instant;
 
 use crate::Digest;
@@ -29,9 +29,6 @@ pub enum BuildError {
     /// Content does not match its digest.
     #[error("{0}")]
     Corrupt(String),
-    /// The command was killed at its timeout.
-    #[error("the command exceeded its timeout of {0:?}")]
-    Timeout(Duration),
     /// The job was cancelled, or given to another worker.
     #[error("the job was cancelled or reassigned")]
     Cancelled,
@@ -55,7 +52,14 @@ impl BuildError {
 
 impl From<CallError> for BuildError {
     fn from(error: CallError) -> Self {
-        Self::Call(error.into())
+        // A message that is too large, or cannot be encoded, fails in the same way on every attempt.
+        let is_permanent = match &error {
+            CallError::NotExecuted(RejectReason::Limit(error)) => error.limit == Limit::MessageBytes,
+            CallError::NotExecuted(RejectReason::InvalidArguments(_))
+            | CallError::OutcomeUnknown(UnknownReason::InvalidResult(_)) => true,
+            _ => false,
+        };
+        if is_permanent { Self::InvalidArgument(error.to_string()) } else { Self::Call(error.into()) }
     }
 }
 

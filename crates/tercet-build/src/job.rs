@@ -37,11 +37,13 @@ pub struct Job {
     pub timeout: Duration,
 }
 
-/// The result of a command that ran to its end, successfully or not.
+/// The result of a command that ran to its end or its timeout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobResult {
     /// The command's exit status, or 128 plus the signal that ended it.
     pub exit_code: i32,
+    /// Whether the command was killed at its timeout. `outputs` is then empty.
+    pub has_timed_out: bool,
     /// Everything at and below the job's output paths, each directory before its content.
     pub outputs: Vec<Entry>,
     /// The command's standard output.
@@ -134,12 +136,15 @@ impl JobPath {
 
     /// Checks that a link at this path to `target` stays inside the job's directory.
     ///
-    /// `..` is allowed only at the start of `target`, because after another link it could lead anywhere.
-    pub fn check_link_target(&self, target: &str) -> Result<()> {
-        let mut names = target.split('/').filter(|name| !matches!(*name, "" | "."));
-        let level_count = names.clone().take_while(|&name| name == "..").count();
-        let is_inside =
-            level_count <= self.0.matches('/').count() && !names.by_ref().skip(level_count).any(|name| name == "..");
+    /// `..` is refused after a component for which `is_link` is true, because it could then lead anywhere.
+    pub fn check_link_target(&self, target: &str, is_link: impl Fn(&Self) -> bool) -> Result<()> {
+        let mut has_followed_link = false;
+        let resolve_name = |path: Self, name| match name {
+            "" | "." => Some(path),
+            ".." => path.split_name().filter(|_| !has_followed_link).map(|(parent, _)| parent),
+            _ => path.join_name(name).ok().inspect(|path| has_followed_link |= is_link(path)),
+        };
+        let is_inside = [".."].into_iter().chain(target.split('/')).try_fold(self.clone(), resolve_name).is_some();
         match is_inside && !target.is_empty() && !target.starts_with('/') {
             true => Ok(()),
             false => Err(BuildError::InvalidArgument(format!(
@@ -179,11 +184,12 @@ mod tests {
     #[test]
     fn link_targets_stay_inside_the_job_directory() {
         let link = JobPath::new("a/link").unwrap();
-        for target in ["b", "./b/", "..", "../c/d"] {
-            assert!(link.check_link_target(target).is_ok(), "{target}");
+        let is_link = |path: &JobPath| path.0 == "a/other_link";
+        for target in ["b", "./b/", "..", "../c/d", "b/../c", "b/../../c", "other_link/b"] {
+            assert!(link.check_link_target(target, is_link).is_ok(), "{target}");
         }
-        for target in ["", "/b", "../..", ".././../b", "other_link/.."] {
-            assert!(link.check_link_target(target).is_err(), "{target}");
+        for target in ["", "/b", "../..", ".././../b", "other_link/..", "other_link/b/../..", "b/../../.."] {
+            assert!(link.check_link_target(target, is_link).is_err(), "{target}");
         }
     }
 }

@@ -12,6 +12,8 @@ use std::{
 
 use crate::{Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, run_blocking};
 
+const SIGKILL_EXIT_CODE: i32 = 128 + 9;
+
 /// A temporary directory with the job's own tree in `root/`, and its standard output and error beside that.
 pub struct JobDirectory {
     path: PathBuf,
@@ -39,12 +41,16 @@ impl JobDirectory {
     }
 
     /// Lists and hashes what the command has produced. No blob of the result has a shard yet.
-    pub async fn describe_result(self: &Arc<Self>, exit_code: i32) -> Result<JobResult> {
+    ///
+    /// `exit_code` is `None` after a timeout.
+    pub async fn describe_result(self: &Arc<Self>, exit_code: Option<i32>) -> Result<JobResult> {
         let directory = self.clone();
         run_blocking(move || {
             let (stdout, stderr) =
                 (directory.hash_file(&directory.stdout_path())?, directory.hash_file(&directory.stderr_path())?);
-            Ok(JobResult { exit_code, outputs: directory.list_outputs()?, stdout, stderr })
+            let has_timed_out = exit_code.is_none();
+            let outputs = if has_timed_out { Vec::new() } else { directory.list_outputs()? };
+            Ok(JobResult { exit_code: exit_code.unwrap_or(SIGKILL_EXIT_CODE), has_timed_out, outputs, stdout, stderr })
         })
         .await
     }
@@ -67,14 +73,18 @@ impl JobDirectory {
                     let mode = if is_executable { 0o755 } else { 0o644 };
                     self.create_entry(path, |path| File::options().write(true).create_new(true).mode(mode).open(path))?;
                 }
-                EntryKind::Symlink { target } => {
-                    path.check_link_target(target)?;
-                    self.create_entry(path, |path| symlink(target, path))?;
-                }
+                EntryKind::Symlink { target } => self.create_entry(path, |path| symlink(target, path))?,
                 EntryKind::Directory => {}
             }
         }
-        Ok(())
+        inputs.iter().try_for_each(|Entry { path, kind }| match kind {
+            EntryKind::Symlink { target } => self.check_link(path, target),
+            _ => Ok(()),
+        })
+    }
+
+    fn check_link(&self, path: &JobPath, target: &str) -> Result<()> {
+        path.check_link_target(target, |path| self.resolve_path(path).is_symlink())
     }
 
     fn create_entry<T>(&self, path: &JobPath, create: impl FnOnce(PathBuf) -> io::Result<T>) -> Result<T> {
@@ -110,7 +120,7 @@ impl JobDirectory {
                 EntryKind::File { blob: self.hash_file(&location)?, is_executable }
             } else if metadata.is_symlink() {
                 let target = decode_name(location.read_link()?.into())?;
-                path.check_link_target(&target)?;
+                self.check_link(&path, &target)?;
                 EntryKind::Symlink { target }
             } else if metadata.is_dir() {
                 for child in location.read_dir()? {
@@ -133,6 +143,29 @@ impl JobDirectory {
 impl Drop for JobDirectory {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
-        tokio::task::spawn_blocking(|| fs::remove_dir_all(path));
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = remove_tree(&path) {
+                tracing::warn!(?path, %error, "cannot remove the directory of a job");
+            }
+        });
     }
+}
+
+/// Removes `root` and its content, including directories that a command has made read-only.
+pub fn remove_tree(root: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(root) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+        result => return result,
+    }
+    let mut directories = vec![root.to_owned()];
+    while let Some(directory) = directories.pop() {
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o700))?;
+        for entry in directory.read_dir()? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() {
+                directories.push(entry.path());
+            }
+        }
+    }
+    fs::remove_dir_all(root)
 }

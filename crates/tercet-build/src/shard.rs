@@ -1,23 +1,26 @@
 //! The shard: the host of the references that are handed off.
 
-use std::{io, num::NonZeroUsize, path::Path, sync::Arc};
+use std::{io, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Bytes, Context};
+use tercet::{ByteStream, Bytes, Context, Remote};
 use tokio::sync::SetOnce;
 
 use crate::{Blob, BuildError, Digest, JobId, JobResult, Result, store::Store};
 
 /// The number of recent jobs whose results a shard keeps in memory.
 const MAX_RESULTS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// The timeout of `get` is this, plus the time to verify the blob at [`MIN_VERIFIED_BYTES_PER_SECOND`].
+const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;
 
 /// Stores blobs by digest, and small records by key.
 #[tercet::interface(concurrent)]
 pub trait Shard {
     /// Returns those of `digests` that this shard stores.
     async fn find(&self, digests: Vec<Digest>) -> Result<Vec<Digest>, BuildError>;
-    /// Returns the content of a blob, from `offset` on.
+    /// Returns the content of a blob, from `offset` on. A corrupt blob is removed, and reported as missing.
     async fn get(&self, digest: Digest, #[serde(default)] offset: u64) -> Result<ByteStream, BuildError>;
     /// Stores `data` durably, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
@@ -38,6 +41,12 @@ pub trait Output {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
     /// Publishes the job's result.
     async fn commit(&self, result: JobResult);
+}
+
+/// Calls [`Shard::get`] with a timeout that allows for the size of `digest`.
+pub(crate) async fn open_blob(shard: &ShardRef, digest: Digest, offset: u64) -> Result<ByteStream> {
+    let timeout = MIN_GET_TIMEOUT + Duration::from_secs(digest.size / MIN_VERIFIED_BYTES_PER_SECOND);
+    shard.with_timeout(timeout).get(digest, offset).await?
 }
 
 /// A shard that keeps its data in a directory.

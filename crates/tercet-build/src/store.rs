@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -21,7 +22,7 @@ const RECORD_EXTENSION: &str = "record";
 #[derive(Clone)]
 pub struct Store {
     directory: Arc<Path>,
-    /// The files whose directory entries are not yet durable.
+    /// The files whose directory entries are not yet durable. Its lock also orders renames with removals.
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
 }
 
@@ -55,11 +56,17 @@ impl Store {
         .await
     }
 
-    /// Returns the content of the blob `digest`, from `offset` on.
+    /// Verifies the whole blob `digest`, and returns its content from `offset` on.
+    ///
+    /// A corrupt blob is removed and reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
-        let path = self.locate_file(digest);
-        run_blocking(move || match File::open(path) {
+        let (store, path) = (self.clone(), self.locate_file(digest));
+        run_blocking(move || match File::open(&path) {
             Ok(mut file) if file.metadata()?.len() == digest.size => {
+                if Digest::hash_reader(digest.function, &file)? != digest {
+                    store.remove_corrupt_file(&path, &file)?;
+                    return Err(BuildError::Missing(vec![digest]));
+                }
                 file.seek(SeekFrom::Start(offset))?;
                 Ok(ByteStream::from_file(file))
             }
@@ -96,13 +103,25 @@ impl Store {
         data.write_to_file(upload.as_file().try_clone()?).await?;
         run_blocking(move || {
             upload.as_file().sync_all()?;
-            store.unsynced_paths.lock().push(path.clone());
+            let mut unsynced_paths = store.unsynced_paths.lock();
             upload.persist(&path).map_err(io::Error::from)?;
+            unsynced_paths.push(path.clone());
+            drop(unsynced_paths);
             store.sync_directory()?;
             store.unsynced_paths.lock().retain(|unsynced_path| *unsynced_path != path);
             Ok(())
         })
         .await
+    }
+
+    /// Removes `path`, unless an upload has replaced `file` there.
+    fn remove_corrupt_file(&self, path: &Path, file: &File) -> io::Result<()> {
+        let (inode, _lock) = (file.metadata()?.ino(), self.unsynced_paths.lock());
+        if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
+            tracing::warn!(?path, "removing a blob that does not match its digest");
+            fs::remove_file(path)?;
+        }
+        Ok(())
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -17,10 +17,10 @@ use crate::{
     Blob, BuildError, Entry, EntryKind, Gift, Job, JobResult, Result,
     command::run_command,
     error::Backoff,
-    job_directory::JobDirectory,
+    job_directory::{JobDirectory, remove_tree},
     run_blocking, run_transfers,
     scheduler::GiverRef,
-    shard::{OutputRef, ShardRef},
+    shard::{OutputRef, ShardRef, open_blob},
 };
 
 /// Runs jobs.
@@ -53,7 +53,7 @@ impl CommandWorker {
     /// Creates a worker that runs up to `slot_count` jobs at once in `directory`, which it empties.
     pub fn open(directory: &Path, slot_count: NonZeroU16) -> io::Result<Self> {
         // This fails if a command of a killed predecessor is still writing. The next start removes the rest.
-        _ = fs::remove_dir_all(directory);
+        _ = remove_tree(directory);
         fs::create_dir_all(directory)?;
         Ok(Self { directory: directory.canonicalize()?, slots: Semaphore::new(slot_count.get().into()) })
     }
@@ -103,7 +103,7 @@ async fn download_inputs(
 
 async fn download_input(input: &Entry, directory: &JobDirectory, shard: &ShardRef) -> Result<()> {
     let Some(Blob { digest, .. }) = input.blob() else { return Ok(()) };
-    let data = digest.verify_stream(shard.get(digest, 0).await??);
+    let data = digest.verify_stream(open_blob(shard, digest, 0).await?);
     let path = directory.resolve_path(&input.path);
     data.write_to_file(run_blocking(|| Ok(File::create(path)?)).await?).await?;
     Ok(())

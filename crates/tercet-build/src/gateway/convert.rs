@@ -51,7 +51,6 @@ impl From<BuildError> for Status {
             BuildError::InvalidArgument(_) => Code::InvalidArgument,
             BuildError::Missing(_) => Code::NotFound,
             BuildError::Corrupt(_) => Code::DataLoss,
-            BuildError::Timeout(_) => Code::DeadlineExceeded,
             BuildError::Cancelled => Code::Cancelled,
             BuildError::Call(_) | BuildError::Unavailable(_) => Code::Unavailable,
             BuildError::Io(_) => Code::Internal,

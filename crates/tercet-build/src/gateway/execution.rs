@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bazel_remote_apis::google::{
     longrunning::{Operation, operation},
-    protobuf,
+    protobuf, rpc,
 };
 use futures_util::{
     FutureExt, StreamExt,
@@ -13,7 +13,7 @@ use futures_util::{
 };
 use parking_lot::Mutex;
 use prost::Message;
-use tonic::{Request, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 use super::{
     Reply, ReplyStream,
@@ -87,13 +87,12 @@ async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_looku
     if !skip_cache_lookup && let result @ Some(_) = find_cached_result(&client, action).await {
         return api::ExecuteResponse { result, cached_result: true, ..Default::default() };
     }
-    match run_action(&client, action).await {
-        Ok(result) => api::ExecuteResponse { result: Some(result), ..Default::default() },
-        Err(error) => api::ExecuteResponse { status: Some(encode_execution_error(error)), ..Default::default() },
-    }
+    let describe_error =
+        |error| api::ExecuteResponse { status: Some(encode_execution_error(error)), ..Default::default() };
+    run_action(&client, action).await.unwrap_or_else(describe_error)
 }
 
-async fn run_action(client: &Client, action_digest: Digest) -> Result<api::ActionResult> {
+async fn run_action(client: &Client, action_digest: Digest) -> Result<api::ExecuteResponse> {
     let function = action_digest.function;
     let action: api::Action = download_message(client, action_digest).await?;
     let (command, inputs) = tokio::try_join!(
@@ -114,14 +113,20 @@ async fn run_action(client: &Client, action_digest: Digest) -> Result<api::Actio
         hash_function: function,
         timeout: parse_timeout(action.timeout.unwrap_or_default())?,
     };
-    let result = convert_result(client, &command, &job, client.execute_job(&job).await?.result).await?;
+    let result = client.execute_job(&job).await?.result;
+    let status = result.has_timed_out.then(|| rpc::Status {
+        code: Code::DeadlineExceeded.into(),
+        message: format!("the command exceeded its timeout of {:?}", job.timeout),
+        details: Vec::new(),
+    });
+    let result = convert_result(client, &command, &job, result).await?;
     if result.exit_code == 0
         && !action.do_not_cache
         && let Err(error) = client.write_record(action_digest, result.encode_to_vec().into()).await
     {
         tracing::debug!(%error, "cannot cache the result of {action_digest}");
     }
-    Ok(result)
+    Ok(api::ExecuteResponse { result: Some(result), status, ..Default::default() })
 }
 
 async fn convert_result(

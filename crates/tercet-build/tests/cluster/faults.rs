@@ -59,3 +59,16 @@ async fn dropping_an_execution_kills_its_command() {
     wait_until(|| !process.join("cwd").exists() && !directory.exists()).await;
     assert_eq!(blocked.list_starts().len(), 1);
 }
+
+#[tokio::test]
+async fn command_of_a_killed_worker_ends() {
+    let (Fixture { client, cluster, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        let (process, directory) = blocked.wait_for_start().await;
+        let worker_index = usize::from(directory.iter().any(|name| name == "worker-1"));
+        cluster.workers[worker_index].send_signal(Signal::KILL).unwrap();
+        wait_until(|| !process.join("cwd").exists()).await;
+        blocked.unblock();
+    });
+    execution.unwrap();
+}

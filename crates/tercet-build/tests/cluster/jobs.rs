@@ -20,7 +20,7 @@ async fn job_reads_and_writes_files_links_and_directories() {
     let inputs = vec![
         upload_input(client, "source/tool", script).await,
         upload_input(client, "data/input", "content").await,
-        create_entry("source/link", EntryKind::Symlink { target: "../data/input".into() }),
+        create_entry("source/link", EntryKind::Symlink { target: "../data/../data/input".into() }),
     ];
     let expected_outputs = [
         create_entry("out/tree", EntryKind::Directory),
@@ -55,10 +55,32 @@ async fn invalid_jobs_are_refused() {
 }
 
 #[tokio::test]
-async fn command_is_killed_at_its_timeout() {
-    let job = Job { timeout: Duration::from_millis(50), ..create_job("sleep 600", Vec::new(), &[]) };
-    let error = Fixture::start().await.client.execute_job(&job).await.unwrap_err();
-    assert!(matches!(error, BuildError::Timeout(_)), "{error:?}");
+async fn command_is_killed_at_its_timeout_and_keeps_its_log() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let job = Job { timeout: Duration::from_secs(2), ..create_job("printf log; sleep 600", Vec::new(), &[]) };
+    let result = client.execute_job(&job).await.unwrap().result;
+    assert!(result.has_timed_out && result.exit_code != 0, "{result:?}");
+    assert_eq!(client.download_bytes(result.stdout.digest).await.unwrap(), "log");
+}
+
+#[tokio::test]
+async fn job_with_an_oversized_result_runs_once() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    let (log, path) = (directory.path().join("starts"), vec!["d".repeat(200); 17].join("/"));
+    let script = format!("echo start >> {log:?}; mkdir -p out/{path}; cd out/{path}; seq 5000 | xargs touch");
+    let error = client.execute_job(&create_job(&script, Vec::new(), &["out"])).await.unwrap_err();
+    assert!(matches!(error, BuildError::InvalidArgument(_)), "{error:?}");
+    assert_eq!(std::fs::read_to_string(log).unwrap(), "start\n");
+}
+
+#[tokio::test]
+async fn job_directory_with_read_only_content_is_removed() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let job =
+        create_job("mkdir -p out/a b/c; touch out/a/file; chmod 555 out/a out; chmod 0 b; pwd", Vec::new(), &["out"]);
+    let stdout = client.download_bytes(client.execute_job(&job).await.unwrap().result.stdout.digest).await.unwrap();
+    let job_directory = std::path::Path::new(str::from_utf8(&stdout).unwrap().trim()).parent().unwrap();
+    wait_until(|| !job_directory.exists()).await;
 }
 
 /// Passes its assignments to the test, and never answers.

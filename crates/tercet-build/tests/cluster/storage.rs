@@ -51,8 +51,15 @@ async fn damaged_and_lost_inputs_are_reported() {
     let path = directory.path().join(format!("shard-0/sha256-{}", hex::encode(digest.hash)));
 
     fs::write(&path, "CONTENT").unwrap();
-    assert!(matches!(client.execute_job(&job).await, Err(BuildError::Corrupt(_))));
-    assert!(matches!(client.download_bytes(digest).await, Err(BuildError::Corrupt(_))));
+    assert!(matches!(client.execute_job(&job).await, Err(BuildError::Missing(digests)) if digests == [digest]));
+    for offset in [0, 2] {
+        assert!(client.find_blobs(&[digest]).await.is_empty());
+        upload_input(client, "input", "content").await;
+        fs::write(&path, "CONTENT").unwrap();
+        assert!(matches!(client.download_stream(digest, offset).await, Err(BuildError::Missing(_))));
+    }
+    upload_input(client, "input", "content").await;
+    assert_eq!(client.execute_job(&job).await.unwrap().result.stdout.digest, digest);
     fs::remove_file(&path).unwrap();
     assert!(matches!(client.execute_job(&job).await, Err(BuildError::Missing(digests)) if digests == [digest]));
     assert!(client.find_blobs(&[digest]).await.is_empty());
