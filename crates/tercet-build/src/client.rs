@@ -1,21 +1,17 @@
 //! The user's side of the cluster.
 
-use std::{
-    collections::{HashMap, HashSet},
-    num::NonZeroUsize,
-    time::Duration,
-};
+use std::{collections::HashMap, num::NonZeroUsize, time::Duration};
 
 use futures_util::future::{join_all, select_ok};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Bytes, Node, NodeId, Remote, Uri};
+use tercet::{ByteStream, Bytes, Node, NodeId, Remote, ReplicaSet, Uri};
 use tokio::io::AsyncReadExt;
 
 use crate::{
     Blob, BuildError, Digest, Job, JobId, JobResult, Result,
     error::retry_operation,
-    pool::{Pool, abandon_if_suspect},
+    member::{abandon_if_suspect, get_member, wait_for_member},
     scheduler::{Execution, SchedulerRef},
     shard::{ShardRef, open_blob},
 };
@@ -28,10 +24,11 @@ const MAX_CACHED_CONTENT_BYTES: usize = 4096;
 
 /// Stores blobs and records, and runs jobs.
 ///
-/// A blob can be on any shard, so uploads need only one healthy shard, and a search asks all of them.
+/// A blob can be on any shard, so uploads need only one healthy shard. A search asks all of them only for
+/// a blob that is not at its last known location.
 pub struct Client {
-    shards: Pool<ShardRef>,
-    schedulers: Pool<SchedulerRef>,
+    shards: ReplicaSet<ShardRef>,
+    schedulers: ReplicaSet<SchedulerRef>,
     /// The shard on which each blob was last seen.
     locations: Mutex<LruCache<Digest, NodeId>>,
     /// Small blobs that were recently uploaded or downloaded.
@@ -41,10 +38,21 @@ pub struct Client {
 impl Client {
     /// Connects to a cluster. It waits for each shard's first connection attempt, so that its blobs are found.
     pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
-        let (shards, schedulers) = (Pool::new(node, shard_uris)?, Pool::new(node, scheduler_uris)?);
-        join_all(shards.ids().map(|id| shards.wait_for_node(id))).await;
+        if shard_uris.is_empty() || scheduler_uris.is_empty() {
+            return Err(BuildError::InvalidArgument("shard_uris or scheduler_uris is empty".into()));
+        }
+        Ok(Self::from_members(
+            ReplicaSet::new(node, shard_uris.to_vec()),
+            ReplicaSet::new(node, scheduler_uris.to_vec()),
+        )
+        .await)
+    }
+
+    /// Like [`Self::connect`], for a cluster whose members can change.
+    pub async fn from_members(shards: ReplicaSet<ShardRef>, schedulers: ReplicaSet<SchedulerRef>) -> Self {
+        join_all(shards.list_ids().into_iter().map(|id| wait_for_member(&shards, id))).await;
         let (locations, contents) = (LruCache::sparse(MAX_CACHED_LOCATIONS), LruCache::sparse(MAX_CACHED_CONTENTS));
-        Ok(Self { shards, schedulers, locations: locations.into(), contents: contents.into() })
+        Self { shards, schedulers, locations: locations.into(), contents: contents.into() }
     }
 
     /// Runs `job`. Dropping the future cancels it.
@@ -69,12 +77,25 @@ impl Client {
 
     /// Asks the shards for `digests`, and returns the blobs that exist.
     pub async fn find_blobs(&self, digests: &[Digest]) -> HashMap<Digest, Blob> {
-        let cached_blobs = Vec::from_iter(digests.iter().filter_map(|&digest| self.find_cached_blob(digest)));
-        let expected_shard_ids: HashSet<_> = cached_blobs.iter().filter_map(|blob| blob.shard).collect();
-        let searches = self.shards.ids().map(|id| self.search_shard(id, digests, expected_shard_ids.contains(&id)));
-        let stored_blobs = join_all(searches).await.into_iter().flatten().inspect(|&blob| self.cache_location(blob));
-        let empty_blobs = cached_blobs.into_iter().filter(|blob| blob.shard.is_none());
-        stored_blobs.chain(empty_blobs).map(|blob| (blob.digest, blob)).collect()
+        let (mut blobs, mut expected_digests) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        for blob in digests.iter().filter_map(|&digest| self.find_cached_blob(digest)) {
+            match blob.shard {
+                Some(shard_id) => expected_digests.entry(shard_id).or_default().push(blob.digest),
+                None => _ = blobs.insert(blob.digest, blob),
+            }
+        }
+        let searches = expected_digests.iter().map(|(&id, digests)| self.search_shard(id, digests, true));
+        blobs.extend(join_all(searches).await.into_iter().flatten().map(|blob| (blob.digest, blob)));
+
+        let other_digests = Vec::from_iter(digests.iter().copied().filter(|digest| !blobs.contains_key(digest)));
+        if !other_digests.is_empty() {
+            let searches = self.shards.list_ids().into_iter().map(|id| self.search_shard(id, &other_digests, false));
+            for blob in join_all(searches).await.into_iter().flatten() {
+                self.cache_location(blob);
+                blobs.insert(blob.digest, blob);
+            }
+        }
+        blobs
     }
 
     /// Returns the last known location of each of `digests`, or [`BuildError::Missing`].
@@ -96,7 +117,7 @@ impl Client {
 
     /// Stores `data`, which must match `digest`, on any healthy shard. A stream allows only one attempt.
     pub async fn upload_stream(&self, digest: Digest, data: ByteStream) -> Result<Blob> {
-        let (_, shard) = self.shards.choose_node(|_| 0).await?;
+        let shard = self.shards.choose_by_load().await?.reference;
         abandon_if_suspect(&shard, shard.put(digest, data)).await.inspect(|&blob| self.cache_location(blob))
     }
 
@@ -148,17 +169,17 @@ impl Client {
     }
 
     async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
-        let (_, scheduler) = self.schedulers.choose_node(|_| 0).await?;
-        let call = scheduler.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone()).cancel_on_drop();
-        abandon_if_suspect(&scheduler, call).await
+        let scheduler = self.schedulers.choose_by_load().await?;
+        let call = scheduler.reference.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone()).cancel_on_drop();
+        abandon_if_suspect(&scheduler.reference, call).await
     }
 
     async fn wait_for_result(&self, job_id: JobId) -> Result<JobResult> {
         let wait_on_shard = |id| async move {
-            let shard = self.shards.get(id)?.with_timeout(EXECUTION_TIMEOUT);
+            let shard = get_member(&self.shards, id)?.with_timeout(EXECUTION_TIMEOUT);
             shard.wait_for_result(job_id).cancel_on_drop().await?
         };
-        Ok(select_ok(self.shards.ids().map(|id| Box::pin(wait_on_shard(id)))).await?.0)
+        Ok(select_ok(self.shards.list_ids().into_iter().map(|id| Box::pin(wait_on_shard(id)))).await?.0)
     }
 
     /// Returns those of `digests` that a shard stores. If it `is_expected` to store one, waits for it to restart.
@@ -168,8 +189,8 @@ impl Client {
             abandon_if_suspect(&shard, shard.find(digests.to_vec())).await
         };
         let found = match is_expected {
-            true => retry_operation(|| async { search(self.shards.wait_for_node(shard_id).await).await }).await,
-            false => search(self.shards.get(shard_id)).await,
+            true => retry_operation(|| async { search(wait_for_member(&self.shards, shard_id).await).await }).await,
+            false => search(get_member(&self.shards, shard_id)).await,
         };
         if is_expected && found.is_err() {
             // Its blobs count as missing from now on, so that clients upload them again.
@@ -180,12 +201,13 @@ impl Client {
 
     async fn open_blob(&self, blob: Blob, offset: u64) -> Result<ByteStream> {
         let Some(shard_id) = blob.shard else { return Ok(Bytes::new().into()) };
-        open_blob(&self.shards.get(shard_id)?, blob.digest, offset).await
+        open_blob(&get_member(&self.shards, shard_id)?, blob.digest, offset).await
     }
 
     fn find_record_shard(&self, key: Digest) -> Result<ShardRef> {
-        let index = usize::from(u16::from_le_bytes([key.hash[0], key.hash[1]])) % self.shards.ids().len();
-        self.shards.get(self.shards.ids().nth(index).expect("`index` is less than the length"))
+        let ids = self.shards.list_ids();
+        let index = usize::from(u16::from_le_bytes([key.hash[0], key.hash[1]])).checked_rem(ids.len());
+        get_member(&self.shards, ids[index.ok_or_else(|| BuildError::Unavailable("the cluster has no shard".into()))?])
     }
 
     fn find_cached_blob(&self, digest: Digest) -> Option<Blob> {

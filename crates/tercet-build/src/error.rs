@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, Limit, NestedCallError, RejectReason, UnknownReason};
+use tercet::{CallError, Limit, NestedCallError, RejectReason, ReplicaError, UnknownReason};
 use tokio::time::Instant;
 
 use crate::Digest;
@@ -60,6 +60,15 @@ impl From<CallError> for BuildError {
             _ => false,
         };
         if is_permanent { Self::InvalidArgument(error.to_string()) } else { Self::Call(error.into()) }
+    }
+}
+
+impl From<ReplicaError> for BuildError {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::Call(error) => error.into(),
+            ReplicaError::Unavailable => Self::Unavailable(error.to_string()),
+        }
     }
 }
 

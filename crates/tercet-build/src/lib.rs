@@ -21,7 +21,7 @@ pub mod gateway;
 mod history;
 mod job;
 mod job_directory;
-mod pool;
+mod member;
 pub mod role;
 pub mod scheduler;
 pub mod shard;

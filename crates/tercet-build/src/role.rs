@@ -12,8 +12,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use futures_util::{StreamExt, stream};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, ReplicaSet, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
@@ -32,6 +33,8 @@ const KEY_FILE: &str = "node.key";
 const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The interval at which URI files are read again, and a shard tests its disk.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a process does.
 #[derive(Subcommand)]
@@ -51,10 +54,10 @@ pub enum Role {
     Scheduler {
         #[command(flatten)]
         options: NodeOptions,
-        /// The node.uri file of each shard
+        /// The node.uri file of each shard, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         shards: Vec<PathBuf>,
-        /// The node.uri file of each worker
+        /// The node.uri file of each worker, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         workers: Vec<PathBuf>,
     },
@@ -64,10 +67,10 @@ pub enum Role {
         /// The address for gRPC. It has no authentication: whoever reaches it can run commands on the workers
         #[arg(long, default_value = crate::gateway::DEFAULT_ADDRESS)]
         listen: SocketAddr,
-        /// The node.uri file of each shard
+        /// The node.uri file of each shard, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         shards: Vec<PathBuf>,
-        /// The node.uri file of each scheduler
+        /// The node.uri file of each scheduler, or directories of such files
         #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
         schedulers: Vec<PathBuf>,
     },
@@ -98,6 +101,7 @@ impl Role {
                 options
                     .serve_object(|node| {
                         record_shard();
+                        tokio::spawn(monitor_disk(node.clone(), options.directory.clone()));
                         Ok(ShardRef::new(node, DiskShard::open(&options.directory)?))
                     })
                     .await
@@ -107,15 +111,20 @@ impl Role {
                 options.serve_object(|node| Ok(WorkerRef::new(node, CommandWorker::open(&directory, slots)?))).await
             }
             Self::Scheduler { options, shards, workers } => {
-                let (shards, workers) = (load_uris(&shards)?, load_uris(&workers)?);
                 options
-                    .serve_object(|node| Ok(SchedulerRef::new(node, LeastLoadScheduler::new(node, &shards, &workers)?)))
+                    .serve_object(|node| {
+                        Ok(SchedulerRef::new(
+                            node,
+                            LeastLoadScheduler::new(watch_members(node, shards)?, watch_members(node, workers)?),
+                        ))
+                    })
                     .await
             }
             #[cfg(feature = "gateway")]
             Self::Gateway { listen, shards, schedulers } => {
                 let node = Node::builder().start().await?;
-                let client = crate::Client::connect(&node, &load_uris(&shards)?, &load_uris(&schedulers)?).await?;
+                let client =
+                    crate::Client::from_members(watch_members(&node, shards)?, watch_members(&node, schedulers)?).await;
                 let listener =
                     tokio::net::TcpListener::bind(listen).await.with_context(|| format!("cannot bind to {listen}"))?;
                 let termination = watch_termination()?;
@@ -186,9 +195,38 @@ impl NodeOptions {
     }
 }
 
-/// Reads the URI in each of `paths`.
+/// Reads the URI in each of `paths`, or for a directory, in each of its `*.uri` files. It fails if there is none.
 pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
-    paths.iter().map(|path| Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))).collect()
+    let (directories, mut files): (Vec<_>, Vec<_>) = paths.iter().cloned().partition(|path| path.is_dir());
+    for directory in directories {
+        for entry in directory.read_dir().with_context(|| format!("cannot list {directory:?}"))? {
+            files.extend(Some(entry?.path()).filter(|path| path.extension() == Some("uri".as_ref())));
+        }
+    }
+    anyhow::ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
+    files.iter().map(|path| Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))).collect()
+}
+
+/// Returns a set that follows the URIs in `paths`. It keeps its members while those cannot be read.
+pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
+    let members = ReplicaSet::new(node, load_uris(&paths)?);
+    members.follow_uris(stream::repeat(paths).filter_map(|paths| async move {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let uris = tokio::task::spawn_blocking(move || load_uris(&paths)).await.ok()?;
+        uris.inspect_err(|error| tracing::warn!("cannot update the members: {error:#}")).ok()
+    }));
+    Ok(members)
+}
+
+/// Fails the health check of `node` while a file cannot be written in `directory`.
+async fn monitor_disk(node: Node, directory: PathBuf) {
+    loop {
+        let directory = directory.clone();
+        let write_probe = || Ok(io::Write::write_all(&mut tempfile::tempfile_in(directory)?, &[1; 4096])?);
+        let error = crate::run_blocking(write_probe).await.err();
+        node.set_unavailable(error.map(|error| format!("cannot store blobs: {error}")));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Installs handlers for SIGTERM and SIGINT, and returns a future of the first such signal.

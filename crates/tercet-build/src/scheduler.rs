@@ -1,21 +1,17 @@
 //! The scheduler: the giver of the references that are handed off. No blob passes through it.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet::{Context, Grant, Node, NodeId, Remote, Uri};
-use tokio_util::task::TaskTracker;
+use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
 
 use crate::{
     BuildError, Gift, Job, JobId, JobResult, Result,
     error::retry_operation,
     history::GiftRevoker,
-    pool::{Pool, abandon_if_suspect},
+    member::{abandon_if_suspect, wait_for_member},
     shard::{OutputRef, ShardRef},
     worker::{Assignment, WorkerRef},
 };
@@ -45,25 +41,22 @@ pub struct Execution {
     pub attempt_count: Option<u32>,
 }
 
-/// A scheduler that chooses the healthy worker to which it has assigned the fewest running jobs.
+/// A scheduler that chooses, of two random healthy workers, the one to which it has assigned fewer running jobs.
 pub struct LeastLoadScheduler {
-    shards: Arc<Pool<ShardRef>>,
-    workers: Pool<WorkerRef>,
-    running_jobs: HashMap<NodeId, TaskTracker>,
+    shards: ReplicaSet<ShardRef>,
+    workers: ReplicaSet<WorkerRef>,
 }
 
 impl LeastLoadScheduler {
     /// Creates a scheduler for these shards and workers, which need not be running yet.
-    pub fn new(node: &Node, shard_uris: &[Uri], worker_uris: &[Uri]) -> Result<Self> {
-        let workers = Pool::new(node, worker_uris)?;
-        let running_jobs = workers.ids().map(|id| (id, TaskTracker::new())).collect();
-        Ok(Self { shards: Arc::new(Pool::new(node, shard_uris)?), workers, running_jobs })
+    pub fn new(shards: ReplicaSet<ShardRef>, workers: ReplicaSet<WorkerRef>) -> Self {
+        Self { shards, workers }
     }
 
     async fn assign_job(&self, context: &Context, job_id: JobId, job: &Job) -> Result<JobResult> {
         let input_shard_ids: BTreeSet<_> = job.inputs.iter().filter_map(|input| input.blob()?.shard).collect();
-        let (worker_id, worker) = self.workers.choose_node(|id| self.running_jobs[&id].len()).await?;
-        let _running_job = self.running_jobs[&worker_id].token();
+        let replica = self.workers.choose_by_load().await?;
+        let (worker_id, worker) = (replica.id, replica.reference.clone());
         tracing::debug!(job_id, %worker_id, inputs = job.inputs.len(), input_shards = input_shard_ids.len());
 
         let revokers = Mutex::new(Some(Vec::new()));
@@ -98,7 +91,7 @@ impl Scheduler for LeastLoadScheduler {
 
 /// One job on one worker.
 struct Attempt {
-    shards: Arc<Pool<ShardRef>>,
+    shards: ReplicaSet<ShardRef>,
     job_id: JobId,
     worker_id: NodeId,
     input_shard_ids: BTreeSet<NodeId>,
@@ -125,13 +118,13 @@ impl Giver for Attempt {
         if !self.input_shard_ids.contains(&shard_id) {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
-        let shard = self.shards.wait_for_node(shard_id).await?;
+        let shard = wait_for_member(&self.shards, shard_id).await?;
         self.create_gift(&shard, Grant::new().methods(["get"]), shard_id)
     }
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {
-        let (shard_id, shard) = self.shards.choose_node(|_| 0).await?;
+        let shard = self.shards.choose_by_load().await?;
         // The reference is passed on before the shard has created its object.
-        self.create_gift(&shard.open_output(self.job_id).pipeline(), Grant::new(), shard_id)
+        self.create_gift(&shard.reference.open_output(self.job_id).pipeline(), Grant::new(), shard.id)
     }
 }

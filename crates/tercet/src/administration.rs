@@ -28,6 +28,11 @@ pub enum Health {
     ShuttingDown,
     /// The node has closed its sockets.
     Stopped,
+    /// The application cannot serve, and has said so with [`Node::set_unavailable`].
+    Unavailable {
+        /// The application's description of the cause.
+        reason: String,
+    },
 }
 
 impl fmt::Display for Health {
@@ -36,6 +41,7 @@ impl fmt::Display for Health {
             Self::Serving => formatter.write_str("serving"),
             Self::Overloaded { limit, used, maximum } => write!(formatter, "overloaded: {used} of {limit} = {maximum}"),
             Self::ShuttingDown => formatter.write_str("shutting down"),
+            Self::Unavailable { reason } => write!(formatter, "unavailable: {}", reason.escape_debug()),
             Self::Stopped => formatter.write_str("stopped"),
         }
     }
@@ -81,6 +87,20 @@ impl Administration for WeakNode {
 }
 
 impl Node {
+    /// Makes the health check report `reason`, such as a full disk, until it is set to `None`. Calls still run.
+    ///
+    /// ```
+    /// # tercet::__doctest!(|node, counter| {
+    /// node.set_unavailable(Some("the disk is full".into()));
+    /// assert_eq!(node.check_health().to_string(), "unavailable: the disk is full");
+    /// node.set_unavailable(None);
+    /// assert_eq!(node.check_health(), Health::Serving);
+    /// # });
+    /// ```
+    pub fn set_unavailable(&self, reason: Option<String>) {
+        *self.shared().unavailable_reason.lock() = reason;
+    }
+
     /// Returns whether the node can take more work, for a readiness probe.
     ///
     /// ```
@@ -95,6 +115,9 @@ impl Node {
             Phase::Running => {}
             Phase::Draining | Phase::Closing => return Health::ShuttingDown,
             Phase::Stopped => return Health::Stopped,
+        }
+        if let Some(reason) = self.shared().unavailable_reason.lock().clone() {
+            return Health::Unavailable { reason };
         }
         let (statistics, config) = (self.statistics(), self.config());
         let usage = [

@@ -26,6 +26,7 @@
 //! | Set timeouts, cancel and pipeline | [`Call`], [`Remote::with_timeout`] |
 //! | Make calls from a handler | [`Remote::with_context`], [`NestedCallError`] |
 //! | Notice a failed host, and reconnect | [`Remote::state`], [`Reconnecting`] |
+//! | Balance and repeat calls over several hosts | [`ReplicaSet`] |
 //! | Annotate or refuse calls | [`Interceptor`], [`Metadata`] |
 //! | Narrow, revoke or store a gift | [`Remote`], [`Grant`], [`Revoker`], [`Certificate`] |
 //! | Transfer large data, or a sequence of messages | [`ByteStream`], [`MessageStream`] |
@@ -59,6 +60,7 @@ mod reconnecting;
 mod reference;
 mod reflection;
 mod remote;
+mod replica_set;
 mod revoker;
 mod shared;
 mod stream;
@@ -86,6 +88,7 @@ pub use node::{Node, ShutdownReport};
 pub use reconnecting::Reconnecting;
 pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
+pub use replica_set::{Replica, ReplicaError, ReplicaSet};
 pub use revoker::Revoker;
 pub use stream::{ByteStream, ByteWriter};
 pub use telemetry::{ParseTraceContextError, TraceContext};

@@ -19,7 +19,7 @@ use super::{
     Reply, ReplyStream,
     action_cache::find_cached_result,
     api::{self, command::OutputDirectoryFormat, execution_server::Execution, execution_stage::Value as Stage},
-    convert::{encode_execution_error, pack_message, parse_digest, parse_function},
+    convert::{encode_execution_error, pack_message, parse_digest, parse_function, parse_resource_name},
     download_message,
     tree::{OutputIndex, list_inputs},
     upload_message,
@@ -28,6 +28,8 @@ use crate::{BuildError, Client, Digest, EntryKind, Job, JobPath, JobResult, Resu
 
 /// The timeout of an action that names none, and the longest that one can name.
 const MAX_ACTION_TIMEOUT: Duration = Duration::from_hours(6);
+/// Starts the name of an operation with `skip_cache_lookup`.
+const UNCACHED_PREFIX: &str = "operations/uncached/";
 
 type ResponseFuture = BoxFuture<'static, api::ExecuteResponse>;
 
@@ -41,6 +43,22 @@ impl Executor {
     pub fn new(client: Arc<Client>) -> Self {
         Self { client, operations: Mutex::default() }
     }
+
+    /// Starts the operation `name` unless it is running. The name holds the request, so a restarted gateway can too.
+    fn open_operation(&self, name: String) -> Reply<ReplyStream<Operation>> {
+        let mut operations = self.operations.lock();
+        if let Some(response) = operations.get(&name).and_then(WeakShared::upgrade) {
+            return Ok(stream_operation(name, response));
+        }
+        let action = parse_resource_name(&name).map_err(|_| Status::not_found("name is not that of an operation"))?;
+        let response =
+            respond_to_action(self.client.clone(), action, name.starts_with(UNCACHED_PREFIX)).boxed().shared();
+        if operations.len() == operations.capacity() {
+            operations.retain(|_, response| response.upgrade().is_some());
+        }
+        operations.extend(response.downgrade().map(|response| (name.clone(), response)));
+        Ok(stream_operation(name, response))
+    }
 }
 
 #[tonic::async_trait]
@@ -51,19 +69,13 @@ impl Execution for Executor {
     async fn execute(&self, request: Request<api::ExecuteRequest>) -> Reply<Self::ExecuteStream> {
         let api::ExecuteRequest { action_digest, skip_cache_lookup, digest_function, .. } = request.into_inner();
         let action = parse_digest(parse_function(digest_function)?, action_digest.as_ref())?;
-        let response = respond_to_action(self.client.clone(), action, skip_cache_lookup).boxed().shared();
-        let (name, mut operations) = (format!("operations/{:032x}", rand::random::<u128>()), self.operations.lock());
-        if operations.len() == operations.capacity() {
-            operations.retain(|_, response| response.upgrade().is_some());
-        }
-        operations.extend(response.downgrade().map(|response| (name.clone(), response)));
-        Ok(stream_operation(name, response))
+        let prefix = if skip_cache_lookup { UNCACHED_PREFIX } else { "operations/" };
+        let function = if action.function == crate::HashFunction::Blake3 { "blake3/" } else { "" };
+        self.open_operation(format!("{prefix}{:032x}/blobs/{function}{action}", rand::random::<u128>()))
     }
 
     async fn wait_execution(&self, request: Request<api::WaitExecutionRequest>) -> Reply<Self::WaitExecutionStream> {
-        let name = request.into_inner().name;
-        let response = self.operations.lock().get(&name).and_then(WeakShared::upgrade);
-        Ok(stream_operation(name, response.ok_or_else(|| Status::not_found("the operation is not running"))?))
+        self.open_operation(request.into_inner().name)
     }
 }
 

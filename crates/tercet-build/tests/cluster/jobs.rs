@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tercet::{Bytes, CallError, Node, ReferenceError, RejectReason, Remote};
+use tercet::{Bytes, CallError, Node, ReferenceError, RejectReason, Remote, ReplicaSet};
 use tercet_build::{
     BuildError, EntryKind, Job, JobPath, JobResult,
     cluster::list_uri_files,
@@ -100,7 +100,10 @@ async fn worker_cannot_write_to_an_input_or_after_its_attempt_has_ended() {
     let (sender, mut assignments) = mpsc::unbounded_channel();
     let worker_uri = worker_node.publish("worker", &WorkerRef::new(&worker_node, StalledWorker(sender))).unwrap();
     let shard_uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
-    let scheduler = LeastLoadScheduler::new(&scheduler_node, &shard_uris, &[worker_uri]).unwrap();
+    let scheduler = LeastLoadScheduler::new(
+        ReplicaSet::new(&scheduler_node, shard_uris),
+        ReplicaSet::new(&scheduler_node, [worker_uri]),
+    );
     let job = create_job("true", vec![upload_input(client, "input", "content").await], &[]);
     let call = SchedulerRef::new(&scheduler_node, scheduler).execute(1, job);
 

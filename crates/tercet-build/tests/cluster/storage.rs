@@ -2,7 +2,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use tercet::ByteStream;
-use tercet_build::{BuildError, Digest, HashFunction};
+use tercet_build::{BuildError, Client, Digest, HashFunction, cluster::list_uri_files, role::watch_members};
 use tokio::io::AsyncWriteExt;
 
 use crate::fixture::*;
@@ -73,4 +73,19 @@ async fn second_process_cannot_use_the_directory_of_a_shard() {
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("another process"),
         "{output:?}"
     );
+}
+
+#[tokio::test]
+async fn shard_joins_through_a_directory_of_uri_files() {
+    let (first, second) = tokio::join!(Fixture::start(), Fixture::start());
+    upload_input(&second.client, "input", "content").await;
+    let (directory, node) = (tempfile::tempdir().unwrap(), tercet::Node::builder().start().await.unwrap());
+    fs::copy(&list_uri_files(&first.cluster.shards)[0], directory.path().join("first.uri")).unwrap();
+    let shards = watch_members(&node, vec![directory.path().into()]).unwrap();
+    let schedulers = watch_members(&node, list_uri_files(&first.cluster.schedulers)).unwrap();
+    let client = Client::from_members(shards.clone(), schedulers).await;
+
+    fs::copy(&list_uri_files(&second.cluster.shards)[0], directory.path().join("second.uri")).unwrap();
+    wait_until(|| shards.list_ids().into_iter().filter_map(|id| shards.get_handle(id)?.current()).count() == 2).await;
+    assert_eq!(client.download_bytes(hash_text("content")).await.unwrap(), "content");
 }

@@ -16,6 +16,7 @@ mod mistakes;
 mod network;
 mod pipelining;
 mod reconnection;
+mod replicas;
 mod scheduling;
 mod streams;
 mod support;

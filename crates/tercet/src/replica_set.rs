@@ -1,0 +1,262 @@
+//! References to equivalent objects on several hosts.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures_core::Stream;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{CallError, Node, NodeId, Reconnecting, RejectReason, Remote, UnknownReason, Uri};
+
+const MAX_ATTEMPTS: usize = 3;
+/// Each call adds one token to the retry budget, and each retry removes this many.
+const TOKENS_PER_RETRY: u32 = 5;
+const MAX_RETRY_TOKENS: u32 = 100 * TOKENS_PER_RETRY;
+
+type Members<R> = Arc<BTreeMap<NodeId, Member<R>>>;
+
+/// Keeps a [`Reconnecting`] handle for each of several hosts, and chooses a healthy one by load or by key.
+///
+/// Clones share the members, their loads and the retry budget.
+///
+/// ```
+/// # tercet::__doctest!(|node, counter| {
+/// # let uri = node.publish("counter", &counter)?;
+/// let client = Node::builder().start().await?;
+/// let counters = tercet::ReplicaSet::<CounterRef>::new(&client, [uri]);
+/// assert_eq!(counters.call(|counter| counter.add(1)).await?, 1);
+/// # });
+/// ```
+#[derive(Clone, Debug)]
+pub struct ReplicaSet<R> {
+    members: watch::Sender<Members<R>>,
+    /// Ends the task of `follow_uris` when the last clone is dropped.
+    receiver: watch::Receiver<Members<R>>,
+    retry_tokens: Arc<Mutex<u32>>,
+    node: Node,
+}
+
+#[derive(Clone, Debug)]
+struct Member<R> {
+    uri: Uri,
+    handle: Reconnecting<R>,
+    /// Each [`Replica`] holds a clone, so the reference count is the load.
+    load: Arc<()>,
+}
+
+/// A chosen member of a [`ReplicaSet`]. It counts toward that member's load until it is dropped.
+#[derive(Debug)]
+pub struct Replica<R> {
+    /// The ID of the host.
+    pub id: NodeId,
+    /// The reference, which was healthy when it was chosen.
+    pub reference: R,
+    load: Arc<()>,
+}
+
+/// Why an operation of a [`ReplicaSet`] failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplicaError {
+    /// No call was made.
+    #[error("no replica became healthy within handoff_timeout")]
+    Unavailable,
+    /// The error of the last attempt whose outcome is unknown, or else of the last attempt.
+    #[error(transparent)]
+    Call(#[from] CallError),
+}
+
+impl<R: Remote> ReplicaSet<R> {
+    /// Starts to connect to each of `uris`. A host can have only one URI in a set.
+    pub fn new(node: &Node, uris: impl IntoIterator<Item = Uri>) -> Self {
+        let (members, receiver) = watch::channel(create_members(node, &Members::default(), uris));
+        Self { members, receiver, retry_tokens: Arc::new(MAX_RETRY_TOKENS.into()), node: node.clone() }
+    }
+
+    /// Replaces the members with each item of `source`, in the background. An unchanged URI keeps its reference.
+    pub fn follow_uris(&self, source: impl Stream<Item = Vec<Uri>> + Send + 'static) {
+        let (node, sender) = (self.node.clone(), self.members.clone());
+        self.node.shared().spawn(async move {
+            let mut source = pin!(source);
+            while let Some(uris) = tokio::select! {
+                uris = poll_fn(|context| source.as_mut().poll_next(context)) => uris,
+                () = sender.closed() => None,
+                () = node.shared().stopped.cancelled() => None,
+            } {
+                sender.send_modify(|members| *members = create_members(&node, members, uris));
+            }
+        });
+    }
+
+    /// Returns the IDs of all members, in ascending order.
+    pub fn list_ids(&self) -> Vec<NodeId> {
+        self.receiver.borrow().keys().copied().collect()
+    }
+
+    /// Returns the handle of the member `id`.
+    pub fn get_handle(&self, id: NodeId) -> Option<Reconnecting<R>> {
+        Some(self.receiver.borrow().get(&id)?.handle.clone())
+    }
+
+    /// Returns the less loaded of two random healthy members.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no member becomes healthy within [`Config::handoff_timeout`](crate::Config::handoff_timeout).
+    pub async fn choose_by_load(&self) -> Result<Replica<R>, ReplicaError> {
+        self.wait_for_choice(|members| find_by_load(members, &[])).await
+    }
+
+    /// Returns the healthy member with the highest rendezvous hash of `key`. Every node and release makes the same choice.
+    ///
+    /// # Errors
+    ///
+    /// Fails like [`choose_by_load`](Self::choose_by_load).
+    pub async fn choose_by_key(&self, key: &[u8]) -> Result<Replica<R>, ReplicaError> {
+        self.wait_for_choice(|members| {
+            let mut members = Vec::from_iter(members.iter());
+            members.sort_by_cached_key(|(id, _)| hash_key(id, key));
+            members.into_iter().rev().find_map(|(_, member)| member.acquire_replica())
+        })
+        .await
+    }
+
+    /// Runs `make_call` on a member chosen by load, and on another if a failed or overloaded host did not execute it.
+    ///
+    /// # Errors
+    ///
+    /// Fails after three attempts, or when the retry budget is empty: 100 retries, and one more for every five calls.
+    pub async fn call<T, F>(&self, make_call: impl FnMut(R) -> F) -> Result<T, ReplicaError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
+        self.repeat_call(false, make_call).await
+    }
+
+    /// Like [`call`](Self::call), but also repeats a call whose outcome is unknown, which can therefore run twice.
+    ///
+    /// # Errors
+    ///
+    /// Fails like [`call`](Self::call).
+    pub async fn call_idempotent<T, F>(&self, make_call: impl FnMut(R) -> F) -> Result<T, ReplicaError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
+        self.repeat_call(true, make_call).await
+    }
+
+    async fn repeat_call<T, F>(&self, is_idempotent: bool, mut make_call: impl FnMut(R) -> F) -> Result<T, ReplicaError>
+    where
+        F: Future<Output = Result<T, CallError>>,
+    {
+        let is_unknown = |error: &CallError| matches!(error, CallError::OutcomeUnknown(_));
+        self.update_budget(|tokens| Some(MAX_RETRY_TOKENS.min(tokens + 1)));
+        let (mut replica, mut failed_ids, mut unknown_outcome) = (self.choose_by_load().await?, Vec::new(), None);
+        loop {
+            let error = match make_call(replica.reference.clone()).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            failed_ids.push(replica.id);
+            if is_unknown(&error) {
+                unknown_outcome = Some(error.clone());
+            }
+            let find_other = |members: &_| find_by_load(members, &failed_ids).or_else(|| find_by_load(members, &[]));
+            if is_transient(&error)
+                && (is_idempotent || !is_unknown(&error))
+                && failed_ids.len() < MAX_ATTEMPTS
+                && self.update_budget(|tokens| tokens.checked_sub(TOKENS_PER_RETRY))
+                && let Ok(next_replica) = self.wait_for_choice(find_other).await
+            {
+                replica = next_replica;
+            } else {
+                return Err(unknown_outcome.unwrap_or(error).into());
+            }
+        }
+    }
+
+    /// Returns whether `update` returned a new number of tokens.
+    fn update_budget(&self, update: impl FnOnce(u32) -> Option<u32>) -> bool {
+        let mut tokens = self.retry_tokens.lock();
+        update(*tokens).map(|count| *tokens = count).is_some()
+    }
+
+    async fn wait_for_choice(
+        &self,
+        choose: impl Fn(&Members<R>) -> Option<Replica<R>>,
+    ) -> Result<Replica<R>, ReplicaError> {
+        let mut receiver = self.receiver.clone();
+        let wait = async move {
+            loop {
+                let members = receiver.borrow_and_update().clone();
+                if let Some(replica) = choose(&members) {
+                    return Some(replica);
+                }
+                let mut waits = Vec::new();
+                for member in members.values() {
+                    waits.push(Box::pin(member.handle.ready()));
+                }
+                let any_member = poll_fn(|context| {
+                    let is_ready = waits.iter_mut().any(|wait| wait.as_mut().poll(context).is_ready());
+                    if is_ready { Poll::Ready(()) } else { Poll::Pending }
+                });
+                tokio::select! {
+                    () = self.node.shared().stopped.cancelled() => return None,
+                    () = any_member => {}
+                    _ = receiver.changed() => {}
+                }
+            }
+        };
+        let wait = {
+            // The caller may be outside any runtime.
+            let _entered = self.node.shared().runtime.handle().enter();
+            tokio::time::timeout(self.node.config().handoff_timeout, wait)
+        };
+        wait.await.ok().flatten().ok_or(ReplicaError::Unavailable)
+    }
+}
+
+impl<R: Remote> Member<R> {
+    fn acquire_replica(&self) -> Option<Replica<R>> {
+        Some(Replica { id: self.uri.node_id(), reference: self.handle.current()?, load: self.load.clone() })
+    }
+}
+
+fn create_members<R: Remote>(node: &Node, previous: &Members<R>, uris: impl IntoIterator<Item = Uri>) -> Members<R> {
+    let create_member = |uri: Uri| match previous.get(&uri.node_id()) {
+        Some(member) if member.uri == uri => member.clone(),
+        _ => Member { handle: Reconnecting::new(node, uri.clone()), uri, load: Arc::new(()) },
+    };
+    Arc::new(uris.into_iter().map(|uri| (uri.node_id(), create_member(uri))).collect())
+}
+
+fn find_by_load<R: Remote>(members: &Members<R>, excluded_ids: &[NodeId]) -> Option<Replica<R>> {
+    let mut candidates = Vec::from_iter(members.iter().filter(|(id, _)| !excluded_ids.contains(id)));
+    let shuffled = (1..=candidates.len()).rev().map(|count| candidates.swap_remove(rand::random_range(0..count)).1);
+    shuffled.filter_map(Member::acquire_replica).take(2).min_by_key(|replica| Arc::strong_count(&replica.load))
+}
+
+/// Applies SplitMix64's finalizer after each byte. Applications place stored data by the result, so it must not change.
+fn hash_key(id: &NodeId, key: &[u8]) -> u64 {
+    id.as_bytes().iter().chain(key).fold(0, |hash: u64, &byte| {
+        let hash = (hash ^ u64::from(byte)).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        hash ^ (hash >> 31)
+    })
+}
+
+/// Returns whether `error` is a failure of the host rather than of the call.
+fn is_transient(error: &CallError) -> bool {
+    use RejectReason::{BrokenReference, Expired, Overloaded, ShuttingDown};
+    use UnknownReason::{Cancelled, HandlerPanicked, InvalidResult};
+    match error {
+        CallError::NotExecuted(reason) => {
+            matches!(reason, BrokenReference(_) | ShuttingDown | Expired { .. } | Overloaded { .. })
+        }
+        CallError::OutcomeUnknown(reason) => !matches!(reason, Cancelled | HandlerPanicked(_) | InvalidResult(_)),
+    }
+}
