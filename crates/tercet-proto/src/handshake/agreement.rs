@@ -92,7 +92,13 @@ impl Completion {
 
         let expiry = ticket_expiry.unwrap_or(now + remote.ticket_lifetime.min(context.config().ticket_lifetime));
         if now < expiry {
-            context.store_ticket(side, node_id, Ticket { secret: secrets.ticket, expiry });
+            let ticket = Ticket { secret: secrets.ticket, expiry };
+            let may_be_replayed = matches!(side, Side::Responder) && ticket_expiry.is_none();
+            if may_be_replayed && context.node.lock_tickets(side).get(now, node_id).is_some() {
+                context.unconfirmed_tickets.insert(id, (node_id, ticket));
+            } else {
+                context.store_ticket(side, node_id, ticket);
+            }
         }
         context.counters.handshakes_completed += 1;
         context.counters.handshakes_resumed += u64::from(ticket_expiry.is_some());

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
+use rustc_hash::FxHashMap;
 
 use super::ephemeral::{EphemeralKey, SpareKeys};
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
@@ -72,6 +73,8 @@ pub(super) struct Context {
     pub filter: Option<PeerFilter>,
     pub entropy: Entropy,
     pub spare_keys: SpareKeys,
+    /// Each replaces its peer's stored ticket once its session is confirmed, which a replayed handshake never is.
+    pub unconfirmed_tickets: FxHashMap<SessionId, (NodeId, Ticket)>,
     pub counters: Counters,
     pub actions: VecDeque<HandshakeAction>,
     partition_index: u8,
@@ -88,6 +91,7 @@ impl Context {
             rng: entropy.create_rng(),
             entropy,
             spare_keys: SpareKeys::default(),
+            unconfirmed_tickets: FxHashMap::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             partition_index,

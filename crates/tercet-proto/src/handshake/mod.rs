@@ -37,7 +37,7 @@ pub use self::peer_filter::PeerFilter;
 pub(crate) use self::responder::{Authorization, Initiation};
 
 use self::candidates::AddressTable;
-use self::context::{Context, LocalNode};
+use self::context::{Context, LocalNode, Side};
 use self::continuation::Continuation;
 use self::initiator::Initiator;
 use self::job::{Job, Output};
@@ -211,10 +211,18 @@ impl Handshakes {
         self.initiators.get(&id)?.0.first_message()
     }
 
+    /// Reports an authentic packet of session `id`, which proves that its first message was not a replay.
+    pub fn confirm_session(&mut self, id: SessionId) {
+        if let Some((peer, ticket)) = self.context.unconfirmed_tickets.remove(&id) {
+            self.context.store_ticket(Side::Responder, peer, ticket);
+        }
+    }
+
     /// Forgets a handshake or a session that has ended.
     pub fn remove(&mut self, id: SessionId, fingerprint: Option<Fingerprint>) {
         if let Some(fingerprint) = fingerprint {
             self.responder.forget(fingerprint);
+            self.context.unconfirmed_tickets.remove(&id);
         } else if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
             initiator.candidates_mut().unregister(&mut self.address_table);
             self.timers.disarm(&mut timer, id);

@@ -125,6 +125,54 @@ mod tests {
     use super::*;
     use crate::crypto::KeyPair;
 
+    fn decode_hex(text: &str) -> Vec<u8> {
+        data_encoding::HEXLOWER.decode(text.as_bytes()).unwrap()
+    }
+
+    /// The vector is Cacophony's, from `tests/vectors/cacophony.txt` of `snow` 0.10.3.
+    #[test]
+    fn match_the_published_test_vector() {
+        let [pre_shared_key, initiator_secret, responder_secret, handshake_hash] = [
+            "54686973206973206d7920417573747269616e20706572737065637469766521",
+            "893e28b9dc6ca8d611ab664754b8ceb7bac5117349a4439a6b0569da977c464a",
+            "bbdb4cdbd309f1a1f2e1456967fe288cadd6f712d65dc7b7793d5e63da6b375b",
+            "9f3b1f9afd7767767b5b9d1069844a6154fdbdcc36dfb3e31c0fffc5c973d530",
+        ]
+        .map(|text| Secret::try_from(decode_hex(text)).unwrap());
+        let messages = [
+            (
+                "Ludwig von Mises",
+                "ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944\
+                 7c37a89fc17813788d30df2d59501d6066f5f8aecc3406bbd9829f2d24a531b1",
+            ),
+            (
+                "Murray Rothbard",
+                "95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f144808843\
+                 2f29d79368ef9de4e1ae7a362fb05bf0ad668e026bf5714554497b3a720461",
+            ),
+            ("F. A. Hayek", "7c01e898a6201f36aecee532e29cd0b7f8ffa29d3366ad0dce39a6"),
+            ("Carl Menger", "a9ff535aace3db6a1da1a7fb00fe2de2622bb373abad9fb42c00e0"),
+        ]
+        .map(|(payload, ciphertext)| (payload.as_bytes(), decode_hex(ciphertext)));
+        let keys = [&initiator_secret, &responder_secret].map(KeyPair::new);
+        let agreement = keys[0].agree(&keys[1].public_key).unwrap();
+
+        let mut noise = Noise::new(Mode::Full, &[b"John Galt"], &pre_shared_key);
+        for ((key, agreement), (payload, expected)) in keys.iter().zip([None, Some(&agreement)]).zip(&messages) {
+            let mut message = Vec::new();
+            assert_eq!(noise.clone().read_message(expected, agreement).unwrap().1, *payload);
+            noise.write_message(&key.public_key, agreement, payload, &mut message);
+            assert_eq!(message, *expected);
+        }
+        assert_eq!(noise.hash, handshake_hash);
+        let SessionSecrets { initiator, responder, .. } = noise.split();
+        for (secret, (payload, expected)) in [**initiator, **responder].iter().zip(&messages[2..]) {
+            let (key, mut message) = (create_aead_key(&AES_256_GCM, secret), payload.to_vec());
+            key.seal_in_place_append_tag(create_nonce([0; _], 0), Aad::empty(), &mut message).unwrap();
+            assert_eq!(message, *expected);
+        }
+    }
+
     #[test]
     fn produce_the_same_messages_and_secrets_as_snow() {
         let (pre_shared_key, secrets) = ([3; 32], [[1; 32], [2; 32]]);

@@ -433,6 +433,7 @@ impl Link {
         let is_first = !self.is_confirmed();
         if is_first {
             self.response = Box::default();
+            context.emit(TransportEvent::Confirmed(self.key));
         }
         if self.liveness.is_probing() {
             self.recovery.expire_backoff(context.now);

@@ -53,6 +53,8 @@ pub(crate) enum TransportEvent {
     /// A first message whose credential the RPC layer must look up for `admit_initiation`.
     Initiation(Box<Initiation>),
     Established(SessionKey, NodeId, Box<SessionInfo>),
+    /// The initiator's first sealed packet has arrived, so its first message was not a replay.
+    Confirmed(SessionKey),
     /// The host, in this incarnation and at this time, did not accept the credential. The session has ended.
     Refused(SessionKey, Incarnation, Time),
     /// The next bytes of a channel.
@@ -541,6 +543,9 @@ impl Transport {
         plaintext: &[u8],
         buffer: Option<&Bytes>,
     ) -> Result<(), Malformed> {
+        if self.sessions.link(key).is_some_and(|link| !link.is_confirmed()) {
+            self.handshakes.confirm_session(self.sessions.id(key));
+        }
         // A reader opens packets with the key of its connection's session, so no other session may use it.
         let owner = source.connection.and_then(|id| self.context.pool.find_session(id));
         if header.path != source.path() || owner.is_some_and(|owner| owner != key) {

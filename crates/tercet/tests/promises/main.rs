@@ -24,5 +24,6 @@ mod peer;
 mod pipelining;
 mod pool;
 mod random_faults;
+mod replays;
 mod store;
 mod wormhole;

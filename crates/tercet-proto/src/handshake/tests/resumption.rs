@@ -33,10 +33,21 @@ fn reject_a_ticket_that_is_replayed_after_its_session() {
 }
 
 #[test]
+fn erase_the_ticket_of_a_session_that_ends_unconfirmed() {
+    let [mut host, mut initiator] = create_nodes_with_ticket();
+    initiator.restart();
+    run_handshake(&mut initiator, &mut host);
+    assert_eq!(host.handshakes.context.unconfirmed_tickets.len(), 1);
+    host.handshakes.remove(host.sessions[1].id, host.sessions[1].fingerprint);
+    assert!(host.handshakes.context.unconfirmed_tickets.is_empty());
+}
+
+#[test]
 fn use_a_ticket_for_only_one_first_message() {
     let [mut host, mut initiator] = create_nodes_with_ticket();
     let _lost = initiator.create_first_message(&host);
     assert_eq!((run_handshake(&mut initiator, &mut host), host.counters().tickets_rejected), (3, 0));
+    host.handshakes.confirm_session(host.sessions[1].id);
     assert_eq!(run_handshake(&mut initiator, &mut host), 0);
 }
 

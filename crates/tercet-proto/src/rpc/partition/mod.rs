@@ -249,6 +249,7 @@ impl Partition {
                 self.transport.admit_initiation(*initiation, authorization);
             }
             TransportEvent::Established(key, node_id, info) => self.handle_established(key, node_id, info),
+            TransportEvent::Confirmed(key) => routing::handle_confirmed_session(self, key),
             TransportEvent::Refused(key, incarnation, host_time) => {
                 let (dial, now) = (self.sessions.get(key).and_then(Session::dial), self.tables.outbox.now());
                 if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, host_time)) {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::{Partition, Phase};
+use crate::identity::Incarnation;
 use crate::rpc::holder::{Capability, Dial, Origin};
 use crate::rpc::session::{Peer, Session};
 use crate::transport::{SessionInfo, SessionKey};
-use crate::{Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
+use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
 /// A lookup does not wait for an older handshake, since its name may lead to another address by now.
 const MAX_JOINABLE_AGE: Duration = Duration::from_millis(250);
@@ -36,7 +37,8 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     partition.update_session(key, |session| session.imports.present(&mut session.context, id, is_initiator));
 }
 
-/// Makes room for a session that a peer has started.
+/// Makes room for a session that a peer has started. Its first message may be a replay, so `max_sessions_per_peer`
+/// counts unconfirmed sessions separately, and closes no confirmed session before [`handle_confirmed_session`].
 pub(super) fn admit_session(
     partition: &mut Partition,
     node_id: NodeId,
@@ -45,19 +47,15 @@ pub(super) fn admit_session(
     if partition.tables.phase == Phase::Closed {
         return Err(SessionError::Shutdown);
     }
-    let (sessions, config) = (&partition.sessions, partition.tables.outbox.config());
-    let (max_sessions, accepted) =
-        (config.max_sessions, || sessions.find_live(node_id).filter(|entry| entry.1.dial().is_none()));
-    if let Err(error) = Limit::SessionsPerPeer.check(accepted().count() + 1, config.max_sessions_per_peer) {
-        // A node that restarts often must not be locked out by its earlier incarnations.
-        let is_obsolete = |session: &Session| {
-            session.summarize().idle_since.is_some()
-                || session.peer().info().is_some_and(|old| old.incarnation != info.incarnation)
-        };
-        let candidates = accepted().filter(|(_, session)| is_obsolete(session)).map(|(key, _)| key);
-        let oldest = candidates.min_by_key(|&key| partition.transport.link(key).last_arrival());
-        log_limited!(INFO, peer = %node_id, %error, "closed a session");
-        partition.update_session(oldest.ok_or(error)?, |session| session.close(error.into()));
+    let Config { max_sessions, max_sessions_per_peer, .. } = *partition.tables.outbox.config();
+    let confirmed = find_accepted_sessions(partition, node_id, true);
+    let active_count = confirmed.into_iter().filter(|&key| !is_obsolete(partition, key, info.incarnation)).count();
+    Limit::SessionsPerPeer.check(active_count + 1, max_sessions_per_peer)?;
+    let unconfirmed = find_accepted_sessions(partition, node_id, false);
+    if let Err(error) = Limit::SessionsPerPeer.check(unconfirmed.len() + 1, max_sessions_per_peer)
+        && let Some(&oldest) = unconfirmed.first()
+    {
+        close_excess_session(partition, node_id, oldest, error);
     }
     if partition.sessions.count_live() >= max_sessions - max_sessions / 8
         && let Some(key) = partition.sessions.find_longest_idle()
@@ -66,6 +64,40 @@ pub(super) fn admit_session(
         partition.update_session(key, |session| session.close(SessionError::Idle));
     }
     Ok(Limit::Sessions.check(partition.sessions.count_live() + 1, max_sessions)?)
+}
+
+/// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`.
+pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKey) {
+    let Some(peer) = partition.sessions.get(key).map(Session::peer) else { return };
+    let (node_id, Some(incarnation)) = (peer.node_id(), peer.info().map(|info| info.incarnation)) else { return };
+    let max_sessions_per_peer = partition.tables.outbox.config().max_sessions_per_peer;
+    let confirmed = find_accepted_sessions(partition, node_id, true);
+    if let Err(error) = Limit::SessionsPerPeer.check(confirmed.len(), max_sessions_per_peer) {
+        let oldest = confirmed.into_iter().find(|&other| other != key && is_obsolete(partition, other, incarnation));
+        close_excess_session(partition, node_id, oldest.unwrap_or(key), error);
+    }
+}
+
+/// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.
+fn find_accepted_sessions(partition: &mut Partition, node_id: NodeId, is_confirmed: bool) -> Vec<SessionKey> {
+    let Partition { transport, sessions, .. } = partition;
+    let accepted = sessions.find_live(node_id).filter(|(_, session)| session.dial().is_none()).map(|(key, _)| key);
+    let mut keys: Vec<_> = accepted.filter(|&key| transport.link(key).is_confirmed() == is_confirmed).collect();
+    keys.sort_by_key(|&key| transport.link(key).last_arrival());
+    keys
+}
+
+/// A node that restarts often must not be locked out by the sessions of its earlier incarnations.
+fn is_obsolete(partition: &Partition, key: SessionKey, incarnation: Incarnation) -> bool {
+    partition.sessions.get(key).is_some_and(|session| {
+        session.summarize().idle_since.is_some()
+            || session.peer().info().is_some_and(|info| info.incarnation != incarnation)
+    })
+}
+
+fn close_excess_session(partition: &mut Partition, node_id: NodeId, key: SessionKey, error: LimitError) {
+    log_limited!(INFO, peer = %node_id, %error, "closed a session");
+    partition.update_session(key, |session| session.close(error.into()));
 }
 
 fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selection> {

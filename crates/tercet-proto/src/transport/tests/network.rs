@@ -251,7 +251,7 @@ impl Network {
                 TransportEvent::Data { bytes, .. } => node.stream_bytes += bytes.len(),
                 TransportEvent::StatusChanged(_) => node.status_change_count += 1,
                 TransportEvent::Ended { error, .. } => node.errors.push(error),
-                TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
+                TransportEvent::Confirmed(_) | TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
             }
         }
     }
