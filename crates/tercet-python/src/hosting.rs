@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -20,6 +20,11 @@ use crate::value::{ReceivedValue, to_value};
 
 /// Bounds the time for which the dispatcher blocks an event loop.
 const MAX_EVENTS_PER_BATCH: usize = 256;
+/// The time that a call needs besides its method's duration, for its result to reach the caller.
+const REPLY_MARGIN: Duration = Duration::from_millis(50);
+
+/// The moving average of a method's duration.
+type MeanDuration = Arc<Mutex<Duration>>;
 
 /// Carries the requests and releases of one dispatcher's objects. The node's own limits bound its length.
 #[pyclass(module = "tercet._native", frozen)]
@@ -51,7 +56,7 @@ impl RequestQueue {
 
     fn create_object(&self, object_key: u64, description: &Description) -> Result<Reference, Error> {
         let EventChannel { node, sender, .. } = self.0.get()?;
-        let object = ObjectProxy { object_key, description: description.0.clone(), events: sender.clone() };
+        let object = ObjectProxy { object_key, description: description.clone(), events: sender.clone() };
         Ok(tercet::Reference::new_dynamic(node, object).into())
     }
 
@@ -78,24 +83,25 @@ impl RequestQueue {
 /// Represents a Python object in the node.
 struct ObjectProxy {
     object_key: u64,
-    description: Arc<InterfaceDescription>,
+    description: Description,
     events: mpsc::UnboundedSender<Event>,
 }
 
 impl DynamicObject for ObjectProxy {
     fn describe(&self) -> InterfaceDescription {
-        InterfaceDescription::clone(&self.description)
+        InterfaceDescription::clone(&self.description.interface)
     }
 
     async fn call(&self, context: tercet::Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
-        if !self.description.methods.iter().any(|description| description.name == method) {
-            return Err(RequestError::UnknownMethod);
-        }
+        let mean_duration = self.description.mean_durations.get(method).ok_or(RequestError::UnknownMethod)?.clone();
         let (sender, receiver) = oneshot::channel();
         // If the queue is closed, this drops `sender`.
         let _ = self.events.send(Event::Request(Request {
             object_key: self.object_key,
             method: method.to_owned(),
+            queued_at: Instant::now(),
+            started_at: OnceLock::new(),
+            mean_duration,
             context: ProcessLocal::new(context),
             arguments: ProcessLocal::new(arguments.into()),
             reply: ProcessLocal::new(Some(sender).into()),
@@ -118,6 +124,9 @@ pub struct Request {
     object_key: u64,
     #[pyo3(get)]
     method: String,
+    queued_at: Instant,
+    started_at: OnceLock<Instant>,
+    mean_duration: MeanDuration,
     context: ProcessLocal<tercet::Context>,
     arguments: ProcessLocal<Mutex<Value>>,
     reply: ProcessLocal<Mutex<Option<ReplySender>>>,
@@ -128,6 +137,10 @@ type ReplySender = oneshot::Sender<Result<Value, RequestError>>;
 impl Request {
     fn send_reply(&self, reply: Result<Value, RequestError>) {
         if let Ok(Some(sender)) = self.reply.get().map(|sender| sender.lock().take()) {
+            if let Some(started_at) = self.started_at.get() {
+                let mut mean_duration = self.mean_duration.lock();
+                *mean_duration = (3 * *mean_duration + started_at.elapsed()) / 4;
+            }
             // The receiver is gone if the node has stopped.
             let _ = sender.send(reply);
         }
@@ -139,6 +152,18 @@ impl Request {
     #[getter]
     fn context(&self) -> Result<Context, Error> {
         Ok(Context(ProcessLocal::new(self.context.get()?.clone())))
+    }
+
+    /// Returns whether the method may start now. Otherwise it refuses the call.
+    fn try_start(&self) -> Result<bool, Error> {
+        // In an overload every call would start just before its deadline, and miss it (`journal/python-start-check.md`).
+        // The wait bounds the requirement, so that an idle host refuses nothing.
+        let min_time_remaining = (2 * *self.mean_duration.lock() + REPLY_MARGIN).min(self.queued_at.elapsed());
+        if let Err(error) = self.context.get()?.check_start(min_time_remaining) {
+            self.send_reply(Err(error));
+            return Ok(false);
+        }
+        Ok(self.started_at.set(Instant::now()).is_ok())
     }
 
     fn take_arguments(&self) -> Result<ReceivedValue, Error> {
@@ -207,7 +232,11 @@ impl Context {
 
 /// The interface of a Python class, shared by its instances.
 #[pyclass(module = "tercet._native", frozen)]
-pub struct Description(Arc<InterfaceDescription>);
+#[derive(Clone)]
+pub struct Description {
+    interface: Arc<InterfaceDescription>,
+    mean_durations: Arc<BTreeMap<String, MeanDuration>>,
+}
 
 /// The attributes of `tercet._interface.Method`.
 #[derive(FromPyObject)]
@@ -222,11 +251,13 @@ struct Method {
 impl Description {
     #[new]
     fn new(name: String, documentation: String, methods: BTreeMap<String, Method>) -> Self {
+        let mean_durations = Arc::new(methods.keys().map(|name| (name.clone(), MeanDuration::default())).collect());
         let methods = methods.into_iter().map(|(name, method)| {
             let Method { documentation, parameters, return_type, is_concurrent } = method;
             let parameters = parameters.into_iter().map(|(name, type_name)| ParameterDescription { name, type_name });
             MethodDescription { name, documentation, parameters: parameters.collect(), return_type, is_concurrent }
         });
-        Self(Arc::new(InterfaceDescription { name, documentation, methods: methods.collect(), ..Default::default() }))
+        let interface = InterfaceDescription { name, documentation, methods: methods.collect(), ..Default::default() };
+        Self { interface: Arc::new(interface), mean_durations }
     }
 }

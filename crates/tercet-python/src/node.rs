@@ -125,13 +125,14 @@ impl NativeNode {
         })?)
     }
 
-    fn shutdown(&self) -> PyResult<Operation> {
+    #[pyo3(signature = (timeout=None))]
+    fn shutdown(&self, timeout: Option<std::time::Duration>) -> PyResult<Operation> {
         if self.inner.is_inherited() {
             return Ok(Operation::completed());
         }
         let (node, stopped) = (self.inner.get()?.clone(), self.stopped.get()?.clone());
         Ok(Operation::spawn(async move {
-            node.shutdown().await;
+            node.shutdown_within(timeout.unwrap_or(node.config().shutdown_timeout)).await;
             stopped.cancel();
             Ok(NONE)
         })?)

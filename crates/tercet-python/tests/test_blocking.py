@@ -68,16 +68,13 @@ def test_signal_interrupts_a_blocking_wait():
     assert "KeyboardInterrupt" in process.stderr
 
 
-def test_call_that_arrives_during_interpreter_exit_fails_cleanly():
+def test_call_that_arrives_during_interpreter_exit_is_served():
     process = run_script("""
         import atexit
         echo = tercet.Node().connect(uri).wait()
         @atexit.register
         def call_at_exit():
-            try:
-                echo.echo(value=1).timeout(5).wait()
-            except tercet.CallError as error:
-                print(error)
+            print(echo.echo(value=1).timeout(5).wait())
     """)
     assert process.stderr == ""
-    assert "cannot start a handler thread" in process.stdout
+    assert process.stdout == "1\n"

@@ -4,9 +4,10 @@ use std::pin::Pin;
 use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 
+use tercet_proto::RequestId;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-use crate::{Metadata, Node, NodeId};
+use crate::{Metadata, Node, NodeId, RequestError};
 
 /// The caller, metadata, deadline and cancellation state of a call.
 ///
@@ -31,6 +32,7 @@ use crate::{Metadata, Node, NodeId};
 #[derive(Clone, Debug)]
 pub struct Context {
     pub(crate) node: Node,
+    pub(crate) request_id: RequestId,
     pub(crate) caller: NodeId,
     pub(crate) metadata: Metadata,
     pub(crate) lifetime: CallLifetime,
@@ -66,6 +68,18 @@ impl Context {
     /// Waits until [`is_cancelled`](Self::is_cancelled) is true. That does not change after the handler has returned.
     pub async fn cancelled(&self) {
         self.lifetime.cancellation.cancelled().await;
+    }
+
+    /// Checks that a call which a [`DynamicObject`](crate::DynamicObject) has queued for its own executor may still start.
+    ///
+    /// Call it just before the method, and return its error instead of running the method. It fails if the reference was
+    /// revoked, or if at most `min_time_remaining` is left until the deadline. The deadline does not apply to a call on
+    /// which later ones rely: one that is detached, concurrent or ahead of a gift.
+    pub fn check_start(&self, min_time_remaining: Duration) -> Result<(), RequestError> {
+        let (mut state, now) = self.node.shared().lock_and_set_time();
+        let now = self.node.shared().to_instant(now).into_std();
+        let is_late = self.deadline().is_some_and(|deadline| deadline - now <= min_time_remaining);
+        state.endpoint.check_start(self.request_id, is_late)
     }
 
     /// Returns the node that hosts the object, for example to host another object.

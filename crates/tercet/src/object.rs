@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_proto::{ObjectOptions, Request, Time};
+use tercet_proto::{ObjectOptions, Request, RequestId, Time};
 use tokio_util::sync::CancellationToken;
 
 use crate::context::CallLifetime;
@@ -47,10 +47,10 @@ impl HostedObject {
         request: Request,
         cancellation: &mut Option<CancellationToken>,
     ) -> Result<Handler, RequestError> {
-        let Request { caller, method, message, deadline, metadata, .. } = request;
+        let Request { id, caller, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
         let metadata = Metadata::decode(metadata).map_err(RequestError::InvalidArguments)?;
-        let mut call = IncomingCall { node, method: &method, arguments, caller, metadata, deadline, cancellation };
+        let mut call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, cancellation };
         if Observation::is_needed(node, &call.metadata) {
             self.dispatch_observed(&mut call)
         } else {
@@ -100,6 +100,7 @@ pub fn host_object(node: &Node, object: impl Object, summary: impl Into<Cow<'sta
 
 /// A call that is being dispatched.
 pub struct IncomingCall<'a> {
+    id: RequestId,
     node: &'a Node,
     method: &'a str,
     arguments: Received,
@@ -128,7 +129,13 @@ impl<'a> IncomingCall<'a> {
             deadline: self.deadline.map(|deadline| self.node.shared().to_instant(deadline).into_std()),
             cancellation: self.cancellation.get_or_insert_default().clone(),
         };
-        Context { node: self.node.clone(), caller: self.caller, metadata: std::mem::take(&mut self.metadata), lifetime }
+        Context {
+            node: self.node.clone(),
+            request_id: self.id,
+            caller: self.caller,
+            metadata: std::mem::take(&mut self.metadata),
+            lifetime,
+        }
     }
 }
 

@@ -356,6 +356,15 @@ impl Endpoint {
         self.0.update_session(id.session, |session| session.exports.mark_started(&mut session.context, id.call, false));
     }
 
+    /// Checks again that a request which has waited for an executor may start. `is_late` says that it would miss its
+    /// deadline. After an error, the request must be finished with that error.
+    pub fn check_start(&mut self, id: RequestId, is_late: bool) -> Result<(), RequestError> {
+        let result = self
+            .0
+            .update_session(id.session, |session| session.exports.check_start(id.call, session.context.now(), is_late));
+        result.flatten().unwrap_or_else(|| Err(RequestError::Refused("the host has stopped".into())))
+    }
+
     /// Whether any session has so many unacknowledged replies that [`Endpoint::poll_reply_capacity`] may be pending.
     pub fn has_reply_backlog(&self) -> bool {
         self.0.sessions.totals().congested_count > 0

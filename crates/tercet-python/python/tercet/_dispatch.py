@@ -8,7 +8,6 @@ import itertools
 import logging
 import threading
 from collections.abc import Callable
-from concurrent.futures import Executor
 from contextlib import AbstractContextManager
 from contextvars import copy_context
 from functools import partial
@@ -17,6 +16,7 @@ from typing import Any
 from tercet._interceptors import intercept_handler, trace_headers
 from tercet._interface import Interface, get_interface
 from tercet._native import NativeNode, Reference, Request, RequestQueue
+from tercet._thread_pool import ThreadPool
 
 _logger = logging.getLogger("tercet")
 
@@ -24,7 +24,7 @@ _logger = logging.getLogger("tercet")
 class Dispatcher:
     """Owns the objects that one node hosts on one event loop or, if `loop` is None, outside any."""
 
-    def __init__(self, node: NativeNode, executor: Executor, loop: asyncio.AbstractEventLoop | None) -> None:
+    def __init__(self, node: NativeNode, executor: ThreadPool, loop: asyncio.AbstractEventLoop | None) -> None:
         self._queue = RequestQueue(node)
         self._executor = executor
         self._loop = loop
@@ -80,21 +80,17 @@ class Dispatcher:
             return
         handler = partial(getattr(target, request.method), **keywords)
         interface_name = type(target).__name__
-        if self._loop is None:
+        if self._loop is None or not method.is_async:
             try:
-                self._executor.submit(_run_blocking_handler, interface_name, request, handler)
+                self._executor.submit(
+                    partial(copy_context().run, _run_blocking_handler, interface_name, request, handler)
+                )
             except RuntimeError as error:  # The interpreter is exiting, or the process has too many threads.
                 request.send_failure(f"cannot start a handler thread: {error}")
             return
-        if not method.is_async:
-            handler = partial(_run_in_thread, self._executor, handler)
         task = self._loop.create_task(_run_async_handler(interface_name, request, handler))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-
-
-def _run_in_thread(executor: Executor, handler: Callable[[], Any]) -> asyncio.Future[Any]:
-    return asyncio.get_running_loop().run_in_executor(executor, copy_context().run, handler)
 
 
 def _enter_interceptors(interface_name: str, request: Request) -> AbstractContextManager[object] | None:
@@ -108,16 +104,16 @@ def _enter_interceptors(interface_name: str, request: Request) -> AbstractContex
 
 def _run_blocking_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
     try:
-        if interceptors := _enter_interceptors(interface_name, request):
+        if request.try_start() and (interceptors := _enter_interceptors(interface_name, request)):
             with interceptors:
                 request.send_result(handler())
-    except Exception as error:
+    except BaseException as error:  # `SystemExit` must not end a thread of the pool.
         _report_exception(request, error)
 
 
 async def _run_async_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
     try:
-        if interceptors := _enter_interceptors(interface_name, request):
+        if request.try_start() and (interceptors := _enter_interceptors(interface_name, request)):
             with interceptors:
                 request.send_result(await handler())
     except Exception as error:
@@ -127,6 +123,6 @@ async def _run_async_handler(interface_name: str, request: Request, handler: Cal
         raise
 
 
-def _report_exception(request: Request, error: Exception) -> None:
+def _report_exception(request: Request, error: BaseException) -> None:
     _logger.error("method %s raised an exception", request.method, exc_info=error)
     request.send_failure(f"{type(error).__name__}: {error}")

@@ -38,6 +38,10 @@ _drivers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Driver] = weakre
 def _get_driver(loop: asyncio.AbstractEventLoop) -> _Driver:
     driver = _drivers.get(loop)
     if driver is None:
+        # A closed loop can stay reachable, and its driver has two descriptors.
+        for reference in _drivers.keyrefs():
+            if (other_loop := reference()) and other_loop.is_closed():
+                _drivers.pop(other_loop, None)
         driver = _drivers[loop] = _Driver(loop)
     return driver
 
@@ -56,6 +60,7 @@ def await_operation(operation: Operation[T]) -> Generator[Any, None, T]:
             yield from wakeup
     finally:
         driver.wakeups.pop(token, None)
+        del driver, waiter  # A traceback keeps this frame, and would keep their descriptors open.
     return operation.wait()
 
 

@@ -4,12 +4,16 @@ import asyncio
 import os
 import threading
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
 from tercet._logging import start_log_thread
 from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
+from tercet._thread_pool import ThreadPool
+
+# How long calls in progress may delay the end of a `with` statement after Ctrl-C.
+_INTERRUPTED_SHUTDOWN_TIMEOUT = timedelta(milliseconds=300)
 
 
 class Node:
@@ -37,7 +41,7 @@ class Node:
         allowed_peers: Iterable[str] | None = None,
     ) -> None:
         start_log_thread(os.getpid())
-        self._executor = ThreadPoolExecutor(max_handler_threads, thread_name_prefix="tercet-handler")
+        self._executor = ThreadPool(max_handler_threads)
         self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
         self._dispatchers: dict[asyncio.AbstractEventLoop | None, Dispatcher] = {}
         self._dispatchers_lock = threading.Lock()
@@ -60,6 +64,8 @@ class Node:
             loop = None
         with self._dispatchers_lock:
             if loop not in self._dispatchers:
+                for closed_loop in [other for other in self._dispatchers if other and other.is_closed()]:
+                    del self._dispatchers[closed_loop]
                 self._dispatchers[loop] = Dispatcher(self._node, self._executor, loop)
             return self._dispatchers[loop].host_object(target)
 
@@ -106,14 +112,21 @@ class Node:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.shutdown().wait()
+    def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
+        self._shut_down_after(exception).wait()
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
-        await self.shutdown()
+    async def __aexit__(self, exception_type: object, exception: object, traceback: object) -> None:
+        await self._shut_down_after(exception)
+
+    def _shut_down_after(self, exception: object) -> Operation[None]:
+        # `asyncio.run` delivers Ctrl-C as a cancellation.
+        if not isinstance(exception, KeyboardInterrupt | asyncio.CancelledError):
+            return self.shutdown()
+        self._executor.shutdown(wait=False)
+        return self._node.shutdown(_INTERRUPTED_SHUTDOWN_TIMEOUT)
 
     def __repr__(self) -> str:
         return f"Node(id={self.id!r}, addresses={self.addresses!r})"

@@ -615,6 +615,21 @@ impl Export {
         self.stream_count += count;
     }
 
+    /// See [`Endpoint::check_start`](crate::Endpoint::check_start).
+    pub fn check_start(&self, position: Position, now: Time, is_late: bool) -> Result<(), crate::RequestError> {
+        if let Some(error @ (ReferenceError::Revoked | ReferenceError::GiftExpired)) = self.error() {
+            return Err(crate::RequestError::Refused(error.to_string()));
+        }
+        // Later calls and gifts may already have started behind a call that no longer blocks the queue.
+        let Some(call) = self.queue.blocking_call().filter(|call| call.position == position) else { return Ok(()) };
+        let is_droppable = !call.flags.contains(CallFlags::DETACHED) && !self.forks.waits_for(position);
+        let is_window_closed = matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now);
+        if is_droppable && (is_late || is_window_closed || self.error().is_some()) {
+            return Err(crate::RequestError::Overloaded { delay: now - call.arrived_at });
+        }
+        Ok(())
+    }
+
     pub fn remove_stream(&mut self) {
         self.stream_count -= 1;
     }

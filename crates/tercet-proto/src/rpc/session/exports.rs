@@ -363,6 +363,10 @@ impl Exports {
         self.update(context, call.reference, |export, _| export.queue_mut().mark_started(call.position, blocks_queue));
     }
 
+    pub fn check_start(&self, call: CallName, now: Time, is_late: bool) -> Option<Result<(), RequestError>> {
+        Some(self.table.get(call.reference)?.check_start(call.position, now, is_late))
+    }
+
     pub fn fail_pipeline(&mut self, context: &mut Context<'_>, name: CallName) {
         self.table.update_running_call(context, name, |call| call.resolves_promise = false);
     }

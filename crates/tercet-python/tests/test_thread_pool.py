@@ -1,0 +1,113 @@
+"""Calls that wait for a thread, and the release of threads and descriptors."""
+
+import asyncio
+import os
+import threading
+import time
+
+import pytest
+
+import tercet
+from scripts import run_script
+
+
+class Worker:
+    def __init__(self):
+        self.is_blocked, self.may_return = threading.Event(), threading.Event()
+        self.values = []
+
+    @tercet.method
+    def block(self):
+        self.is_blocked.set()
+        self.may_return.wait(10)
+
+    @tercet.method
+    def append(self, value, duration=0):
+        self.values.append(value)
+        time.sleep(duration)
+
+
+@pytest.fixture
+async def pool_host():
+    """An object on a node with one handler thread, and its URI."""
+    async with tercet.Node("127.0.0.1:0", max_handler_threads=1) as node:
+        worker = Worker()
+        yield worker, node.publish("worker", node.host(worker))
+
+
+async def occupy_thread(client, worker, uri):
+    (await client.connect(uri)).block().detach()
+    assert await asyncio.to_thread(worker.is_blocked.wait, 10)
+
+
+async def test_waiting_call_does_not_start_after_its_deadline(pool_host, client):
+    worker, uri = pool_host
+    await occupy_thread(client, worker, uri)
+    reference = await client.connect(uri)
+    with pytest.raises(tercet.CallError):
+        await reference.append(value="late").timeout(0.2)
+    worker.may_return.set()
+    await reference.append(value="next")
+    assert worker.values == ["next"]
+
+
+async def test_waiting_call_does_not_start_after_revocation(pool_host, client, host):
+    worker, uri = pool_host
+    await occupy_thread(client, worker, uri)
+    revocable, revoker = (await client.connect(uri)).revocable()
+    gift = host.redeem(await revocable.issue_certificate(host.id))
+    await gift.ready()
+    call = gift.append(value="revoked")
+    await asyncio.sleep(0.2)
+    await revoker.revoke()
+    worker.may_return.set()
+    with pytest.raises(tercet.NotExecutedError, match="revoked"):
+        await call
+    assert worker.values == []
+
+
+async def test_overloaded_host_keeps_its_goodput(pool_host, client):
+    worker, uri = pool_host
+    references = [await client.connect(uri) for _ in range(150)]
+    calls = []
+    for reference in references:  # Five times the capacity, for 3 s.
+        calls.append(asyncio.create_task(reference.append(value=0, duration=0.1).timeout(0.6)))
+        await asyncio.sleep(0.02)
+    success_count = (await asyncio.gather(*calls, return_exceptions=True)).count(None)
+    print(f"{success_count} of {len(worker.values)} started calls succeeded")
+    assert success_count >= 24
+
+
+def test_closed_event_loops_keep_no_descriptors():
+    async def call_new_object(node):
+        await node.host(Worker()).append(value=0)
+
+    with tercet.Node() as node:
+        asyncio.run(call_new_object(node))
+        descriptor_count = len(os.listdir("/dev/fd"))
+        for _ in range(20):
+            asyncio.run(call_new_object(node))
+        assert len(os.listdir("/dev/fd")) <= descriptor_count + 2
+
+
+@pytest.mark.parametrize("statement", ["call.wait()", "with host, client: call.wait()", "asyncio.run(await_call())"])
+def test_interrupt_does_not_wait_for_calls_or_handlers(statement):
+    process = run_script(f"""
+        import time
+        class Sleeper:
+            @tercet.method
+            def sleep(self):
+                time.sleep(0.5)
+                print(time.time(), flush=True)
+                os.kill(os.getpid(), signal.SIGINT)
+                time.sleep(20)
+        async def await_call():
+            async with host, client:
+                await call
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = tercet.Node()
+        call = client.connect(host.publish("sleeper", host.host(Sleeper()))).wait().sleep()
+        {statement}
+    """)
+    assert "KeyboardInterrupt" in process.stderr
+    assert time.time() - float(process.stdout) < 4
