@@ -11,6 +11,8 @@ use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
 use tercet_proto::Entropy;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+#[cfg(target_os = "linux")]
+use tokio::time::Instant;
 
 use super::resolver::{Resolver, look_up_host};
 use super::udp::UdpSocket;
@@ -73,6 +75,22 @@ impl Platform for System {
 
     fn descriptor_limit(&self) -> usize {
         self.descriptor_limit
+    }
+
+    /// Reads `CLOCK_BOOTTIME`, so that certificates and deadlines expire during a suspend of the machine.
+    #[cfg(target_os = "linux")]
+    fn now(&self) -> Instant {
+        static ORIGIN: OnceLock<(Instant, std::time::Duration)> = OnceLock::new();
+        let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        let uptime = std::time::Duration::new(uptime.tv_sec as u64, uptime.tv_nsec as u32);
+        let &(origin, origin_uptime) = ORIGIN.get_or_init(|| (Instant::now(), uptime));
+        origin + uptime.saturating_sub(origin_uptime)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn to_runtime_instant(&self, instant: Instant) -> Instant {
+        let remaining = instant - self.now();
+        Instant::now() + remaining
     }
 }
 
