@@ -136,6 +136,11 @@ pub enum UnknownReason {
     /// The peer sent an error that only a later release defines.
     #[error("the peer sent error code {0}, which only a later release of Tercet defines")]
     Unrecognized(u8),
+    /// The host's port stayed closed while the call waited. The reference is suspect, and works again if the host answers.
+    #[error(
+        "the port of {0} is closed: its process has stopped, or a firewall rejects packets; the call may still run"
+    )]
+    PortClosed(Box<crate::PeerDescription>),
 }
 
 wire_error!(UnknownReason {
@@ -146,6 +151,7 @@ wire_error!(UnknownReason {
     4 => BrokenReference(error),
     5 => Blocked { timeout, method },
     6 => Queued(error),
+    7 => PortClosed(peer),
 });
 wire_enum!(CallError { 0 => NotExecuted(reason), 1 => OutcomeUnknown(reason) });
 

@@ -29,6 +29,11 @@ impl PeerClock {
         *self = Self { latest_sample: sample, estimate, sampled_at: now };
     }
 
+    /// The latest sample is at most `round_trip` old. That bound corrects the estimate of a clock that has stopped.
+    pub fn limit_estimate(&mut self, round_trip: Duration) {
+        self.estimate = self.estimate.min(self.latest_sample + round_trip);
+    }
+
     pub fn estimate_time(&self, now: Time) -> Time {
         self.estimate + (now - self.sampled_at)
     }
@@ -53,6 +58,16 @@ mod tests {
         for old_sample in 1001..1040 {
             clock.add_sample(create_time(56), create_time(old_sample));
             assert_eq!(clock.estimate_time(create_time(56)), create_time(1049));
+        }
+    }
+
+    #[test]
+    fn correct_the_estimate_of_a_stopped_clock_only_with_a_fresh_round_trip() {
+        for (round_trip_seconds, expected) in [(56, 1049), (1, 1002)] {
+            let mut clock = PeerClock::new(create_time(0), create_time(1000));
+            clock.add_sample(create_time(56), create_time(1001));
+            clock.limit_estimate(Duration::from_secs(round_trip_seconds));
+            assert_eq!(clock.estimate_time(create_time(56)), create_time(expected));
         }
     }
 

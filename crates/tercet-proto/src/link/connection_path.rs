@@ -200,6 +200,10 @@ impl ConnectionPath {
         self.activity.fallback_at = time;
     }
 
+    pub fn limit_dial_backoff(&mut self, deadline: Time) {
+        self.activity.next_dial_at = self.activity.next_dial_at.min(deadline);
+    }
+
     pub fn set_address(&mut self, address: SocketAddr) {
         self.is_address_proven &= self.address.replace(address) == Some(address);
     }

@@ -1,5 +1,6 @@
 //! When a link pings its peer, when it suspects that the peer has failed, and when its lease expires.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use super::Context;
@@ -13,6 +14,8 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which unanswered pings make the peer suspect; at least three round trips.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The time for which a port must be closed before waiting calls end. With `PROBE_INTERVAL`, it stays under 2 s.
+const CLOSED_PORT_TIMEOUT: Duration = PROBE_INTERVAL.checked_div(2).unwrap();
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -58,6 +61,8 @@ struct Probe {
     started_at: Time,
     next_ping_at: Time,
     ping_count: u8,
+    /// The time from `started_at` until the peer's port was first reported closed.
+    port_closed_after_ms: Option<NonZeroU32>,
 }
 
 impl Liveness {
@@ -189,6 +194,15 @@ impl Liveness {
         is_due
     }
 
+    /// Makes the peer suspect. Returns the time from which the closed port ends waiting calls.
+    pub fn record_closed_port(&mut self, now: Time) -> Time {
+        self.is_suspect = true;
+        let probe = self.probe.get_or_insert(Probe::new(now));
+        let elapsed_ms = NonZeroU32::new(Millis::from(now - probe.started_at).0).unwrap_or(NonZeroU32::MIN);
+        let closed_after = Millis(probe.port_closed_after_ms.get_or_insert(elapsed_ms).get());
+        probe.started_at + closed_after.to_duration() + CLOSED_PORT_TIMEOUT
+    }
+
     fn suspect_at(&self, round_trip: Duration) -> Time {
         match &self.probe {
             Some(probe) if !self.is_suspect => probe.started_at + SUSPICION_TIMEOUT.max(3 * round_trip),
@@ -210,7 +224,7 @@ impl Liveness {
 
 impl Probe {
     fn new(now: Time) -> Self {
-        Self { started_at: now, next_ping_at: now, ping_count: 0 }
+        Self { started_at: now, next_ping_at: now, ping_count: 0, port_closed_after_ms: None }
     }
 }
 

@@ -470,6 +470,7 @@ impl Link {
         self.clock.add_sample(now, timestamp.sent_at);
         if let Some(echo) = timestamp.echo {
             let previous_minimum = self.min_round_trip();
+            self.clock.limit_estimate(now - echo);
             self.recovery.add_round_trip(now - echo);
             let (peer, is_minimum) =
                 (self.paths.datagram.peer_address().ip(), self.min_round_trip() != previous_minimum);
@@ -564,17 +565,26 @@ impl Link {
         self.sender.rewind(PathKind::Connection);
     }
 
-    /// Returns an error if a refused dial shows that the peer's process has ended. A firewall may reject either protocol,
-    /// so the port must be closed on each path that has worked.
-    pub fn check_refused_dial(&self, context: &Context) -> Result<(), SessionError> {
+    /// A port that is closed on each path that has worked suggests that the peer's process has ended. A firewall reports the
+    /// same for a live process, and nothing authenticates the report, so the session continues.
+    pub fn handle_refused_dial(&mut self, context: &mut Context) {
         let was_only_path = self.paths.connection.is_address_proven() && !self.paths.datagram.is_working();
         let is_udp_closed =
             self.is_directly_reachable && self.find_datagram_error(context) == Some(DatagramError::PortClosed);
         if !(was_only_path || is_udp_closed) {
-            return Ok(());
+            return;
         }
-        log_limited!(INFO, peer = %self.node_id, address = %self.paths.datagram.peer_address(), "the peer's port is closed");
-        Err(SessionError::PortClosed(Box::new(PeerDescription::new(self.node_id, self.paths.connection.address()))))
+        if !self.liveness.is_suspect() {
+            context.counters.peers_suspected += 1;
+            log_limited!(INFO, peer = %self.node_id, address = %self.paths.datagram.peer_address(), "the peer's port is closed");
+        }
+        let deadline = self.liveness.record_closed_port(context.now);
+        if context.now < deadline {
+            self.paths.connection.limit_dial_backoff(deadline);
+        } else {
+            let peer = PeerDescription::new(self.node_id, self.paths.connection.address());
+            context.emit(TransportEvent::PortClosed(self.key, Box::new(peer)));
+        }
     }
 
     /// Makes a connection that has carried a fresh packet the link's connection.

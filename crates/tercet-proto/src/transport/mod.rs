@@ -43,7 +43,7 @@ use crate::transfer::Direction;
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
-    NodeKey, Paths, PeerFilter, PeerStatistics, SessionError, SessionId, Statistics, Time, Transmit,
+    NodeKey, Paths, PeerDescription, PeerFilter, PeerStatistics, SessionError, SessionId, Statistics, Time, Transmit,
 };
 
 /// Further stateless answers are dropped until the driver has sent these.
@@ -67,6 +67,8 @@ pub(crate) enum TransportEvent {
     BacklogReduced(SessionKey),
     /// `is_suspect` or `slot_wait_start` changed, or a transfer scheduler has granted an allowance.
     StatusChanged(SessionKey),
+    /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
+    PortClosed(SessionKey, Box<PeerDescription>),
     /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
     Ended {
         session: SessionKey,
@@ -663,8 +665,8 @@ impl Transport {
     fn detach_connection(&mut self, key: SessionKey, id: ConnectionId, is_refused: bool) {
         if let Some(link) = self.sessions.schedule(key).filter(|link| link.connection_id() == Some(id)) {
             link.detach_connection(&mut self.context);
-            if is_refused && let Err(error) = link.check_refused_dial(&self.context) {
-                self.end_session(key, error);
+            if is_refused {
+                link.handle_refused_dial(&mut self.context);
             }
         } else if let Some(address) = self.sessions.pending_mut(key).and_then(|pending| pending.remove_dial(id)) {
             let id = self.sessions.id(key);

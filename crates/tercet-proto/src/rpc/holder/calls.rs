@@ -18,8 +18,8 @@ use crate::rpc::spare::SpareBuffers;
 use crate::time::{Timer, TimerSet};
 use crate::transport::SessionKey;
 use crate::{
-    CallError, CallId, Config, Counters, Event, IncomingMessage, Limit, MethodName, OutgoingCall, ReferenceError,
-    ReferenceId, RejectReason, StreamError, StreamId, Time, UnknownReason,
+    CallError, CallId, Config, Counters, Event, IncomingMessage, Limit, MethodName, OutgoingCall, PeerDescription,
+    ReferenceError, ReferenceId, RejectReason, StreamError, StreamId, Time, UnknownReason,
 };
 
 pub(in crate::rpc) struct Calls {
@@ -370,6 +370,19 @@ impl Calls {
         for (_, id) in self.lists.get(reference).into_iter().flat_map(CallList::sent).collect::<Vec<_>>() {
             self.abandon(outbox, id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
         }
+    }
+
+    /// Reports an unknown outcome for the awaited calls of `reference`. They still run, in order, if `peer` returns.
+    pub fn handle_closed_port(&mut self, outbox: &mut Outbox, reference: ReferenceId, peer: &PeerDescription) {
+        let entries = self.lists.get(reference).into_iter().flat_map(|list| list.sent().chain(list.unsent()));
+        for (_, id) in entries.filter(|&(_, id)| !self.entries[id].is_detached()).collect::<Vec<_>>() {
+            let error = ReferenceError::Session(crate::SessionError::PortClosed(Box::new(peer.clone())));
+            self.abandon(outbox, id, UnknownReason::PortClosed(Box::new(peer.clone())), &StreamError::Broken(error));
+        }
+    }
+
+    pub fn is_unanswered(&self, id: CallId) -> bool {
+        self.entries.get(id).is_some_and(|call| matches!(call.delivery, Delivery::Sent { .. }))
     }
 
     pub fn set_blocker(&mut self, reference: ReferenceId, blocker: Option<(Position, MethodName)>) {

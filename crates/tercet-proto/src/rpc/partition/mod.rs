@@ -244,6 +244,9 @@ impl Partition {
             TransportEvent::BacklogReduced(key) | TransportEvent::StatusChanged(key) => {
                 self.tables.outbox.schedule_session(key)
             }
+            TransportEvent::PortClosed(key, peer) => {
+                self.update_session(key, |session| session.handle_closed_port(&peer));
+            }
             TransportEvent::Initiation(initiation) => {
                 let authorization = self.tables.node.authorize(initiation.initiator(), initiation.credential());
                 self.transport.admit_initiation(*initiation, authorization);

@@ -94,6 +94,10 @@ impl<'a> ActiveSession<'a> {
         }
     }
 
+    pub fn handle_closed_port(&mut self, peer: &crate::PeerDescription) {
+        self.imports.handle_closed_port(&mut self.context, peer);
+    }
+
     pub fn handle_timeout(&mut self) {
         self.control.timer = Timer::default();
         self.context.with_streams(|streams, context| streams.handle_timeout(context));

@@ -214,7 +214,7 @@ impl Import {
 
     /// Returns the time from which the host starts no call of a handoff that ends with `error`, if one is known.
     fn compute_last_start(&self, context: &Context<'_>, error: &ReferenceError, evidence: Evidence) -> Option<Time> {
-        use SessionError::{LocalShutdown, PortClosed, Reset, Shutdown};
+        use SessionError::{LocalShutdown, Reset, Shutdown};
         let may_run = |evidence| context.tables.calls.may_any_run(self.reference, evidence);
         if matches!(evidence, Evidence::FirstUnstarted(_)) || !may_run(evidence) {
             return Some(Time::ZERO);
@@ -224,7 +224,7 @@ impl Import {
             ReferenceError::Session(LocalShutdown) => None,
             // A host starts no such call after the end of its session, so only a copy of the first message could.
             ReferenceError::Session(Reset) if !may_run(Evidence::OnlyFirstMessage) => Some(Time::ZERO),
-            ReferenceError::Session(Shutdown | PortClosed(_)) => Some(Time::ZERO),
+            ReferenceError::Session(Shutdown) => Some(Time::ZERO),
             ReferenceError::Session(_) | ReferenceError::Limit(_) => Some(last_start),
             _ => Some(Time::ZERO),
         }

@@ -18,8 +18,8 @@ use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::rpc::partition::{SessionMessage, Task};
 use crate::rpc::small_map::SmallMap;
 use crate::{
-    CallError, CallId, Certificate, IncomingMessage, Limit, NodeId, ReferenceError, ReferenceId, ReferenceState,
-    RejectReason, SessionError, StreamError, Time, UnknownReason,
+    CallError, CallId, Certificate, IncomingMessage, Limit, NodeId, PeerDescription, ReferenceError, ReferenceId,
+    ReferenceState, RejectReason, SessionError, StreamError, Time, UnknownReason,
 };
 
 /// The host may start calls without an `Accept` for this part of the time that a handoff has left. The same time again
@@ -507,6 +507,34 @@ impl Imports {
                 // The name in a URI may lead to another process by now.
                 self.repeat_presentations(context, |capability, _| matches!(capability, Capability::Uri(_)));
             }
+        }
+    }
+
+    /// Ends the handoffs, calls and streams that wait for `peer`. Confirmed references stay, since it may be alive.
+    pub(super) fn handle_closed_port(&mut self, context: &mut Context<'_>, peer: &PeerDescription) {
+        let error = ReferenceError::Session(SessionError::PortClosed(Box::new(peer.clone())));
+        self.repeat_presentations(context, |capability, _| matches!(capability, Capability::Uri(_)));
+        let imports =
+            self.entries.values().map(|import| (import.number(), import.reference(), import.is_unconfirmed()));
+        for (number, id, is_unconfirmed) in imports.collect::<Vec<_>>() {
+            if is_unconfirmed {
+                context.tables.references.report_host_failure(&mut context.tables.outbox, id);
+                self.fail(context, number, error.clone(), Evidence::None);
+            } else {
+                context.tables.calls.handle_closed_port(&mut context.tables.outbox, id, peer);
+            }
+        }
+        for &id in std::mem::take(&mut self.placeholders).values() {
+            context.tables.fail_placeholder(id, &error);
+        }
+        self.awaits_resolve = false;
+        let streams = context.streams.iter().filter(|(_, owner)| match **owner {
+            StreamOwner::Call(call) => !context.tables.calls.is_unanswered(call),
+            StreamOwner::Result(..) => true,
+            _ => false,
+        });
+        for stream in streams.map(|(stream, _)| stream).collect::<Vec<_>>() {
+            context.fail_stream(stream, StreamError::Broken(error.clone()));
         }
     }
 

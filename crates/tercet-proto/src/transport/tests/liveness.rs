@@ -24,14 +24,30 @@ fn suspect_a_paused_peer_within_three_seconds_and_recover() {
 }
 
 #[test]
-fn end_a_session_within_two_seconds_if_both_ports_are_closed() {
+fn report_closed_ports_within_two_seconds() {
     for (waiter, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
         let mut network = Network::create_pair(0);
         network.link(waiter, peer).set_awaiting(true);
         network.nodes[peer].is_paused = true;
         network.set_firewall(peer, Firewall::Reject, Firewall::Reject);
-        assert!(network.run_until(|network| !network.nodes[waiter].errors.is_empty()) < 1300);
+        let suspicion_ms = network.run_until(|network| network.link(waiter, peer).is_suspect());
+        assert!(suspicion_ms < 1300, "suspicion_ms={suspicion_ms}");
+        assert!(suspicion_ms + network.run_until(|network| !network.nodes[waiter].errors.is_empty()) < 1800);
         assert!(matches!(network.nodes[waiter].errors[..], [SessionError::PortClosed(_)]));
+    }
+}
+
+#[test]
+fn keep_a_session_while_a_firewall_rejects_both_protocols() {
+    for (duration_ms, is_report_expected) in [(50, false), (400, false), (10_000, true)] {
+        let mut network = Network::create_pair(100);
+        network.set_firewall(HOST, Firewall::Reject, Firewall::Reject);
+        network.call_and_run(duration_ms);
+        assert!(network.link(CLIENT, HOST).is_suspect(), "duration_ms={duration_ms}");
+        network.set_firewall(HOST, Firewall::Accept, Firewall::Accept);
+        assert!(network.run_until(|network| network.nodes[CLIENT].message_bytes == 100) < 1300);
+        assert!(!network.link(CLIENT, HOST).is_suspect());
+        assert_eq!(!network.nodes[CLIENT].errors.is_empty(), is_report_expected, "duration_ms={duration_ms}");
     }
 }
 
@@ -60,7 +76,7 @@ fn fall_back_to_a_connection_without_suspicion() {
 }
 
 #[test]
-fn end_a_session_without_datagrams_if_its_dial_is_refused() {
+fn report_a_closed_port_without_datagrams_if_dials_are_refused() {
     let mut network = Network::create_star(&Config::default(), 0);
     network.add_node(&Config { paths: Paths::TcpOnly, ..Config::default() }, false);
     network.connect(CLIENT, HOST);
@@ -68,7 +84,7 @@ fn end_a_session_without_datagrams_if_its_dial_is_refused() {
     assert_eq!(network.nodes[HOST].message_bytes, 4);
     network.nodes[HOST].is_paused = true;
     network.nodes[HOST].tcp = Firewall::Reject;
-    network.call_and_run(2100);
+    network.call_and_run(2600);
     assert!(matches!(network.nodes[CLIENT].errors[..], [SessionError::PortClosed(_)]));
 }
 

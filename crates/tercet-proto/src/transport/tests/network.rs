@@ -249,6 +249,7 @@ impl Network {
                     }
                 }
                 TransportEvent::Data { bytes, .. } => node.stream_bytes += bytes.len(),
+                TransportEvent::PortClosed(_, peer) => node.errors.push(SessionError::PortClosed(peer)),
                 TransportEvent::StatusChanged(_) => node.status_change_count += 1,
                 TransportEvent::Ended { error, .. } => node.errors.push(error),
                 TransportEvent::Confirmed(_) | TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
