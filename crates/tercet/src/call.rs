@@ -69,18 +69,20 @@ impl<T> Call<T> {
 
     /// Lets the call proceed without waiting for its outcome.
     ///
-    /// If a detached call cannot start within its timeout, its reference breaks, so that no later call runs without it.
+    /// If the host refuses or drops a detached call, its reference breaks, so that no later call runs without it.
     ///
     /// # Errors
     ///
-    /// Returns [`CallError::NotExecuted`] if the call was refused at once and has no position in the order, for example
-    /// because the reference is broken or its queue is full. See [`Remote::writable`].
+    /// Returns [`CallError::NotExecuted`] if the call has already been refused, for example because the reference is
+    /// broken or its queue is full. Later calls then proceed without it. See [`Remote::writable`].
+    /// A call that has already timed out returns that error.
     pub fn detach(mut self) -> Result<(), CallError> {
         self.inner.cancels_on_drop = false;
-        match &self.inner.stage {
-            Stage::Refused(_) => self.inner.finish(Err(self.inner.describe_refusal()), |_| Ok(())),
-            _ => Ok(()),
-        }
+        let refusal = match &self.inner.stage {
+            Stage::Refused(_) => Some(self.inner.describe_refusal()),
+            _ => self.inner.release_slot(true),
+        };
+        refusal.map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
     }
 
     /// Signals the handler through its [`Context`](crate::Context), and stops waiting for it.
@@ -145,8 +147,7 @@ enum Stage {
         id: CallId,
         /// The index in the node's `CallTable`.
         slot_index: usize,
-        /// Whether the endpoint expects that [`Call::timeout`] may follow, which it does until the first poll.
-        is_provisional: bool,
+        is_unpolled: bool,
     },
     Ended,
 }
@@ -192,6 +193,7 @@ impl UntypedCall {
                 metadata: metadata.unwrap_or_default(),
                 is_provisional,
                 is_held,
+                tracks_error: true,
             };
             let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
             Ok::<_, RejectReason>((id, state.waiters.calls.insert(id), pipelined))
@@ -205,7 +207,7 @@ impl UntypedCall {
             held_call::register(shared, id);
         }
         self.pipelined = pipelined.map(|id| Reference::new(node, id));
-        Ok(Stage::Pending { id, slot_index, is_provisional })
+        Ok(Stage::Pending { id, slot_index, is_unpolled: true })
     }
 
     /// A nested call has the rest of its parent's timeout, or else a shorter one of its own.
@@ -215,8 +217,7 @@ impl UntypedCall {
 
     fn set_timeout(&mut self, timeout: Duration) {
         let timeout = self.limit_timeout(Some(timeout)).unwrap_or(timeout);
-        if let Stage::Pending { id, is_provisional, .. } = &mut self.stage {
-            *is_provisional = false;
+        if let Stage::Pending { id, .. } = &self.stage {
             held_call::unregister(self.node.shared(), *id);
             self.node.shared().update(|state| state.endpoint.set_call_timeout(*id, timeout));
         }
@@ -232,13 +233,16 @@ impl UntypedCall {
         if self.parent.take_if(|parent| parent.poll_cancelled(context).is_ready()).is_some() {
             self.cancel();
         }
-        let Stage::Pending { id, slot_index, ref mut is_provisional } = self.stage else {
+        let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
             return Poll::Ready(Err(self.describe_refusal()));
         };
         let shared = self.node.shared();
         let mut state = shared.lock();
-        let was_held = mem::take(is_provisional) && state.endpoint.commit_call(id);
+        let was_held = mem::take(is_unpolled) && state.endpoint.commit_call(id);
         let outcome = state.waiters.calls.take_outcome(slot_index, context.waker());
+        if matches!(outcome, Ok(Err(_))) {
+            state.endpoint.mark_error_read(id);
+        }
         drop(state);
         if was_held {
             held_call::unregister(shared, id);
@@ -273,26 +277,42 @@ impl UntypedCall {
         }
         result
     }
-}
 
-impl Drop for UntypedCall {
-    fn drop(&mut self) {
-        let Stage::Pending { id, slot_index, .. } = self.stage else { return };
+    /// Stops waiting for the outcome. With `reads_refusal`, returns a refusal or timeout that has already arrived.
+    fn release_slot(&mut self, reads_refusal: bool) -> Option<CallError> {
+        let Stage::Pending { id, slot_index, .. } = self.stage else { return None };
+        self.stage = Stage::Ended;
         held_call::unregister(self.node.shared(), id);
         let outcome = self.node.shared().update(|state| {
             let outcome = state.waiters.calls.remove(slot_index);
             match outcome {
-                Ok(_) => {}
-                Err(_) if self.cancels_on_drop => state.endpoint.cancel_call(id),
-                Err(_) => state.endpoint.detach_call(id),
+                Ok(Ok(_)) => {}
+                Ok(Err(ref error)) if reads_refusal && may_be_skipped(error) => state.endpoint.mark_error_read(id),
+                _ if self.cancels_on_drop => state.endpoint.cancel_call(id),
+                _ => state.endpoint.detach_call(id),
             }
             outcome
         });
-        if let Ok(Ok(message)) = outcome {
-            drop(Received::new(&self.node, message));
+        match outcome {
+            Ok(Ok(message)) => drop(Received::new(&self.node, message)),
+            Ok(Err(error)) if reads_refusal && may_be_skipped(&error) => return Some(error),
+            _ => {}
         }
         if let Some(observation) = self.observation.take() {
             observation.finish_dropped_call();
         }
+        None
+    }
+}
+
+/// Whether later calls may run without the call that ended in `error`.
+fn may_be_skipped(error: &CallError) -> bool {
+    use UnknownReason::{Blocked, Queued, Timeout};
+    matches!(error, CallError::NotExecuted(_) | CallError::OutcomeUnknown(Timeout { .. } | Blocked { .. } | Queued(_)))
+}
+
+impl Drop for UntypedCall {
+    fn drop(&mut self) {
+        self.release_slot(false);
     }
 }

@@ -275,8 +275,9 @@ impl Endpoint {
         self.0.tables.calls.set_timeout(&mut self.0.tables.outbox, id, timeout);
     }
 
-    /// Makes the call's timeout final. Returns whether the call was held.
+    /// Declares that the program awaits the call, which makes its timeout final. Returns whether the call was held.
     pub fn commit_call(&mut self, id: CallId) -> bool {
+        self.0.tables.calls.mark_awaited(id);
         self.0.tables.calls.commit(&mut self.0.tables.outbox, id)
     }
 
@@ -291,9 +292,15 @@ impl Endpoint {
         self.0.tables.calls.detach(&mut self.0.tables.outbox, id);
     }
 
+    /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.
+    pub fn mark_error_read(&mut self, id: CallId) {
+        self.0.tables.calls.remove_unread_error(id);
+    }
+
     /// Stops waiting for a call and signals its handler. The call can start until its deadline.
     pub fn cancel_call(&mut self, id: CallId) {
         self.0.tables.calls.cancel(&mut self.0.tables.outbox, id);
+        self.mark_error_read(id);
     }
 
     fn admit_call(&self, target: ReferenceId, peer: SessionKey, call: &OutgoingCall) -> Result<usize, RejectReason> {

@@ -93,6 +93,10 @@ pub struct OutgoingCall {
     pub metadata: Box<[u8]>,
     /// Whether the caller may still change `timeout`. If so, the handler sees no deadline.
     pub is_provisional: bool,
+    /// The program may read an error later than [`Event::CallEnded`], or never. The driver then owes
+    /// [`Endpoint::mark_error_read`](crate::Endpoint::mark_error_read) or
+    /// [`Endpoint::detach_call`](crate::Endpoint::detach_call).
+    pub tracks_error: bool,
     /// Whether the call waits up to 2 ms for its timeout to become final before it is sent.
     pub is_held: bool,
 }

@@ -108,10 +108,15 @@ pub(super) enum ExportFrame<'a> {
         serial: Serial,
         bytes: &'a [u8],
     },
+    /// Answers a `Dropped` frame that has stopped the queue. Later calls start if `is_skipped`, and otherwise never.
+    Decide {
+        call: CallName,
+        is_skipped: bool,
+    },
 }
 
 impl ExportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 1..=13;
+    const TAGS: RangeInclusive<u8> = 1..=14;
 }
 
 wire_enum!(ExportFrame<'a> {
@@ -128,6 +133,7 @@ wire_enum!(ExportFrame<'a> {
     11 => Issued(history),
     12 => RequestResolve(placeholder),
     13 => Wormhole { reference, serial, bytes },
+    14 => Decide { call, is_skipped },
 });
 
 /// From the host or giver of a reference to its holder.
@@ -157,10 +163,12 @@ pub(super) enum ImportFrame<'a> {
         call: CallName,
         error: CallError,
     },
-    /// Unlike a failed call, a dropped one makes the gifts fail that were made while it had no outcome.
+    /// The call was refused or has expired, and never runs.
     Dropped {
         call: CallName,
         reason: RejectReason,
+        /// No later call has started, and none starts until the holder answers with `Decide`.
+        stops_queue: bool,
     },
     /// The call and all later ones wait for an earlier call of `method`.
     Blocked {
@@ -185,7 +193,7 @@ wire_enum!(ImportFrame<'a> {
     18 => RequestAccept(reference),
     19 => Reply { call, resolves_promise, message },
     20 => Failure { call, error },
-    21 => Dropped { call, reason },
+    21 => Dropped { call, reason, stops_queue },
     22 => Blocked { call, method },
     23 => Revoked(revoker),
     24 => Resolve { placeholder, descriptor },
@@ -231,6 +239,13 @@ impl CallFlags {
     pub const CANCELLED: Self = Self(4);
     /// The frame implies `Accept`.
     pub const ACCEPTS: Self = Self(8);
+    /// The program was awaiting the outcome when the call was sent.
+    pub const AWAITED: Self = Self(16);
+
+    /// Whether the holder has decided in advance that later calls may run without this one.
+    pub fn allows_skip(self) -> bool {
+        self.contains(Self::AWAITED) && !self.contains(Self::DETACHED)
+    }
 
     pub fn contains(self, flag: Self) -> bool {
         self.0 & flag.0 != 0

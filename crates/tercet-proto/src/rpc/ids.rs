@@ -79,7 +79,7 @@ wire_struct!(CallName { reference, position });
 pub(super) struct Fence {
     /// Calls at lower positions run before any call through the gift.
     pub end: Position,
-    /// Calls at lower positions had their outcomes when the gift was made.
+    /// Calls at lower positions had run when the gift was made, or the program had read their errors.
     pub first_pending: Position,
     /// The number of calls that the giver then knew the host to have dropped.
     pub known_drop_count: u64,
@@ -89,6 +89,11 @@ impl Fence {
     /// Creates the fence of a giver whose calls all have their outcomes.
     pub fn settled(end: Position) -> Self {
         Self { end, first_pending: end, known_drop_count: 0 }
+    }
+
+    /// Creates a fence that the host refuses: an earlier call never runs, and the program has not read its error.
+    pub fn failed(end: Position) -> Self {
+        Self { known_drop_count: u64::MAX, ..Self::settled(end) }
     }
 }
 

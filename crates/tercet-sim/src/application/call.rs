@@ -53,6 +53,9 @@ impl Application {
         assert_bounded_stall(world, call, detached_deadline.is_some());
         if result.is_ok() {
             world.record_progress(call);
+        } else if detached_deadline.is_some() && world.ledger.refused_calls.contains(&call) {
+            // No later call or gift may run without a detached call that the host has refused.
+            world.ledger.permit_failure(Operation::Handoff(call.reference));
         } else if detached_deadline.is_some_and(|deadline| deadline <= world.timeline.now) {
             // A detached call that expires breaks its reference.
             world.ledger.permit_failure(Operation::Hold(call.reference));
@@ -76,6 +79,11 @@ impl Application {
             }
             self.receive_attachments(world, message, Role::Result);
         }
+    }
+
+    pub(super) fn detach_call(&mut self, id: CallId, deadline: Duration) {
+        self.detached_calls.extend(self.calls.get(&id).map(|&call| (call, deadline)));
+        self.endpoint.detach_call(id);
     }
 
     pub(super) fn shorten_timeout(&mut self, world: &mut World, id: CallId) {
@@ -118,13 +126,24 @@ impl Application {
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
             self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Promise);
         }
+        // The driver can run between a method and the first use of its call.
+        let is_preempted = world.random.draw_bool(0.5);
         if world.random.draw_bool(program.deliberate_failure) {
             world.ledger.permit_failure(Operation::Call(name));
             let task = world.random.choose_item([Task::CancelCall(id), Task::ShortenTimeout(id)]);
             self.schedule_task(world, 4 * world.scenario.network.max_latency, task);
         } else if has_default_timeout && pipelined_name.is_none() && world.random.draw_bool(program.detachment) {
-            self.detached_calls.insert(name, world.timeline.now + world.scenario.timeouts().call_timeout);
-            self.endpoint.detach_call(id);
+            let deadline = world.timeline.now + world.scenario.timeouts().call_timeout;
+            match is_preempted {
+                true => {
+                    self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::DetachCall(id, deadline))
+                }
+                false => self.detach_call(id, deadline),
+            }
+        } else if is_preempted {
+            self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::AwaitCall(id));
+        } else {
+            self.endpoint.commit_call(id);
         }
         self.start_streams(world, &streams);
     }

@@ -57,6 +57,24 @@ async fn gift_fails_only_if_it_was_made_while_the_dropped_call_had_no_outcome() 
 }
 
 #[tokio::test]
+async fn unread_refusal_fails_gifts_and_is_returned_by_detach_or_breaks_the_reference() {
+    let [host, giver, recipient] = Peer::start_group().await;
+    let store = giver.connect_to(&host).await;
+    let start_expired_call = || store.with_timeout(Duration::ZERO).append(0);
+    let call = start_expired_call();
+    store.append(1).await.unwrap();
+    assert_eq!(recipient.redeem_gift(&store).await.ready().await, Err(ReferenceError::CallDropped));
+    call.detach().unwrap_err();
+    recipient.redeem_gift(&store).await.append(2).await.unwrap();
+
+    let call = start_expired_call();
+    store.append(3).await.unwrap();
+    drop(call);
+    assert_eq!(wait_for("the reference breaks", store.closed()).await, ReferenceError::CallDropped);
+    assert_eq!(host.get_entries(), [1, 2, 3]);
+}
+
+#[tokio::test]
 async fn expired_call_runs_if_a_confirmed_gift_waits_for_it_or_it_is_detached() {
     let [host, giver, recipient] = Peer::start_group().await;
     let (store, timeout) = (giver.connect_to(&host).await, Duration::from_secs(2));

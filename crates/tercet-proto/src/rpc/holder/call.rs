@@ -20,6 +20,10 @@ pub(in crate::rpc) struct Call {
     pub(super) charge: usize,
     pub(super) delivery: Delivery,
     pub(super) outcome: Outcome,
+    /// The driver reports when the program has read an error.
+    pub(super) tracks_error: bool,
+    /// The program never reads the outcome.
+    pub(super) is_ignored: bool,
     /// Present until the call is sent, and while a callee that is not the host may return it.
     pub(super) content: Option<Content>,
     /// The pipelined reference to the result. The call holds one handle.
@@ -97,6 +101,10 @@ impl Evidence {
 }
 
 impl Call {
+    pub fn reference(&self) -> ReferenceId {
+        self.reference
+    }
+
     pub fn charge(&self) -> usize {
         self.charge
     }

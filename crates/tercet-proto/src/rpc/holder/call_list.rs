@@ -18,6 +18,10 @@ pub(super) struct CallList {
     next_position: Position,
     /// No call before it lacks an outcome.
     first_pending: Position,
+    /// No later gift depends on a call before it.
+    first_required: Position,
+    /// The calls that never run and whose errors the program has not read.
+    unread_drop_count: usize,
     /// The end of the latest gift's fence.
     last_fence: Position,
     known_drop_count: u64,
@@ -98,18 +102,34 @@ impl CallList {
         }
     }
 
-    pub fn create_fence(&mut self, is_pending: impl Fn(CallId) -> bool) -> Fence {
+    pub fn add_unread_drop(&mut self) {
+        self.unread_drop_count += 1;
+    }
+
+    pub fn remove_unread_drop(&mut self) {
+        self.unread_drop_count -= 1;
+    }
+
+    /// `is_required` selects the calls without which the gift must not run.
+    pub fn create_fence(&mut self, is_required: impl Fn(CallId) -> bool) -> Fence {
+        if self.unread_drop_count > 0 {
+            return Fence::failed(self.next_position);
+        }
         self.last_fence = self.next_position;
-        let first_pending = self.find_first_pending(is_pending);
-        Fence { end: self.next_position, first_pending, known_drop_count: self.known_drop_count }
+        self.first_required = self.find_position(self.first_required, is_required);
+        Fence { end: self.next_position, first_pending: self.first_required, known_drop_count: self.known_drop_count }
     }
 
     /// Returns the position of the first call without an outcome, or else of the next call.
     pub fn find_first_pending(&mut self, is_pending: impl Fn(CallId) -> bool) -> Position {
-        let start = self.entries.partition_point(|entry| entry.0 < self.first_pending);
-        let entry = self.entries.range(start..).find(|entry| is_pending(entry.1));
-        self.first_pending = entry.map_or(self.next_position, |entry| entry.0);
+        self.first_pending = self.find_position(self.first_pending, is_pending);
         self.first_pending
+    }
+
+    fn find_position(&self, start: Position, is_selected: impl Fn(CallId) -> bool) -> Position {
+        let start_index = self.entries.partition_point(|entry| entry.0 < start);
+        let entry = self.entries.range(start_index..).find(|entry| is_selected(entry.1));
+        entry.map_or(self.next_position, |entry| entry.0)
     }
 
     pub fn precedes_gift(&self, position: Position) -> bool {

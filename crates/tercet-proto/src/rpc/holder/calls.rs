@@ -35,6 +35,14 @@ pub(in crate::rpc) struct Calls {
     unarmed: Vec<CallId>,
     timers: TimerSet<CallId>,
     counts: OutcomeCounts,
+    unread_errors: BTreeMap<CallId, UnreadError>,
+}
+
+/// An error that was reported to the driver, and that the program has not read.
+struct UnreadError {
+    reference: ReferenceId,
+    /// The call is known never to run.
+    is_dropped: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +66,18 @@ impl Calls {
     pub fn new() -> Self {
         let (entries, lists, spare_lists, budgets, capacity_waiters, channels, unarmed, counts) = Default::default();
         let timers = TimerSet::new();
-        Self { entries, lists, spare_lists, budgets, capacity_waiters, channels, unarmed, timers, counts }
+        Self {
+            entries,
+            lists,
+            spare_lists,
+            budgets,
+            capacity_waiters,
+            channels,
+            unarmed,
+            timers,
+            counts,
+            unread_errors: BTreeMap::new(),
+        }
     }
 
     /// Checks a call against the limits of a message and of `peer`, and returns its charge.
@@ -96,7 +115,7 @@ impl Calls {
         gifts: Vec<FencedGift>,
         promise: Option<ReferenceId>,
     ) -> CallId {
-        let OutgoingCall { method, metadata, message, timeout, is_provisional, is_held, .. } = call;
+        let OutgoingCall { method, metadata, message, timeout, is_provisional, is_held, tracks_error, .. } = call;
         let mut flags = CallFlags::default();
         flags.set(CallFlags::PROVISIONAL, is_provisional);
         let list = open_list(&mut self.lists, reference);
@@ -107,6 +126,8 @@ impl Calls {
             charge,
             delivery: if is_held { Delivery::Held } else { Delivery::Unsent { has_yielded: false } },
             outcome: Outcome::Pending,
+            tracks_error,
+            is_ignored: false,
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
             promise,
@@ -144,6 +165,13 @@ impl Calls {
         self.flush(outbox, id)
     }
 
+    /// Lets the host skip the call without asking, if it has not been sent yet.
+    pub fn mark_awaited(&mut self, id: CallId) {
+        if let Some(call) = self.entries.get_mut(id) {
+            call.flags.set(CallFlags::AWAITED, true);
+        }
+    }
+
     pub fn set_timeout(&mut self, outbox: &mut Outbox, id: CallId, timeout: Duration) {
         // Another thread can complete a call before its caller has set the timeout, which its streams still need.
         self.set_channel_timeouts(outbox, id, timeout);
@@ -159,11 +187,28 @@ impl Calls {
 
     pub fn detach(&mut self, outbox: &mut Outbox, id: CallId) {
         self.commit(outbox, id);
-        let Some(call) = self.find_pending(id).filter(|call| !call.is_detached()) else { return };
+        let call = match self.unread_errors.remove(&id) {
+            // The drop stays unread, so a gift fails even before the task has run.
+            Some(UnreadError { reference, is_dropped: true }) => {
+                return outbox.push(Task::BreakReference(reference, Box::new(ReferenceError::CallDropped)));
+            }
+            Some(_) => self.entries.get_mut(id),
+            None => self.find_pending(id),
+        };
+        let Some(call) = call.filter(|call| !call.is_detached()) else { return };
         call.flags.set(CallFlags::DETACHED, true);
+        call.is_ignored = true;
         let timeout = call.timeout;
         self.update_host(outbox, id, CallUpdate::Detach);
         self.set_channel_timeouts(outbox, id, timeout);
+    }
+
+    pub fn remove_unread_error(&mut self, id: CallId) {
+        if let Some(UnreadError { reference, is_dropped: true }) = self.unread_errors.remove(&id)
+            && let Some(list) = self.lists.get_mut(reference)
+        {
+            list.remove_unread_drop();
+        }
     }
 
     /// The payload of a detached call outlasts `timeout`, as the call does.
@@ -211,7 +256,10 @@ impl Calls {
         if list.unsent().rev().take_while(|&(_, id)| self.entries[id].release_hold()).count() > 0 {
             outbox.schedule_reference(reference);
         }
-        list.create_fence(|id| self.entries[id].outcome == Outcome::Pending)
+        list.create_fence(|id| {
+            let call = &self.entries[id];
+            call.outcome == Outcome::Pending || call.is_ignored || self.unread_errors.contains_key(&id)
+        })
     }
 
     /// Allows the reuse of an ID whose [`Event::CallEnded`] the driver has taken.
@@ -308,10 +356,16 @@ impl Calls {
         if let Some(content) = call.content.take() {
             discard_content(outbox, content, result.as_ref().err());
         }
+        // A broken reference already fails its later calls and gifts.
+        let is_dropped = matches!(&result, Err(CallError::NotExecuted(reason)) if !matches!(reason, RejectReason::BrokenReference(_)));
         match result {
-            result if call.outcome == Outcome::Pending => return self.report(outbox, id, result),
+            result if call.outcome == Outcome::Pending => self.report(outbox, id, result),
             Ok(late_result) => outbox.discard_message(late_result),
             Err(_) => {}
+        }
+        if is_dropped && let Some(error) = self.unread_errors.get_mut(&id) {
+            error.is_dropped = true;
+            self.lists[error.reference].add_unread_drop();
         }
         self.remove_if_finished(id);
     }
@@ -587,6 +641,9 @@ impl Calls {
         self.counts.pending -= 1;
         let call = &mut self.entries[id];
         call.outcome = Outcome::Reported;
+        if result.is_err() && call.tracks_error && !call.is_ignored {
+            self.unread_errors.insert(id, UnreadError { reference: call.reference, is_dropped: false });
+        }
         if let Some(promise) = call.promise.take() {
             outbox.push(Task::BreakPromise(promise, evidence));
         }

@@ -301,6 +301,7 @@ impl Partition {
                 );
                 self.break_reference(id, error, Evidence::None);
             }
+            Task::BreakReference(id, _) if self.tables.references.get(id).is_none() => {}
             Task::BreakReference(id, error) => self.break_reference(id, *error, Evidence::None),
             Task::BreakPromise(id, evidence) => {
                 self.break_reference(id, ReferenceError::PipelineFailed, evidence);

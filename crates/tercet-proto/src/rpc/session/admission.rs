@@ -7,11 +7,11 @@ use super::export_table::ExportTable;
 use super::imports::refuse_message;
 use super::{Context, Imports, Usage};
 use crate::memory::Category;
-use crate::rpc::frame::{CallFlags, CallFrame, ImportFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES, Violation};
+use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES, Violation};
 use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::partition::Phase;
-use crate::{CallError, IncomingMessage, Limit, RejectReason, StreamError, Time, log_limited};
+use crate::{IncomingMessage, Limit, RejectReason, StreamError, Time, log_limited};
 
 /// The node's memory is checked only when a session's calls pass a multiple of this.
 const CHARGE_STEP_BYTES: usize = 4 * crate::config::KIB;
@@ -139,7 +139,7 @@ fn open_call(
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
-        made_at: Time::ZERO + (context.now() - Time::ZERO).saturating_sub(elapsed),
+        made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
         is_expired: false,
     }
 }
@@ -163,10 +163,6 @@ fn refuse_call(
         } else {
             &[]
         });
-        let call = CallName { reference: frame.reference, position };
-        context.send(&ImportFrame::Failure { call, error: CallError::NotExecuted(reason.clone()) });
-        if let (RejectReason::Limit(error), true) = (reason, frame.flags.contains(CallFlags::DETACHED)) {
-            export.fail_from(context, position, error.into());
-        }
+        export.report_drop(context, position, frame.flags, reason);
     }
 }

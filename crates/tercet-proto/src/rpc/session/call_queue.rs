@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
+use super::skip_barrier::SkipBarrier;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::{Position, ReferenceNumber};
@@ -79,6 +80,9 @@ pub(in crate::rpc) struct SpareQueues(Vec<LazyBox<Calls>>);
 #[derive(Default)]
 pub(super) struct CallQueue {
     next_position: Position,
+    last_started: Position,
+    /// Present while the holder has not decided about a dropped call.
+    barrier: Option<Box<SkipBarrier>>,
     /// Allocated only while there are calls.
     calls: LazyBox<Calls>,
 }
@@ -150,7 +154,44 @@ impl CallQueue {
     /// Reference order: a call starts only when the one before it no longer blocks the queue.
     #[inline]
     pub fn peek_startable(&self) -> Option<&QueuedCall> {
-        self.calls.queued.front().filter(|queued| self.calls.head == Head::Passed && queued.missing_payload.is_none())
+        self.calls.queued.front().filter(|queued| {
+            self.calls.head == Head::Passed
+                && queued.missing_payload.is_none()
+                && !self.is_stopped_at(queued.call.position)
+        })
+    }
+
+    /// Returns the position of the first queued call that waits for a decision of the holder.
+    pub fn find_first_stopped(&self) -> Option<Position> {
+        let index = self.calls.queued.partition_point(|queued| !self.is_stopped_at(queued.call.position));
+        self.calls.queued.get(index).map(|queued| queued.call.position)
+    }
+
+    /// Stops the calls behind the dropped one at `position`. Returns false if one of them has already started.
+    pub fn stop_behind(&mut self, position: Position) -> bool {
+        let can_stop = self.last_started <= position;
+        if can_stop {
+            self.barrier.get_or_insert_default().record_drop(position);
+        }
+        can_stop
+    }
+
+    pub fn skip_oldest_drop(&mut self) {
+        self.barrier.take_if(|barrier| {
+            barrier.skip_oldest_drop();
+            barrier.stop_position().is_none()
+        });
+    }
+
+    pub fn skip_drops_before(&mut self, end: Position) {
+        if let Some(barrier) = &mut self.barrier {
+            barrier.skip_drops_before(end);
+        }
+    }
+
+    #[inline]
+    fn is_stopped_at(&self, position: Position) -> bool {
+        self.barrier.as_ref().and_then(|barrier| barrier.stop_position()).is_some_and(|stop| stop <= position)
     }
 
     pub fn queued(&self) -> &VecDeque<QueuedCall> {
@@ -231,6 +272,7 @@ impl CallQueue {
         let parts = (call.method.clone(), take(message), take(metadata));
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
+        self.last_started = call.position;
         self.calls.running.push_back(call);
         self.calls.queued.pop_front();
         self.calls.head = Head::Starting;

@@ -15,7 +15,7 @@ use crate::rpc::ids::{CallName, ExportAddress, Position, ReferenceNumber, Sessio
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, SessionMessage, TimerKey};
 use crate::time::Timer;
-use crate::{CallError, Event, MethodName, ReferenceError, RejectReason, Request, RevokerId, StreamError, Time};
+use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RevokerId, StreamError, Time};
 
 /// The search for expired calls visits every queued call, so a long queue is searched less often.
 const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
@@ -310,10 +310,15 @@ impl Export {
         if !matches!(self.state, State::Confirmed | State::Open) {
             return self.fail(context, error);
         }
-        self.discard_calls(context, position);
-        self.queue.truncate(position);
-        (self.is_truncated, self.scan_at) = (true, context.now() + SCAN_INTERVAL_PER_CALL);
+        self.truncate_queue(context, position);
         context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted: Some(position) });
+    }
+
+    /// Discards the calls from `position` on, and accepts no more.
+    fn truncate_queue(&mut self, context: &mut Context<'_>, position: Position) {
+        self.discard_calls(context, position);
+        self.queue.truncate(position.min(self.queue.next_position()));
+        (self.is_truncated, self.scan_at) = (true, context.now() + SCAN_INTERVAL_PER_CALL);
     }
 
     /// `issuer` gets an acknowledgement once no handler can start any more.
@@ -344,6 +349,10 @@ impl Export {
         let retention = self.compute_retention(context);
         if self.release.is_some() && retention.is_none() && self.acceptance != Acceptance::Accepted {
             self.discard(context);
+        }
+        // No `Decide` follows a release.
+        if let Some(position) = self.release.and_then(|_| self.queue.find_first_stopped()) {
+            self.truncate_queue(context, position);
         }
         if !self.forks.is_empty() {
             self.advance_forks(context);
@@ -480,6 +489,8 @@ impl Export {
             Some(_) if self.drops.affects(fence) => ExportMessage::refuse(ReferenceError::CallDropped),
             Some(object) => {
                 let (object, mut parent) = (object.clone(), None);
+                // A confirmed gift must not depend on its giver's `Decide`.
+                self.queue.skip_drops_before(fence.end);
                 if !matches!(self.state, State::Open) || self.queue.first_unfinished() < fence.end {
                     self.forks.insert_unopened(fence.end, fork.address);
                     let next_method = self.queue.queued().front().map(|queued| &queued.call.method);
@@ -529,8 +540,7 @@ impl Export {
         };
         if let Some(queued) = self.queue.find_queued(position) {
             apply(&mut queued.call);
-            // A call without channels expires by its own deadline.
-            queued.is_expired |= matches!(update, CallUpdate::Expire) && queued.deadline() == Time::MAX;
+            queued.is_expired |= matches!(update, CallUpdate::Expire);
             let scan_at = queued.deadline().min(queued.made_at + queued.call.timeout / 2);
             self.scan_at = self.scan_at.min(scan_at.max(self.compute_earliest_scan(context.now())));
         } else if let Some(call) = self.queue.find_running(position) {
@@ -581,7 +591,7 @@ impl Export {
         }
         // A call can arrive before its export's grant is known.
         if let Err(reason) = self.rights.check_method(&queued.call.method) {
-            return self.refuse_call(context, position, reason);
+            return self.drop_call(context, position, reason);
         }
         let (method, message, metadata) = self.queue.start_first(schedule);
         (self.busy_until, self.is_blocker_reported) = (now + timeout, false);
@@ -602,13 +612,35 @@ impl Export {
     }
 
     /// Tells the holder of a call that is no longer queued and will not run, and fails the gifts that depend on it.
-    pub fn report_drop(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+    /// Only the holder knows whether anyone will read the error, so later calls wait for its decision.
+    #[cold]
+    pub fn report_drop(
+        &mut self,
+        context: &mut Context<'_>,
+        position: Position,
+        flags: CallFlags,
+        reason: RejectReason,
+    ) {
         self.drops.record(position);
         // The driver may refuse a call after a gift was confirmed behind it.
         while let Some(fork) = self.forks.pop_unopened_from(position.next()) {
             context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::CallDropped));
         }
-        context.send(&ImportFrame::Dropped { call: CallName { reference: self.number, position }, reason });
+        let stops_queue = !flags.allows_skip() && self.queue.stop_behind(position);
+        context.send(&ImportFrame::Dropped {
+            call: CallName { reference: self.number, position },
+            reason,
+            stops_queue,
+        });
+    }
+
+    /// Applies the holder's decision about the dropped call at `position`.
+    pub fn apply_decision(&mut self, context: &mut Context<'_>, position: Position, is_skipped: bool) {
+        self.record_blocked_time(context.now());
+        self.queue.skip_oldest_drop();
+        if !is_skipped {
+            self.truncate_queue(context, position);
+        }
     }
 
     pub fn add_streams(&mut self, count: usize) {
@@ -706,26 +738,19 @@ impl Export {
     }
 
     #[cold]
-    fn refuse_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
-        let Some(queued) = self.queue.remove_queued(position) else { return };
-        let call = CallName { reference: self.number, position };
-        context.send(&ImportFrame::Failure { call, error: CallError::NotExecuted(reason) });
-        context.tables.report_dropped_call(&queued.message.payload);
-        discard_call(context, queued);
-    }
-
-    #[cold]
     fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
         self.record_blocked_time(context.now());
         let Some(queued) = self.queue.remove_queued(position) else { return };
         let counters = context.link.counters();
         match reason {
             RejectReason::Expired { .. } => counters.calls_expired += 1,
+            RejectReason::NotGranted { .. } => {}
             _ => counters.calls_refused += 1,
         }
         context.tables.report_dropped_call(&queued.message.payload);
+        let flags = queued.call.flags;
         discard_call(context, queued);
-        self.report_drop(context, position, reason);
+        self.report_drop(context, position, flags, reason);
     }
 
     /// Removes the queued calls from `start` on, without answering them.

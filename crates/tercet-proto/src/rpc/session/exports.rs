@@ -120,6 +120,11 @@ impl Exports {
                     export.accept();
                 });
             }
+            ExportFrame::Decide { call, is_skipped } => {
+                self.table.update(context, call.reference, |export, context| {
+                    export.apply_decision(context, call.position, is_skipped)
+                });
+            }
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
             ExportFrame::Issued(history) => {

@@ -142,8 +142,11 @@ impl DropLog {
         self.0.push_back(DropRecord { first: position, last: position, drop_count });
     }
 
-    /// Whether a call was dropped that had no outcome when the gift with `fence` was made.
+    /// Whether a call was dropped whose error the giver's program had not read when it made the gift with `fence`.
     pub fn affects(&self, fence: Fence) -> bool {
+        if fence == Fence::failed(fence.end) {
+            return true;
+        }
         let mut unknown_records = self.0.iter().filter(|record| record.drop_count > fence.known_drop_count);
         fence.first_pending < fence.end
             && unknown_records.any(|record| record.first < fence.end && fence.first_pending <= record.last)

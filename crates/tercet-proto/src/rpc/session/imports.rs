@@ -244,7 +244,9 @@ impl Imports {
                 }
                 tables.calls.end(&mut tables.outbox, id, Err(error));
             }
-            ImportFrame::Dropped { call, reason } => self.handle_dropped(context, call, reason),
+            ImportFrame::Dropped { call, reason, stops_queue } => {
+                self.handle_dropped(context, call, reason, stops_queue)
+            }
             ImportFrame::Blocked { call, method } => {
                 let Some(import) = self.entries.get(&call.reference) else { return };
                 context.tables.calls.set_blocker(import.reference(), Some((call.position, method)));
@@ -333,16 +335,32 @@ impl Imports {
         }
     }
 
-    fn handle_dropped(&mut self, context: &mut Context<'_>, call: CallName, reason: RejectReason) {
-        let Some(id) = self.take_answered_call(context, call, true) else { return };
+    /// Skips a call that the host did not execute if the program can read its error, and otherwise breaks the reference.
+    fn handle_dropped(&mut self, context: &mut Context<'_>, call: CallName, reason: RejectReason, stops_queue: bool) {
+        let Some(id) = self.take_answered_call(context, call, true) else {
+            // The reference has broken. The host still counts the answers, for the calls before the break.
+            if stops_queue {
+                context.send(&ExportFrame::Decide { call, is_skipped: false });
+            }
+            return;
+        };
         if let RejectReason::Overloaded { delay } = reason {
             self.credit.pause(context.now(), delay);
         }
-        // The host did not know yet that nobody reads this outcome.
-        let is_detached = context.tables.calls[id].is_detached();
-        context.tables.calls.end(&mut context.tables.outbox, id, Err(CallError::NotExecuted(reason)));
-        if is_detached {
-            self.fail(context, call.reference, ReferenceError::CallDropped, Evidence::None);
+        let tables = &mut *context.tables;
+        let reference = tables.calls[id].reference();
+        // A callee that is not the host cannot fail the gifts behind the call.
+        let must_break = tables.calls[id].is_detached() || tables.references[reference].is_speculative();
+        let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
+        tables.calls.end(&mut tables.outbox, id, Err(CallError::NotExecuted(reason)));
+        if stops_queue {
+            context.send(&ExportFrame::Decide { call, is_skipped: !must_break });
+        }
+        if must_break {
+            // Earlier calls can still start, so this is no failed handoff even if the reference is unconfirmed.
+            context.tables.references.fail(&mut context.tables.outbox, reference, error.clone(), None);
+            let evidence = if stops_queue { Evidence::FirstUnstarted(call.position) } else { Evidence::None };
+            self.fail(context, call.reference, error, evidence);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod frames;
 mod liveness;
+mod order;
 mod sessions;
 
 use std::collections::VecDeque;

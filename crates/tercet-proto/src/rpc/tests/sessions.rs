@@ -162,5 +162,5 @@ fn fail_a_gift_behind_a_refused_detached_call_and_a_skipped_one() {
     let certificate = network.issue_certificate(reference);
     let gift = network.endpoints[CALLEE].redeem(certificate);
     network.run_for(Duration::from_secs(1));
-    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Err(ReferenceError::FenceNotReached)));
+    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Err(ReferenceError::CallDropped)));
 }

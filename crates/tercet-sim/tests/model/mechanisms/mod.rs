@@ -4,6 +4,7 @@ mod acceptance;
 mod dropped_calls;
 mod partitions;
 mod promise_gifts;
+mod skipped_calls;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -1,0 +1,94 @@
+//! No call or gift overtakes a call that never ran, unless the program can read or has read its error.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// `None` is a refusal at admission; the others come from the driver.
+fn list_refusals() -> [Option<RequestError>; 5] {
+    [
+        None,
+        Some(RequestError::UnknownMethod),
+        Some(RequestError::InvalidArguments(String::new())),
+        Some(RequestError::Refused(String::new())),
+        Some(RequestError::Overloaded { delay: Duration::ZERO }),
+    ]
+}
+
+fn start_tracked_call(payload_length: usize) -> (Network, ReferenceId, CallId) {
+    let host_config = Config { max_message_bytes: 1024, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let call = OutgoingCall { tracks_error: true, timeout: Some(SECOND), ..create_call(vec![0; payload_length]) };
+    let (id, _) = network.endpoints[CALLER].start_call(reference, call).unwrap();
+    (network, reference, id)
+}
+
+/// Sends two calls. The host refuses the first, and has not sent its answer yet.
+fn refuse_first_call(refusal: Option<RequestError>) -> (Network, ReferenceId, CallId) {
+    let (mut network, reference, id) = start_tracked_call(if refusal.is_none() { 1025 } else { 1 });
+    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    network.poll_endpoint(CALLER);
+    if let Some(error) = refusal {
+        let request = network.endpoints[HOST].poll_request().unwrap();
+        network.endpoints[HOST].finish_request(request.id, Err(error));
+    }
+    assert!(network.endpoints[HOST].poll_request().is_none());
+    (network, reference, id)
+}
+
+fn give_reference(network: &mut Network, reference: ReferenceId) -> Poll<Result<(), ReferenceError>> {
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(SECOND);
+    network.endpoints[CALLEE].poll_reference(gift)
+}
+
+#[test]
+fn run_nothing_behind_a_call_that_is_detached_after_the_host_refused_it() {
+    for refusal in list_refusals() {
+        let (mut network, reference, id) = refuse_first_call(refusal);
+        network.endpoints[CALLER].detach_call(id);
+        assert!(matches!(give_reference(&mut network, reference), Poll::Ready(Err(_))));
+        assert!(matches!(network.endpoints[CALLER].poll_reference(reference), Poll::Ready(Err(_))));
+        assert!(network.take_request(HOST).is_none());
+        assert_eq!(network.endpoints[HOST].queued_call_count(), 0);
+    }
+}
+
+#[test]
+fn fail_gifts_until_the_program_has_read_the_refusal() {
+    for refusal in list_refusals() {
+        let (mut network, reference, id) = refuse_first_call(refusal);
+        // The first gift precedes the arrival of the refusal, and the second follows it.
+        for _ in 0..2 {
+            assert_eq!(give_reference(&mut network, reference), Poll::Ready(Err(ReferenceError::CallDropped)));
+        }
+        assert!(network.take_request(HOST).is_some());
+        network.endpoints[CALLER].mark_error_read(id);
+        assert_eq!(give_reference(&mut network, reference), Poll::Ready(Ok(())));
+    }
+}
+
+#[test]
+fn break_the_reference_if_a_refusal_is_discarded_unread() {
+    let (mut network, reference, id) = refuse_first_call(None);
+    network.run_for(SECOND);
+    network.endpoints[CALLER].detach_call(id);
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[CALLER].poll_reference(reference), Poll::Ready(Err(ReferenceError::CallDropped)));
+}
+
+#[test]
+fn drop_a_call_that_expired_in_the_socket_of_a_paused_host() {
+    let (mut network, ..) = start_tracked_call(1);
+    let mut datagram = Vec::new();
+    network.endpoints[CALLER].handle_timeout();
+    network.endpoints[CALLER].poll_datagram(&mut datagram, 1).unwrap();
+    let arrival_time = network.now;
+    network.set_time(arrival_time + SECOND);
+    network.endpoints[HOST].set_arrival_time(arrival_time);
+    network.endpoints[HOST].handle_datagram(create_address(CALLER), &mut datagram);
+    assert!(network.endpoints[HOST].poll_request().is_none());
+    assert_eq!(network.endpoints[HOST].statistics().counters.calls_expired, 1);
+}
