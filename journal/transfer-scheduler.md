@@ -29,6 +29,8 @@ Single runs on a shared machine (load 12 to 15 on 32 cores), with 1,500 download
 - With a floor at half of the peak rate, 100 clients beside ten TCP flows got 17% of the link. With three quarters, and smaller grants, they got 26%.
 - 500 uploads of 8 MiB on loopback had a median of 3.7 s. The ceiling and grants that grow with the rate together reduced it to
   1.4 and 1.8 s. It was 1.0 s without the scheduler.
+- 5,000 downloads of 100 KB collapsed (55% dropped, 4,200 connections) while the peak rate counted written bytes and the ceiling was
+  at least 16 MiB. The rate now counts acknowledged bytes, and the ceiling starts at 2 MiB.
 
 ## Open
 

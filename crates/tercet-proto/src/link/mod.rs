@@ -516,6 +516,7 @@ impl Link {
             self.paths.connection.record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
+            context.transfers[Direction::Outgoing].record_delivery(before.unacknowledged - after.unacknowledged);
             self.recovery.reset_backoff();
             self.liveness.set_probe_interval(PROBE_INTERVAL);
             if ack.channel == ChannelId::MESSAGES {

@@ -54,7 +54,12 @@ impl StreamContext<'_, '_> {
     }
 
     pub(super) fn record_transfer(&mut self, direction: Direction, byte_count: usize) {
-        self.update_scheduler(direction, |scheduler, _, key| scheduler.record_transfer(key, byte_count));
+        self.update_scheduler(direction, |scheduler, _, key| {
+            scheduler.record_transfer(key, byte_count);
+            if matches!(direction, Direction::Incoming) {
+                scheduler.record_delivery(byte_count);
+            }
+        });
     }
 
     pub(super) fn report_in_flight(&mut self, direction: Direction, byte_count: usize) {

@@ -8,7 +8,7 @@ use crate::config::{KIB, MIB};
 pub(super) const INITIAL_LIMIT_BYTES: usize = 512 * KIB;
 const MIN_LIMIT_BYTES: usize = 32 * KIB;
 /// The limit grows beyond this only if the throughput needs it.
-const MIN_CEILING_BYTES: usize = 16 * MIB;
+const MIN_CEILING_BYTES: usize = 2 * MIB;
 const MIN_GRANT_BYTES: usize = 8 * KIB;
 const TARGET_DELAY: Duration = Duration::from_millis(2);
 /// A higher loss rate indicates a queue that overflows before it reaches `TARGET_DELAY`.

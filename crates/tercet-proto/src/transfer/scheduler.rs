@@ -126,6 +126,11 @@ impl TransferScheduler {
         if let Some(flow) = self.flows.get_mut(&key) {
             flow.transferred_bytes = flow.transferred_bytes.saturating_add(byte_count);
         }
+    }
+
+    /// Records `byte_count` bytes that were acknowledged or have arrived. Written bytes would overstate the link's rate.
+    #[inline]
+    pub fn record_delivery(&mut self, byte_count: usize) {
         if self.is_contended {
             self.lock_node().limit.record_transfer(byte_count);
         }
