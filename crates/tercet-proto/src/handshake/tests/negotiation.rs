@@ -59,5 +59,5 @@ fn end_a_handshake_only_on_a_repeated_version_mismatch() {
         assert_eq!(initiator.errors, []);
         initiator.receive_packet(&Header::VersionMismatch { version, session }.encode_to_vec());
     }
-    assert_eq!(initiator.errors, [SessionError::VersionMismatch { local: 3, remote: 2 }]);
+    assert_eq!(initiator.errors, [SessionError::VersionMismatch { local: crate::PROTOCOL_VERSION, remote: 2 }]);
 }
