@@ -1,6 +1,11 @@
 //! The user's side of the cluster.
 
-use std::{collections::HashMap, num::NonZeroUsize, time::Duration};
+use std::{
+    collections::HashMap,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::future::{join_all, select_ok};
 use lru::LruCache;
@@ -12,6 +17,7 @@ use crate::{
     Blob, BuildError, Digest, Job, JobId, JobResult, Result,
     error::retry_operation,
     member::{abandon_if_suspect, get_member, wait_for_member},
+    placement::{Key, PlacementIndex, maintain_index},
     scheduler::{Execution, SchedulerRef},
     shard::{ShardRef, open_blob},
 };
@@ -21,14 +27,17 @@ const EXECUTION_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
 const MAX_CACHED_CONTENTS: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 const MAX_CACHED_CONTENT_BYTES: usize = 4096;
+/// Uploads avoid a shard for this long after it has failed to write to its disk.
+const DISK_FAILURE_PERIOD: Duration = Duration::from_secs(30);
 
 /// Stores blobs and records, and runs jobs.
 ///
-/// A blob can be on any shard, so uploads need only one healthy shard. A search asks all of them only for
-/// a blob that is not at its last known location.
+/// A blob goes to the healthy shard that its digest selects, so the calls of a search do not grow with the cluster.
 pub struct Client {
     shards: ReplicaSet<ShardRef>,
     schedulers: ReplicaSet<SchedulerRef>,
+    index: Arc<Mutex<PlacementIndex>>,
+    disk_failures: Mutex<HashMap<NodeId, Instant>>,
     /// The shard on which each blob was last seen.
     locations: Mutex<LruCache<Digest, NodeId>>,
     /// Small blobs that were recently uploaded or downloaded.
@@ -52,7 +61,9 @@ impl Client {
     pub async fn from_members(shards: ReplicaSet<ShardRef>, schedulers: ReplicaSet<SchedulerRef>) -> Self {
         join_all(shards.list_ids().into_iter().map(|id| wait_for_member(&shards, id))).await;
         let (locations, contents) = (LruCache::sparse(MAX_CACHED_LOCATIONS), LruCache::sparse(MAX_CACHED_CONTENTS));
-        Self { shards, schedulers, locations: locations.into(), contents: contents.into() }
+        let (index, disk_failures) = (Arc::default(), Mutex::default());
+        tokio::spawn(maintain_index(Arc::downgrade(&index), shards.clone()));
+        Self { shards, schedulers, index, disk_failures, locations: locations.into(), contents: contents.into() }
     }
 
     /// Runs `job`. Dropping the future cancels it.
@@ -84,17 +95,11 @@ impl Client {
                 None => _ = blobs.insert(blob.digest, blob),
             }
         }
-        let searches = expected_digests.iter().map(|(&id, digests)| self.search_shard(id, digests, true));
-        blobs.extend(join_all(searches).await.into_iter().flatten().map(|blob| (blob.digest, blob)));
+        blobs.extend(self.search_shards(expected_digests.iter().map(|(&id, digests)| (id, &digests[..])), true).await);
 
         let other_digests = Vec::from_iter(digests.iter().copied().filter(|digest| !blobs.contains_key(digest)));
-        if !other_digests.is_empty() {
-            let searches = self.shards.list_ids().into_iter().map(|id| self.search_shard(id, &other_digests, false));
-            for blob in join_all(searches).await.into_iter().flatten() {
-                self.cache_location(blob);
-                blobs.insert(blob.digest, blob);
-            }
-        }
+        let groups = self.index.lock().group_blobs(&self.shards.list_ids(), &other_digests);
+        blobs.extend(self.search_shards(groups.iter().map(|(&id, digests)| (id, &digests[..])), false).await);
         blobs
     }
 
@@ -108,20 +113,38 @@ impl Client {
 
     /// Returns the current location of each of `digests`, or [`BuildError::Missing`].
     pub async fn confirm_blobs(&self, digests: &[Digest]) -> Result<Vec<Blob>> {
-        let blobs = self.find_blobs(digests).await;
+        let mut blobs = self.find_blobs(digests).await;
+        let other_digests = Vec::from_iter(digests.iter().copied().filter(|digest| !blobs.contains_key(digest)));
+        if !other_digests.is_empty() {
+            // The index lacks what another client has stored while a home shard was down.
+            let searches = self.shards.list_ids().into_iter().map(|id| (id, &other_digests[..]));
+            blobs.extend(self.search_shards(searches, false).await);
+        }
         match Vec::from_iter(digests.iter().copied().filter(|digest| !blobs.contains_key(digest))) {
             missing if missing.is_empty() => Ok(digests.iter().map(|digest| blobs[digest]).collect()),
             missing => Err(BuildError::Missing(missing)),
         }
     }
 
-    /// Stores `data`, which must match `digest`, on any healthy shard. A stream allows only one attempt.
+    /// Stores `data`, which must match `digest`. A stream allows only one attempt.
     pub async fn upload_stream(&self, digest: Digest, data: ByteStream) -> Result<Blob> {
-        let shard = self.shards.choose_by_load().await?.reference;
-        abandon_if_suspect(&shard, shard.put(digest, data)).await.inspect(|&blob| self.cache_location(blob))
+        let has_failed =
+            |id| self.disk_failures.lock().get(&id).is_some_and(|time| time.elapsed() < DISK_FAILURE_PERIOD);
+        let mut shard = self.shards.choose_by_key(&digest.hash).await?;
+        if has_failed(shard.id) {
+            // The second choice is made while the first counts as load, so it is another shard.
+            shard = self.shards.choose_by_load().await?;
+        }
+        match abandon_if_suspect(&shard.reference, shard.reference.put(digest, data)).await {
+            Err(BuildError::Io(cause)) => {
+                self.disk_failures.lock().insert(shard.id, Instant::now());
+                Err(BuildError::Unavailable(format!("shard {} cannot store {digest}: {cause}", shard.id)))
+            }
+            result => result.inspect(|&blob| self.cache_location(blob)),
+        }
     }
 
-    /// Stores `content`, which must match `digest`, on any healthy shard.
+    /// Stores `content`, which must match `digest`.
     pub async fn upload_bytes(&self, digest: Digest, content: Bytes) -> Result<Blob> {
         let blob = retry_operation(|| self.upload_stream(digest, content.clone().into())).await?;
         self.cache_content(digest, &content);
@@ -156,15 +179,24 @@ impl Client {
         self.download_bytes(digest).await
     }
 
-    /// Returns the record of `key`. It fails at once while the key's shard is not healthy.
+    /// Returns the record of `key`. It fails at once while the key's home shard is not healthy.
     pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
-        let shard = self.find_record_shard(key)?;
-        abandon_if_suspect(&shard, shard.get_record(key)).await
+        let read_from = async |id| {
+            let shard = get_member(&self.shards, id)?;
+            abandon_if_suspect(&shard, shard.get_record(key)).await
+        };
+        let home_id = self.find_record_home(key)?;
+        if let record @ Some(_) = read_from(home_id).await? {
+            return Ok(record);
+        }
+        let other_ids = self.index.lock().list_candidates(&self.shards.list_ids(), Key::Record(key));
+        let reads = other_ids.into_iter().filter(|&id| id != home_id).map(&read_from);
+        Ok(join_all(reads).await.into_iter().find_map(|record| record.ok()?))
     }
 
-    /// Replaces the record of `key`. It fails at once while the key's shard is not healthy.
+    /// Replaces the record of `key`. It fails at once while the key's home shard is not healthy.
     pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
-        let shard = self.find_record_shard(key)?;
+        let shard = get_member(&self.shards, self.find_record_home(key)?)?;
         abandon_if_suspect(&shard, shard.put_record(key, record)).await
     }
 
@@ -180,6 +212,15 @@ impl Client {
             shard.wait_for_result(job_id).cancel_on_drop().await?
         };
         Ok(select_ok(self.shards.list_ids().into_iter().map(|id| Box::pin(wait_on_shard(id)))).await?.0)
+    }
+
+    async fn search_shards<'a>(
+        &self,
+        searches: impl Iterator<Item = (NodeId, &'a [Digest])>,
+        is_expected: bool,
+    ) -> impl Iterator<Item = (Digest, Blob)> {
+        let blobs = join_all(searches.map(|(id, digests)| self.search_shard(id, digests, is_expected))).await;
+        blobs.into_iter().flatten().inspect(|&blob| self.cache_location(blob)).map(|blob| (blob.digest, blob))
     }
 
     /// Returns those of `digests` that a shard stores. If it `is_expected` to store one, waits for it to restart.
@@ -204,10 +245,9 @@ impl Client {
         open_blob(&get_member(&self.shards, shard_id)?, blob.digest, offset).await
     }
 
-    fn find_record_shard(&self, key: Digest) -> Result<ShardRef> {
-        let ids = self.shards.list_ids();
-        let index = usize::from(u16::from_le_bytes([key.hash[0], key.hash[1]])).checked_rem(ids.len());
-        get_member(&self.shards, ids[index.ok_or_else(|| BuildError::Unavailable("the cluster has no shard".into()))?])
+    fn find_record_home(&self, key: Digest) -> Result<NodeId> {
+        let home_id = Key::Record(key).find_home(&self.shards.list_ids());
+        home_id.ok_or_else(|| BuildError::Unavailable("the cluster has no shard".into()))
     }
 
     fn find_cached_blob(&self, digest: Digest) -> Option<Blob> {

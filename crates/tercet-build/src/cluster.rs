@@ -1,7 +1,7 @@
 //! A cluster on this machine, with one process for each node.
 
 use std::{
-    num::NonZeroU8,
+    num::NonZeroU16,
     path::{Path, PathBuf},
     process::Stdio,
 };
@@ -25,13 +25,13 @@ const PID_FILE: &str = "node.pid";
 pub struct ClusterSize {
     /// The number of shards
     #[arg(long = "shards", default_value = "3")]
-    pub shard_count: NonZeroU8,
+    pub shard_count: NonZeroU16,
     /// The number of workers
     #[arg(long = "workers", default_value = "4")]
-    pub worker_count: NonZeroU8,
+    pub worker_count: NonZeroU16,
     /// The number of schedulers
     #[arg(long = "schedulers", default_value = "2")]
-    pub scheduler_count: NonZeroU8,
+    pub scheduler_count: NonZeroU16,
 }
 
 /// The processes of a cluster, by role. Dropping it kills them.
@@ -47,7 +47,7 @@ impl Cluster {
     ///
     /// `create_command` returns a command that runs the [`Role`](crate::role::Role) of the given name.
     pub async fn start(directory: &Path, size: ClusterSize, create_command: impl Fn(&str) -> Command) -> Result<Self> {
-        let start_role = |role: &str, count: NonZeroU8, arguments: &[PathBuf]| {
+        let start_role = |role: &str, count: NonZeroU16, arguments: &[PathBuf]| {
             try_join_all((0..count.get()).map(|index| {
                 let (mut command, directory) = (create_command(role), directory.join(format!("{role}-{index}")));
                 command.arg(&directory).arg("--exit-with-parent").args(arguments);

@@ -22,6 +22,7 @@ mod history;
 mod job;
 mod job_directory;
 mod member;
+mod placement;
 pub mod role;
 pub mod scheduler;
 pub mod shard;
@@ -35,6 +36,7 @@ pub use digest::{Digest, HashFunction};
 pub use error::{BuildError, Result};
 pub use history::Gift;
 pub use job::{Blob, Entry, EntryKind, Job, JobId, JobPath, JobResult};
+pub use placement::Key;
 
 /// The number of blobs that one job or request transfers at once.
 const CONCURRENT_TRANSFERS: usize = 16;

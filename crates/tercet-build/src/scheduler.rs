@@ -1,6 +1,9 @@
 //! The scheduler: the giver of the references that are handed off. No blob passes through it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -8,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
 
 use crate::{
-    BuildError, Gift, Job, JobId, JobResult, Result,
+    BuildError, Digest, Gift, Job, JobId, JobResult, Result,
     error::retry_operation,
     history::GiftRevoker,
     member::{abandon_if_suspect, wait_for_member},
@@ -28,7 +31,9 @@ pub trait Scheduler {
 pub trait Giver {
     /// Returns a read-only reference to a shard that stores an input of the job.
     async fn give_input(&self, shard_id: NodeId) -> Result<Gift<ShardRef>, BuildError>;
-    /// Returns a writable reference for the job's outputs, on any healthy shard.
+    /// Returns write-only references to the home shards of `digests`, each with its digests.
+    async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>, BuildError>;
+    /// Returns a writable reference for the job's result and remaining outputs, on any healthy shard.
     async fn give_output(&self) -> Result<Gift<OutputRef>, BuildError>;
 }
 
@@ -120,6 +125,17 @@ impl Giver for Attempt {
         }
         let shard = wait_for_member(&self.shards, shard_id).await?;
         self.create_gift(&shard, Grant::new().methods(["get"]), shard_id)
+    }
+
+    async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>> {
+        let mut homes = HashMap::new();
+        for digest in digests {
+            let shard = self.shards.choose_by_key(&digest.hash).await?;
+            homes.entry(shard.id).or_insert((shard.reference, Vec::new())).1.push(digest);
+        }
+        let give_home =
+            |(id, (shard, digests))| Ok((self.create_gift(&shard, Grant::new().methods(["put"]), id)?, digests));
+        homes.into_iter().map(give_home).collect()
     }
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {

@@ -4,10 +4,10 @@ use std::{io, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Bytes, Context, Remote};
+use tercet::{ByteStream, Bytes, Context, MessageStream, NodeId, Remote};
 use tokio::sync::SetOnce;
 
-use crate::{Blob, BuildError, Digest, JobId, JobResult, Result, store::Store};
+use crate::{Blob, BuildError, Digest, JobId, JobResult, Key, Result, store::Store};
 
 /// The number of recent jobs whose results a shard keeps in memory.
 const MAX_RESULTS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -28,6 +28,12 @@ pub trait Shard {
     async fn get_record(&self, key: Digest) -> Result<Option<Bytes>, BuildError>;
     /// Replaces the record of `key` durably.
     async fn put_record(&self, key: Digest, record: Bytes) -> Result<(), BuildError>;
+    /// Lists the keys here whose home among `shard_ids` is another shard.
+    async fn list_misplaced_keys(
+        &self,
+        context: Context,
+        shard_ids: Vec<NodeId>,
+    ) -> Result<MessageStream<Key>, BuildError>;
     /// Creates the object through which a worker stores the outputs of a job.
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
     /// Waits until a worker has committed the result of a job here. It serves a client whose scheduler has died.
@@ -85,6 +91,12 @@ impl Shard for DiskShard {
 
     async fn put_record(&self, key: Digest, record: Bytes) -> Result<()> {
         self.store.write_record(key, record).await
+    }
+
+    async fn list_misplaced_keys(&self, context: Context, shard_ids: Vec<NodeId>) -> Result<MessageStream<Key>> {
+        let id = context.node().id();
+        let keys = self.store.list_keys(move |key| key.find_home(&shard_ids) != Some(id)).await?;
+        Ok(MessageStream::from_stream(futures_util::stream::iter(keys.into_iter().map(Ok))))
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {

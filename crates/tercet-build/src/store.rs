@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tercet::{ByteStream, Bytes};
 
-use crate::{BuildError, Digest, HashFunction, Result, run_blocking};
+use crate::{BuildError, Digest, HashFunction, Key, Result, placement::MAX_MISPLACED_KEYS, run_blocking};
 
 /// The prefix of the name of a file that is still being written.
 const UPLOAD_PREFIX: &str = "upload-";
+const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 
 /// Stores blobs and records. Whatever it has confirmed survives a power loss.
@@ -52,6 +53,18 @@ impl Store {
                 store.sync_directory()?;
             }
             Ok(digests)
+        })
+        .await
+    }
+
+    /// Returns up to [`MAX_MISPLACED_KEYS`] of the stored keys for which `is_selected` is true.
+    pub async fn list_keys(&self, is_selected: impl Fn(&Key) -> bool + Send + 'static) -> Result<Vec<Key>> {
+        let directory = self.directory.clone();
+        run_blocking(move || {
+            let keys = directory
+                .read_dir()?
+                .filter_map(|entry| entry.map(|entry| parse_key(&entry).filter(&is_selected)).transpose());
+            Ok(keys.take(MAX_MISPLACED_KEYS).collect::<io::Result<_>>()?)
         })
         .await
     }
@@ -131,12 +144,26 @@ impl Store {
     fn locate_file(&self, digest: Digest) -> PathBuf {
         let prefix = match digest.function {
             HashFunction::Blake3 => "",
-            HashFunction::Sha256 => "sha256-",
+            HashFunction::Sha256 => SHA256_PREFIX,
         };
         self.directory.join(format!("{prefix}{}", hex::encode(digest.hash)))
     }
 
     fn locate_record(&self, key: Digest) -> PathBuf {
         self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size))
+    }
+}
+
+/// Returns the key of a blob's or record's file, or `None` for any other file.
+fn parse_key(entry: &fs::DirEntry) -> Option<Key> {
+    let name = entry.file_name().into_string().ok()?;
+    let (function, name) =
+        name.strip_prefix(SHA256_PREFIX).map_or((HashFunction::Blake3, &*name), |name| (HashFunction::Sha256, name));
+    let parts = Vec::from_iter(name.split('.'));
+    let hash = hex::FromHex::from_hex(parts[0]).ok()?;
+    match parts[1..] {
+        [] => Some(Key::Blob(Digest { function, hash, size: entry.metadata().ok()?.len() })),
+        [size, RECORD_EXTENSION] => Some(Key::Record(Digest { function, hash, size: size.parse().ok()? })),
+        _ => None,
     }
 }

@@ -1,6 +1,7 @@
 //! The worker: the recipient of the references that are handed off.
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     io,
     num::NonZeroU16,
@@ -14,10 +15,11 @@ use tercet::{ByteStream, NodeId, ReferenceError, Remote};
 use tokio::sync::Semaphore;
 
 use crate::{
-    Blob, BuildError, Entry, EntryKind, Gift, Job, JobResult, Result,
+    Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
     command::run_command,
     error::Backoff,
     job_directory::{JobDirectory, remove_tree},
+    member::abandon_if_suspect,
     run_blocking, run_transfers,
     scheduler::GiverRef,
     shard::{OutputRef, ShardRef, open_blob},
@@ -37,9 +39,9 @@ pub struct Assignment {
     pub job: Job,
     /// A read-only reference to each shard that stores an input.
     pub inputs: Vec<(NodeId, Gift<ShardRef>)>,
-    /// Takes the outputs. Its revocation cancels the job.
+    /// Takes the result, and the outputs that cannot go to their home shards. Its revocation cancels the job.
     pub output: Gift<OutputRef>,
-    /// Replaces references that have broken.
+    /// Gives the outputs' home shards, and replaces references that have broken.
     pub giver: GiverRef,
 }
 
@@ -77,7 +79,7 @@ impl Worker for CommandWorker {
         };
 
         let mut backoff = Backoff::default();
-        while let Err(error) = upload_outputs(&mut result, &directory, &output).await {
+        while let Err(error) = upload_outputs(&mut result, &directory, &output, &giver).await {
             backoff.wait_after(error).await?;
             output = giver.give_output().await??.accept();
         }
@@ -110,21 +112,46 @@ async fn download_input(input: &Entry, directory: &JobDirectory, shard: &ShardRe
 }
 
 /// Uploads the blobs of `result` that have no shard yet, then commits it.
-async fn upload_outputs(result: &mut JobResult, directory: &JobDirectory, output: &OutputRef) -> Result<()> {
+async fn upload_outputs(
+    result: &mut JobResult,
+    directory: &JobDirectory,
+    output: &OutputRef,
+    giver: &GiverRef,
+) -> Result<()> {
     let mut files = vec![(&mut result.stdout, directory.stdout_path()), (&mut result.stderr, directory.stderr_path())];
     for Entry { path, kind } in &mut result.outputs {
         if let EntryKind::File { blob, .. } = kind {
             files.push((blob, directory.resolve_path(path)));
         }
     }
-    run_transfers(files.into_iter().map(|(blob, path)| upload_output(blob, path, output))).await?;
+    files.retain(|(blob, _)| blob.shard.is_none() && blob.digest.size > 0);
+    let homes = request_homes(giver, files.iter().map(|(blob, _)| blob.digest).collect()).await;
+    let uploads = files.into_iter().map(|(blob, path)| upload_output(homes.get(&blob.digest), blob, path, output));
+    run_transfers(uploads).await?;
     Ok(output.commit(result.clone()).detach()?)
 }
 
-async fn upload_output(blob: &mut Blob, path: PathBuf, output: &OutputRef) -> Result<()> {
-    if blob.shard.is_none() && blob.digest.size > 0 {
-        let file = run_blocking(|| Ok(File::open(path)?)).await?;
-        *blob = output.put(blob.digest, ByteStream::from_file(file)).await??;
+/// Returns the home shard of each of `digests`, or none if the scheduler has failed.
+async fn request_homes(giver: &GiverRef, digests: Vec<Digest>) -> HashMap<Digest, ShardRef> {
+    let mut homes = HashMap::new();
+    if !digests.is_empty() {
+        for (gift, digests) in abandon_if_suspect(giver, giver.give_homes(digests)).await.unwrap_or_default() {
+            let shard = gift.accept();
+            homes.extend(digests.into_iter().map(|digest| (digest, shard.clone())));
+        }
     }
+    homes
+}
+
+async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, output: &OutputRef) -> Result<()> {
+    let open_file =
+        async || Ok::<_, BuildError>(ByteStream::from_file(tokio::fs::File::open(&path).await?.into_std().await));
+    *blob = if let Some(home) = home
+        && let Ok(stored_blob) = abandon_if_suspect(home, home.put(blob.digest, open_file().await?)).await
+    {
+        stored_blob
+    } else {
+        output.put(blob.digest, open_file().await?).await??
+    };
     Ok(())
 }

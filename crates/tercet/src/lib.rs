@@ -88,7 +88,7 @@ pub use node::{Node, ShutdownReport};
 pub use reconnecting::Reconnecting;
 pub use reference::Reference;
 pub use remote::{Pipeline, Remote};
-pub use replica_set::{Replica, ReplicaError, ReplicaSet};
+pub use replica_set::{Replica, ReplicaError, ReplicaSet, choose_id_by_key};
 pub use revoker::Revoker;
 pub use stream::{ByteStream, ByteWriter};
 pub use telemetry::{ParseTraceContextError, TraceContext};

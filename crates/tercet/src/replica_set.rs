@@ -117,9 +117,14 @@ impl<R: Remote> ReplicaSet<R> {
     /// Fails like [`choose_by_load`](Self::choose_by_load).
     pub async fn choose_by_key(&self, key: &[u8]) -> Result<Replica<R>, ReplicaError> {
         self.wait_for_choice(|members| {
-            let mut members = Vec::from_iter(members.iter());
-            members.sort_by_cached_key(|(id, _)| hash_key(id, key));
-            members.into_iter().rev().find_map(|(_, member)| member.acquire_replica())
+            let mut ids = Vec::from_iter(members.keys().copied());
+            loop {
+                let id = choose_id_by_key(ids.iter().copied(), key)?;
+                match members[&id].acquire_replica() {
+                    None => ids.retain(|other_id| *other_id != id),
+                    replica => return replica,
+                }
+            }
         })
         .await
     }
@@ -239,14 +244,19 @@ fn find_by_load<R: Remote>(members: &Members<R>, excluded_ids: &[NodeId]) -> Opt
     shuffled.filter_map(Member::acquire_replica).take(2).min_by_key(|replica| Arc::strong_count(&replica.load))
 }
 
-/// Applies SplitMix64's finalizer after each byte. Applications place stored data by the result, so it must not change.
-fn hash_key(id: &NodeId, key: &[u8]) -> u64 {
-    id.as_bytes().iter().chain(key).fold(0, |hash: u64, &byte| {
-        let hash = (hash ^ u64::from(byte)).wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        hash ^ (hash >> 31)
-    })
+/// Returns the one of `ids` that [`ReplicaSet::choose_by_key`] chooses for `key` while all are healthy.
+pub fn choose_id_by_key(ids: impl IntoIterator<Item = NodeId>, key: &[u8]) -> Option<NodeId> {
+    let key_hash = key.iter().map(|&byte| byte.into()).fold(0, mix_hash);
+    ids.into_iter()
+        .max_by_key(|id| id.as_bytes().as_chunks().0.iter().copied().map(u64::from_le_bytes).fold(key_hash, mix_hash))
+}
+
+/// One step of SplitMix64. Applications place stored data by the result, so it must not change.
+fn mix_hash(hash: u64, word: u64) -> u64 {
+    let hash = (hash ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ (hash >> 31)
 }
 
 /// Returns whether `error` is a failure of the host rather than of the call.

@@ -5,4 +5,5 @@ mod fixture;
 #[cfg(feature = "gateway")]
 mod gateway;
 mod jobs;
+mod placement;
 mod storage;

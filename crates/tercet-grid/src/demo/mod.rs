@@ -2,7 +2,7 @@
 
 mod project;
 
-use std::{num::NonZeroU8, path::Path, time::Duration};
+use std::{num::NonZeroU16, path::Path, time::Duration};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -22,9 +22,9 @@ use crate::{
 use project::{Builder, JobCounts};
 
 const CLUSTER_SIZE: ClusterSize = ClusterSize {
-    shard_count: NonZeroU8::new(3).unwrap(),
-    worker_count: NonZeroU8::new(8).unwrap(),
-    scheduler_count: NonZeroU8::new(2).unwrap(),
+    shard_count: NonZeroU16::new(3).unwrap(),
+    worker_count: NonZeroU16::new(8).unwrap(),
+    scheduler_count: NonZeroU16::new(2).unwrap(),
 };
 const SCHEDULER_OUTAGE: Duration = Duration::from_secs(3);
 
