@@ -69,7 +69,7 @@ struct Fleet {
 impl Fleet {
     fn new(fleet_index: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 4) + 4 * fleet_index;
+        let first_ip = Ipv4Addr::new(127, 64, 0, 1).to_bits() + ((std::process::id() & 0xffff) << 5) + 4 * fleet_index;
         let hosts: String = (0..3).map(|index| format!("{}\n", Ipv4Addr::from_bits(first_ip + index))).collect();
         fs::write(directory.path().join("hosts"), hosts).unwrap();
         Self { directory, start_at: UNIX_EPOCH.elapsed().unwrap().as_secs() + 5 }
@@ -141,6 +141,32 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
     assert_eq!(report["process_count"], PROCESS_COUNT);
     assert!(report["checked"]["calls"].as_u64() > Some(500), "{report:#}");
     assert_eq!(fleet.merge_outputs(&[0, 2])["verdict"], "void");
+}
+
+#[test]
+fn fleet_reports_when_the_transfers_of_a_stampede_end() {
+    let stampede = "--set=stampede=[{ at_s = 0, shard = 'fresh:hot', recipients = 4, window_ms = 100, givers = 1, \
+                    objects = 1, giver_calls = 1, read_bytes = { fixed = 100000 }, write_bytes = { fixed = 300000 }, \
+                    hold_s = 1 }]";
+    for (system, fleet_index) in [&[][..], &["--grpc"], &["--plain-sockets"]].into_iter().zip(3..) {
+        let (fleet, options) = (
+            Fleet::new(fleet_index),
+            [system, &["--set=scale.one_machine.workers=54", "--set=duration_s=6", stampede]].concat(),
+        );
+        for launcher in [0, 1, 2].map(|index| fleet.start_machine(index, &options)) {
+            assert_exit(launcher, 0, "");
+        }
+        let report = fleet.merge_outputs(&[0, 1, 2]);
+        let find_row = |quantity: &str| {
+            let mut rows = report["latencies"].as_array().unwrap().iter();
+            rows.find(|row| row["scope"] == "stampede[0]" && row["quantity"] == quantity).unwrap()
+        };
+        let [first_results, artifacts, ends] = ["first_result", "artifact", "transfer_end"].map(find_row);
+        assert_eq!([&artifacts["count"], &ends["count"], &ends["failed"]], [8, 4, 0], "{system:?}");
+        for part in [first_results, artifacts] {
+            assert!(ends["max_ms"].as_f64() >= part["max_ms"].as_f64(), "{system:?}: {ends} ends before {part}");
+        }
+    }
 }
 
 #[test]

@@ -100,6 +100,11 @@ impl<'a> Metrics<'a> {
         });
         let growths_mib = summary.stampede_growth_bytes.iter().map(|&bytes| bytes as f64 / MIB);
         self.set_value("stampede_first_result_p99", find_worst(jobs.filter_map(get_p99_ms), count, f64::max));
+        for (suffix, quantile) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
+            let ends = (0..count).map(|index| summary.get_histogram(Scope::Stampede(index), Quantity::TransferEnd));
+            let worst_ms = ends.filter_map(|histogram| histogram.get_quantile_ms(quantile)).reduce(f64::max);
+            self.set_value(format!("stampede_transfer_end_{suffix}"), worst_ms);
+        }
         self.set_value("stampede_success", find_worst(success_shares, count, f64::min));
         self.set_value("stampede_memory_mib", find_worst(growths_mib, count, f64::max));
         self.set_value("resident_call_p99", get_p99_ms(summary.get_histogram(Scope::Residents, Quantity::Call)));

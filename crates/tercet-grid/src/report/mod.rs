@@ -15,6 +15,7 @@ mod process;
 mod reclaim;
 mod recovery;
 mod score;
+mod stampede;
 mod summary;
 mod table;
 mod terminal;
@@ -103,6 +104,7 @@ fn merge_summaries(plan: &Plan, directories: &[&Path]) -> Result<(Summary, Vec<P
         }
         merged = merged.merge(summary);
     }
+    merged.score_stampede_jobs();
     let missing: Vec<_> =
         (0..plan.machines.len()).filter(|index| !directories_by_machine.contains_key(index)).collect();
     if !missing.is_empty() {

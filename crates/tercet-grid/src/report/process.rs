@@ -9,6 +9,7 @@ use super::{
     reclaim::Holdings,
     recovery::record_recovery_job,
     score::{Operation, Scorer},
+    stampede::StampedeJob,
     summary::{Counter, Quantity, Scope},
 };
 use crate::{
@@ -203,6 +204,9 @@ impl<'a, 'b> Process<'a, 'b> {
         let operation = Operation { class, scheduled, is_affected: exposure.is_affected(&nodes, &life) };
         self.scorer.score_operation(operation, Quantity::FirstResult, first_result);
         self.scorer.score_operation(operation, Quantity::AllReady, all_ready);
+        let part =
+            StampedeJob { first_result: Some(first_result), transfers: Vec::new(), is_affected: operation.is_affected };
+        self.scorer.summary.record_stampede_job(class, worker, part);
         if matches!(outcome, AssignmentOutcome::Unanswered) {
             // The worker, which scores its own handoffs, may never have received these.
             hosts.iter().for_each(|_| self.scorer.score_operation(operation, Quantity::Handoff, None));
@@ -249,6 +253,8 @@ impl<'a, 'b> Process<'a, 'b> {
             self.classify_work(self.get_reference(artifact.reference)?, artifact.scheduled, end, is_success);
         let latency = is_success.then(|| end.saturating_sub(artifact.scheduled));
         self.scorer.score_operation(operation, Quantity::Artifact, latency);
+        let part = StampedeJob { first_result: None, transfers: vec![latency], is_affected: operation.is_affected };
+        self.scorer.summary.record_stampede_job(operation.class, self.node, part);
         self.scorer.add_count(end, Counter::ArtifactBytes, if is_success { artifact.amount } else { 0 });
         Ok(())
     }

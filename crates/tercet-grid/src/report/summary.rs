@@ -9,6 +9,7 @@ use super::{
     histogram::{Histogram, Latency},
     reclaim::ObjectLife,
     recovery::{Disturbance, RecoveryJob},
+    stampede::StampedeJob,
     usage::Usage,
 };
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
 
 /// The most messages of each kind that a summary keeps.
 const MAX_MESSAGES: usize = 100;
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// What a histogram measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ const FORMAT_VERSION: u32 = 1;
 pub enum Quantity {
     AllReady,
     FirstResult,
+    /// From the assignment of a stampede's job until its download and its upload have ended.
+    TransferEnd,
     /// From the receipt of a gift until its confirmation.
     Handoff,
     Call,
@@ -88,6 +91,8 @@ pub struct Summary {
     pub usage: BTreeMap<(Role, u64), Usage>,
     /// The peak memory growth of the shard of each stampede.
     pub stampede_growth_bytes: Vec<u64>,
+    /// By stampede index and worker.
+    pub stampede_jobs: BTreeMap<(usize, NodeIndex), StampedeJob>,
     pub recovery_jobs: BTreeMap<Disturbance, Vec<RecoveryJob>>,
     /// Fresh objects, by host and ID.
     pub objects: BTreeMap<(NodeIndex, u64), ObjectLife>,
@@ -135,6 +140,7 @@ impl Summary {
         merge_maps(&mut self.histograms, other.histograms, |target, source| target.merge(&source));
         merge_maps(&mut self.counters, other.counters, |target, source| *target += source);
         merge_maps(&mut self.usage, other.usage, Usage::merge);
+        merge_maps(&mut self.stampede_jobs, other.stampede_jobs, StampedeJob::merge);
         merge_maps(&mut self.recovery_jobs, other.recovery_jobs, Extend::extend);
         merge_maps(&mut self.objects, other.objects, ObjectLife::merge);
         self.stampede_growth_bytes.extend(other.stampede_growth_bytes);

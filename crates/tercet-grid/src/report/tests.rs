@@ -39,7 +39,9 @@ fn summarize_logs(plan: &Plan, logs: Vec<(NodeIndex, Vec<Record>)>) -> Summary {
         score_process(&mut scorer, [vec![start], records, vec![finish]].concat()).unwrap();
         scorer.summary
     };
-    logs.into_iter().map(summarize_log).fold(Summary::default(), Summary::merge)
+    let mut summary = logs.into_iter().map(summarize_log).fold(Summary::default(), Summary::merge);
+    summary.score_stampede_jobs();
+    summary
 }
 
 fn judge_logs(plan: &Plan, logs: Vec<(NodeIndex, Vec<Record>)>) -> Report {
@@ -147,6 +149,33 @@ fn job_latency_ignores_the_clock_offset_of_another_machine() {
     let report =
         judge_logs(&create_plan(&[]), vec![create_job_log(WORKER, [(scheduled, create_ready_outcome(scheduled))])]);
     assert_eq!(["first_result_p99", "all_ready_p99"].map(|name| get_metric(&report, name)), [Some(0.04), Some(0.06)]);
+}
+
+#[test]
+fn stampede_job_lasts_until_its_slower_transfer_has_ended() {
+    let stampede = "stampede=[{ at_s = 1, shard = 'fresh:hot', recipients = 1, window_ms = 0, givers = 1, objects = 1, \
+                    giver_calls = 0, read_bytes = { fixed = 1 }, write_bytes = { fixed = 1 }, hold_s = 1 }]";
+    let plan = create_plan(&["fault=[]", "scale.one_machine.workers=60", stampede]);
+    let (class, scheduled) = (Class::Stampede(0), Duration::from_secs(2));
+    let start = AssignmentStart { class, scheduled, worker: WORKER, hosts: vec![SHARD] };
+    let scheduler_log = vec![
+        Record::Assignment { start, time: scheduled },
+        Record::AssignmentEnd { assignment: 0, outcome: create_ready_outcome(scheduled), time: scheduled },
+    ];
+    for (is_success, expected_ms) in [(true, 0.09), (false, f64::INFINITY)] {
+        // The worker's clock is 5 s ahead.
+        let [time, download_end, upload_end] = [0, 20, 50].map(|micros| Duration::from_micros(7_000_000 + micros));
+        let worker_log = vec![
+            Record::Reference { start: ReferenceStart { class, host: SHARD, givers: vec![SCHEDULER] }, time },
+            Record::Artifact { reference: 0, bytes: 1, scheduled: time },
+            Record::Artifact { reference: 0, bytes: 1, scheduled: time },
+            Record::ArtifactEnd { artifact: 0, is_success, time: download_end },
+            Record::ArtifactEnd { artifact: 1, is_success: true, time: upload_end },
+        ];
+        let report = judge_logs(&plan, vec![(SCHEDULER, scheduler_log.clone()), (WORKER, worker_log)]);
+        assert_eq!(get_metric(&report, "stampede_transfer_end_max"), Some(expected_ms));
+    }
+    assert_eq!(get_metric(&judge_logs(&plan, vec![(SCHEDULER, scheduler_log)]), "stampede_transfer_end_max"), None);
 }
 
 #[test]

@@ -26,13 +26,16 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 25] = [
+pub(super) const METRICS: [(&str, LimitKind); 28] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
     ("beside_bulk_call_p99", LimitKind::Latency),
     ("resident_call_p99", LimitKind::Latency),
     ("stampede_first_result_p99", LimitKind::Latency),
+    ("stampede_transfer_end_p50", LimitKind::Latency),
+    ("stampede_transfer_end_p99", LimitKind::Latency),
+    ("stampede_transfer_end_max", LimitKind::Latency),
     ("handoff_success", LimitKind::Floor),
     ("call_success", LimitKind::Floor),
     ("artifact_success", LimitKind::Floor),
