@@ -88,6 +88,8 @@ struct ObjectProxy {
 }
 
 impl DynamicObject for ObjectProxy {
+    const DEFERS_START: bool = true;
+
     fn describe(&self) -> InterfaceDescription {
         InterfaceDescription::clone(&self.description.interface)
     }
@@ -155,13 +157,16 @@ impl Request {
     }
 
     /// Returns whether the method may start now. Otherwise it refuses the call.
-    fn try_start(&self) -> Result<bool, Error> {
+    fn try_start(&self, is_concurrent: bool) -> Result<bool, Error> {
         // In an overload every call would start just before its deadline, and miss it (`journal/python-start-check.md`).
         // The wait bounds the requirement, so that an idle host refuses nothing.
         let min_time_remaining = (2 * *self.mean_duration.lock() + REPLY_MARGIN).min(self.queued_at.elapsed());
         if let Err(error) = self.context.get()?.check_start(min_time_remaining) {
             self.send_reply(Err(error));
             return Ok(false);
+        }
+        if is_concurrent {
+            self.context.get()?.unblock_queue();
         }
         Ok(self.started_at.set(Instant::now()).is_ok())
     }

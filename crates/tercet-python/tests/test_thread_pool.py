@@ -27,6 +27,12 @@ class Worker:
         time.sleep(duration)
 
 
+class LoopWorker(Worker):
+    @tercet.method(concurrent=True)
+    async def append_concurrently(self, value):
+        self.values.append(value)
+
+
 @pytest.fixture
 async def pool_host():
     """An object on a node with one handler thread, and its URI."""
@@ -64,6 +70,39 @@ async def test_waiting_call_does_not_start_after_revocation(pool_host, client, h
     with pytest.raises(tercet.NotExecutedError, match="revoked"):
         await call
     assert worker.values == []
+
+
+async def test_concurrent_call_does_not_start_after_its_deadline(host, client):
+    worker = LoopWorker()
+    reference = await client.connect(host.publish("worker", host.host(worker)))
+    with pytest.raises(tercet.CallError):
+        reference.append_concurrently(value="late").timeout(0.2).wait()  # Blocks the host's event loop.
+    await reference.append_concurrently(value="next")
+    assert worker.values == ["next"]
+
+
+async def test_thread_does_not_overtake_an_earlier_concurrent_call(host, client):
+    worker = LoopWorker()
+    reference = await client.connect(host.publish("worker", host.host(worker)))
+    calls = [
+        call
+        for value in range(0, 100, 2)
+        for call in (reference.append_concurrently(value=value), reference.append(value=value + 1))
+    ]
+    time.sleep(0.2)  # The calls arrive while the event loop is blocked.
+    await asyncio.gather(*calls)
+    assert worker.values == list(range(100))
+
+
+async def test_detached_call_starts_after_waiting_for_a_thread(pool_host, client):
+    worker, uri = pool_host
+    await occupy_thread(client, worker, uri)
+    reference = await client.connect(uri)
+    reference.append(value="detached").timeout(0.1).detach()
+    await asyncio.sleep(0.3)
+    worker.may_return.set()
+    await reference.append(value="next")
+    assert worker.values == ["detached", "next"]
 
 
 async def test_overloaded_host_keeps_its_goodput(pool_host, client):

@@ -74,7 +74,7 @@ impl Context {
     ///
     /// Call it just before the method, and return its error instead of running the method. It fails if the reference was
     /// revoked, or if at most `min_time_remaining` is left until the deadline. The deadline does not apply to a call on
-    /// which later ones rely: one that is detached, concurrent or ahead of a gift.
+    /// which later ones rely: one that is detached or ahead of a gift.
     pub fn check_start(&self, min_time_remaining: Duration) -> Result<(), RequestError> {
         let (mut state, now) = self.node.shared().lock_and_set_time();
         let now = self.node.shared().to_instant(now).into_std();

@@ -86,6 +86,10 @@ pub struct ParameterDescription {
 /// # });
 /// ```
 pub trait DynamicObject: Send + Sync + 'static {
+    /// Whether [`call`](Self::call) queues the method for another executor, which calls [`Context::check_start`]. A
+    /// concurrent method then delays later calls until [`Context::unblock_queue`], so that it can still be refused.
+    const DEFERS_START: bool = false;
+
     /// Describes the object. It is called once, when the object is hosted, and decides which methods are concurrent.
     fn describe(&self) -> InterfaceDescription;
 
@@ -147,6 +151,13 @@ impl Reference {
     }
 }
 
+impl Context {
+    /// Lets later calls on the reference start while this one runs. See [`DynamicObject::DEFERS_START`].
+    pub fn unblock_queue(&self) {
+        self.node.shared().update(|state| state.endpoint.unblock_queue(self.request_id));
+    }
+}
+
 struct DynamicDispatcher<T> {
     object: T,
     description: InterfaceDescription,
@@ -156,7 +167,8 @@ struct DynamicDispatcher<T> {
 impl<T: DynamicObject> Object for DynamicDispatcher<T> {
     fn dispatch(self: Arc<Self>, call: &mut IncomingCall<'_>) -> Result<Handler, RequestError> {
         let name = call.method().to_owned();
-        let is_concurrent = self.description.methods.iter().any(|method| method.is_concurrent && method.name == name);
+        let is_concurrent = !T::DEFERS_START
+            && self.description.methods.iter().any(|method| method.is_concurrent && method.name == name);
         let arguments = call.decode_arguments()?;
         let context = call.create_context();
         Ok(Handler::new(is_concurrent, async move {

@@ -88,7 +88,7 @@ class Dispatcher:
             except RuntimeError as error:  # The interpreter is exiting, or the process has too many threads.
                 request.send_failure(f"cannot start a handler thread: {error}")
             return
-        task = self._loop.create_task(_run_async_handler(interface_name, request, handler))
+        task = self._loop.create_task(_run_async_handler(interface_name, request, handler, method.is_concurrent))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -104,16 +104,18 @@ def _enter_interceptors(interface_name: str, request: Request) -> AbstractContex
 
 def _run_blocking_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
     try:
-        if request.try_start() and (interceptors := _enter_interceptors(interface_name, request)):
+        if request.try_start(is_concurrent=False) and (interceptors := _enter_interceptors(interface_name, request)):
             with interceptors:
                 request.send_result(handler())
     except BaseException as error:  # `SystemExit` must not end a thread of the pool.
         _report_exception(request, error)
 
 
-async def _run_async_handler(interface_name: str, request: Request, handler: Callable[[], Any]) -> None:
+async def _run_async_handler(
+    interface_name: str, request: Request, handler: Callable[[], Any], is_concurrent: bool
+) -> None:
     try:
-        if request.try_start() and (interceptors := _enter_interceptors(interface_name, request)):
+        if request.try_start(is_concurrent) and (interceptors := _enter_interceptors(interface_name, request)):
             with interceptors:
                 request.send_result(await handler())
     except Exception as error:
