@@ -36,12 +36,18 @@ pub struct Client {
     pub node: Node,
     timeout: Duration,
     metadata: Vec<(String, String)>,
-    target: Target,
+    /// Only `top` has more than one.
+    pub targets: Vec<Target>,
 }
 
 impl Client {
     pub async fn connect(&self) -> Result<Reference> {
-        Ok(self.apply_call_options(&self.target.acquire_reference(&self.node).await?))
+        let [target] = &self.targets[..] else { bail!("expected one target, got {} lines", self.targets.len()) };
+        self.connect_to(target).await
+    }
+
+    pub async fn connect_to(&self, target: &Target) -> Result<Reference> {
+        Ok(self.apply_call_options(&target.acquire_reference(&self.node).await?))
     }
 
     /// Returns a clone whose calls have the command's timeout and metadata.
@@ -55,7 +61,21 @@ impl Client {
 impl ClientOptions {
     /// Runs `command` on this thread, where it may block on files, and the node on another.
     pub fn run(&self, command: impl AsyncFnOnce(&Client) -> Result<()>) -> Result<()> {
-        let target = Target::parse(&read_argument(&self.target)?)?;
+        self.run_with_targets(&[], command)
+    }
+
+    /// Each line of each argument is a target.
+    pub fn run_with_targets(
+        &self,
+        more_targets: &[String],
+        command: impl AsyncFnOnce(&Client) -> Result<()>,
+    ) -> Result<()> {
+        let mut targets = Vec::new();
+        for argument in std::iter::once(&self.target).chain(more_targets) {
+            for line in read_argument(argument)?.lines().map(str::trim).filter(|line| !line.is_empty()) {
+                targets.push(Target::parse(line)?);
+            }
+        }
         let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
         let mut config = load_config(self.config.as_deref())?;
         let timeout = self.timeout.unwrap_or(config.call_timeout);
@@ -67,7 +87,7 @@ impl ClientOptions {
                 node: Node::builder().key(key).config(config).start().await?,
                 timeout,
                 metadata: self.metadata.clone(),
-                target,
+                targets,
             };
             let result = command(&client).await;
             let timeout = if result.is_ok() { Duration::MAX } else { SHUTDOWN_TIMEOUT_AFTER_FAILURE };

@@ -72,7 +72,7 @@ pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
 }
 
 /// Joins the causes of `error`, except those that the message before them already includes.
-fn format_error(error: &anyhow::Error) -> String {
+pub fn format_error(error: &anyhow::Error) -> String {
     let causes = error.chain().skip(1).map(ToString::to_string);
     causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }

@@ -64,7 +64,9 @@ fn run_command(command: Command, format: Format) -> Result<()> {
         }
         Command::Ping(options) => options.client.run(async |client| ping::ping_object(client, &options, format).await),
         Command::Health(options) => options.client.run(async |client| health::check_health(client, format).await),
-        Command::Top(options) => options.client.run(async |client| top::monitor_node(client, &options, format).await),
+        Command::Top(options) => options
+            .client
+            .run_with_targets(&options.more_targets, async |client| top::monitor_nodes(client, &options, format).await),
         Command::Inspect(options) => offline::inspect_value(&options, format),
         Command::Keygen(options) => offline::generate_key(&options, format),
         Command::Uri(options) => offline::print_uri(options, format),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use tercet::{Address, Certificate, Node, Reference, ReferenceError, Remote, SessionError, Uri};
+use tercet::{Address, Certificate, Node, NodeId, Reference, ReferenceError, Remote, SessionError, Uri};
 
 /// A way to obtain a reference.
 pub enum Target {
@@ -25,27 +25,34 @@ impl Target {
         }
     }
 
+    /// Returns the host's ID and addresses.
+    pub fn get_host(&self) -> (NodeId, &[Address]) {
+        match self {
+            Self::Uri(uri) => (uri.node_id(), uri.addresses()),
+            Self::Certificate(certificate) => (certificate.object_id().host(), certificate.addresses()),
+        }
+    }
+
     /// Returns a reference that the host has confirmed.
     pub async fn acquire_reference(&self, node: &Node) -> Result<Reference> {
-        let (result, addresses) = match self {
+        let result = match self {
             Self::Uri(uri) if uri.node_id() == node.id() => {
                 bail!("--key is the host's own key; create another with `tercet keygen`")
             }
-            Self::Uri(uri) => (node.connect(uri).await, uri.addresses()),
+            Self::Uri(uri) => node.connect(uri).await,
             Self::Certificate(certificate) if certificate.recipient() != node.id() => {
                 bail!("the certificate is for node {}; pass that node's key with --key", certificate.recipient())
             }
             Self::Certificate(certificate) => {
                 let reference: Reference = node.redeem(Certificate::clone(certificate));
-                let result = reference.ready().await;
-                (result.map(|()| reference), certificate.addresses())
+                reference.ready().await.map(|()| reference)
             }
         };
         let hint = match result {
             Err(ReferenceError::Session(SessionError::PeerRefused(_))) => " (pass --key with a key that it allows)",
             _ => "",
         };
-        result.with_context(|| format!("cannot obtain a reference from {}{hint}", format_addresses(addresses)))
+        result.with_context(|| format!("cannot obtain a reference from {}{hint}", format_addresses(self.get_host().1)))
     }
 }
 

@@ -41,7 +41,7 @@ pub use log::*;
 #[cfg(feature = "fuzzing")]
 pub use rpc::fuzzing;
 pub use rpc::public::*;
-pub use statistics::{Counters, PeerStatistics, Statistics};
+pub use statistics::{Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
 pub use text::ParseError;
 pub use time::Time;
 pub use transport::io::*;

@@ -1,8 +1,13 @@
 //! Table sizes and counters of a node.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, NodeId};
+
+/// The greatest length of a node's name.
+pub const MAX_NAME_BYTES: usize = 128;
 
 /// Defines structs whose values for the partitions of a node add up field by field.
 macro_rules! define_totals {
@@ -120,7 +125,7 @@ define_totals! {
     }
 }
 
-/// What one session's peer holds.
+/// What one session's peer holds, and how fast it answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct PeerStatistics {
@@ -152,4 +157,100 @@ pub struct PeerStatistics {
     pub is_suspect: bool,
     /// The largest UDP payload that the path is known to carry.
     pub datagram_bytes: usize,
+    /// The name that the peer has stated for itself as a host, or an empty string. Nothing verifies it.
+    pub name: String,
+    /// This node's calls that the peer has not answered.
+    pub outgoing_call_count: usize,
+    /// For how many microseconds the oldest of those calls has waited.
+    pub oldest_call_us: u64,
+    /// The moving average of the microseconds from a call of this node until the peer's answer, or 0 before the first.
+    pub outgoing_latency_us: u64,
+    /// The moving average of the microseconds from the arrival of the peer's call until its reply, or 0 before the first.
+    pub incoming_latency_us: u64,
+    /// Detected losses for each 1,000 of the latest datagrams to the peer. A burst of lost datagrams counts once.
+    pub loss_per_mille: u64,
+    /// Whether a stream or large message waits for this node's network link.
+    pub has_queued_transfer: bool,
+    /// Whether the session waits for a connection slot.
+    pub has_queued_connection: bool,
+    /// Whether the peer has announced that it will shut down.
+    pub is_draining: bool,
+}
+
+impl PeerStatistics {
+    /// Creates the statistics of a peer that holds nothing and has no measurements.
+    pub fn new(node_id: NodeId, address: Address) -> Self {
+        Self {
+            node_id,
+            address,
+            uses_datagrams: false,
+            has_connection: false,
+            round_trip_us: 0,
+            held_reference_count: 0,
+            hosted_reference_count: 0,
+            incoming_call_count: 0,
+            stream_count: 0,
+            buffered_bytes: 0,
+            bytes_sent: 0,
+            bytes_received: 0,
+            is_suspect: false,
+            datagram_bytes: 0,
+            name: String::new(),
+            outgoing_call_count: 0,
+            oldest_call_us: 0,
+            outgoing_latency_us: 0,
+            incoming_latency_us: 0,
+            loss_per_mille: 0,
+            has_queued_transfer: false,
+            has_queued_connection: false,
+            is_draining: false,
+        }
+    }
+
+    /// Returns a key that orders peers from the fastest to the slowest, and then those that are suspect.
+    pub fn rank_by_latency(&self) -> (bool, u64) {
+        (self.is_suspect, self.round_trip_us.max(self.outgoing_latency_us).max(self.oldest_call_us))
+    }
+}
+
+/// A moving average in microseconds, in which the latest sample has a weight of 1/4.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MeanLatency(u32);
+
+impl MeanLatency {
+    #[inline]
+    pub fn add_sample(&mut self, sample: Duration) {
+        let sample = sample.as_micros().clamp(1, u32::MAX.into()) as u32;
+        self.0 = if self.0 == 0 { sample } else { self.0 - self.0 / 4 + sample / 4 };
+    }
+
+    pub fn as_micros(self) -> u64 {
+        self.0.into()
+    }
+}
+
+/// The losses among the latest datagrams. Both counts are halved when there are `LOSS_WINDOW` datagrams.
+#[derive(Default)]
+pub(crate) struct LossRate {
+    datagram_count: u16,
+    loss_count: u16,
+}
+
+const LOSS_WINDOW: usize = 1024;
+
+impl LossRate {
+    #[inline]
+    pub fn record_datagrams(&mut self, count: usize) {
+        let total = usize::from(self.datagram_count) + count.min(LOSS_WINDOW);
+        let shift = u8::from(total >= LOSS_WINDOW);
+        (self.datagram_count, self.loss_count) = (total as u16 >> shift, self.loss_count >> shift);
+    }
+
+    pub fn record_loss(&mut self) {
+        self.loss_count = self.datagram_count.min(self.loss_count + 1);
+    }
+
+    pub fn compute_per_mille(&self) -> u64 {
+        1000 * u64::from(self.loss_count) / u64::from(self.datagram_count.max(1))
+    }
 }

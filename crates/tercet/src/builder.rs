@@ -104,7 +104,9 @@ impl NodeBuilder {
         self
     }
 
-    /// Sets the node's name in metric labels, logs and `tercet top`. The default is its ID. Peers do not trust it.
+    /// Sets the node's name in metric labels, logs and `tercet top`. The default is its ID.
+    ///
+    /// The holders of its references also see it, in their statistics.
     pub fn name(mut self, name: impl Into<String>) -> Self {
         self.options.name = Some(name.into());
         self
@@ -157,6 +159,7 @@ impl NodeBuilder {
         if let Some(filter) = peer_filter {
             endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
         }
+        options.name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
         let settings = Settings { id, addresses, local_address, config, telemetry: Telemetry::new(id, options) };
         let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{ConfigError, Interceptor};
+use tercet_proto::MAX_NAME_BYTES;
 
-const MAX_NAME_BYTES: usize = 128;
+use crate::{ConfigError, Interceptor};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Options {

@@ -1,5 +1,8 @@
 //! `tercet top`.
 
+mod columns;
+mod fleet;
+mod sample;
 mod screen;
 mod table;
 
@@ -7,67 +10,95 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use tercet::AdministrationRef;
-use tokio::time::{Instant, MissedTickBehavior};
+use serde::Serialize;
+use tokio::time::MissedTickBehavior;
 
+use self::fleet::Fleet;
+use self::sample::Source;
 use self::screen::Screen;
-use self::table::{Sample, SortKey, Table};
-use crate::client::{Client, ClientOptions, check_administration_result, parse_duration};
+use self::table::Table;
+use crate::client::{Client, ClientOptions, parse_duration};
 use crate::terminal::Format;
 
-/// Show a node's sessions, paths, references and bytes by peer
+/// Show the latency, state and load of a node's peers, or of the nodes of a fleet
 ///
-/// TARGET is the URI that the node's `publish_administration` returned. In a terminal the table is redrawn until you
-/// press q.
+/// TARGET is the URI that a node's `publish_administration` returned. With several, as arguments or as the lines of a
+/// file, each row is a node. In a terminal the table is redrawn until you press q.
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     pub client: ClientOptions,
+    /// Administration URIs of further nodes
+    pub more_targets: Vec<String>,
     /// Time between samples
     #[arg(short, long, value_name = "DURATION", default_value = "1s", value_parser = parse_duration)]
     interval: Duration,
     /// Print this many samples and exit [default: 1 with --json or without a terminal]
     #[arg(short, long)]
     count: Option<u64>,
-    /// The column by which peers are sorted, highest first
+    /// The column by which rows are sorted, highest first
     #[arg(short, long, value_enum, default_value_t)]
     sort: SortKey,
 }
 
-pub async fn monitor_node(client: &Client, options: &Options, format: Format) -> Result<()> {
-    let administration: AdministrationRef = client.connect().await?.cast();
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+enum SortKey {
+    #[default]
+    Latency,
+    Loss,
+    Rate,
+    Total,
+    References,
+    Calls,
+    Buffered,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum View<'a> {
+    Node(Table<'a>),
+    Fleet(Fleet<'a>),
+}
+
+impl View<'_> {
+    fn format_lines(&self) -> Vec<String> {
+        match self {
+            Self::Node(table) => table.format_lines(),
+            Self::Fleet(fleet) => fleet.format_lines(),
+        }
+    }
+}
+
+pub async fn monitor_nodes(client: &Client, options: &Options, format: Format) -> Result<()> {
     if format == Format::Json || options.count.is_some() || !io::stdout().is_terminal() {
-        let print_table = |table: &Table| format.print(table, || table.format_lines().join("\n"));
-        return show_samples(&administration, options, options.count.unwrap_or(1), print_table).await;
+        let print_view = |view: View| format.print(&view, || view.format_lines().join("\n"));
+        return show_samples(client, options, options.count.unwrap_or(1), print_view).await;
     }
     let screen = Screen::open()?;
     tokio::select! {
-        result = show_samples(&administration, options, u64::MAX, |table| screen.draw_lines(&table.format_lines())) => result,
+        result = show_samples(client, options, u64::MAX, |view| screen.draw_lines(&view.format_lines())) => result,
         result = screen.wait_for_quit_key() => result,
     }
 }
 
 async fn show_samples(
-    administration: &AdministrationRef,
+    client: &Client,
     options: &Options,
     count: u64,
-    show_table: impl Fn(&Table) -> Result<()>,
+    show_view: impl Fn(View) -> Result<()>,
 ) -> Result<()> {
+    let mut sources = Vec::from_iter(client.targets.iter().map(|target| Source::new(client, target)));
     let mut interval = tokio::time::interval(options.interval);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut previous = None;
     for _ in 0..count {
         interval.tick().await;
-        let sample = fetch_sample(administration).await?;
-        show_table(&Table::new(&sample, previous.as_ref(), options.sort))?;
-        previous = Some(sample);
+        if let [source] = &mut sources[..] {
+            let (sample, previous) = source.update().await?;
+            show_view(View::Node(Table::new(sample, previous, options.sort)))?;
+        } else {
+            sample::update_fleet(&mut sources).await?;
+            show_view(View::Fleet(Fleet::new(&sources, (client.node.id(), &client.node.peers()), options.sort)))?;
+        }
     }
     Ok(())
-}
-
-async fn fetch_sample(administration: &AdministrationRef) -> Result<Sample> {
-    let (name, health) = (administration.name(), administration.health());
-    let results = tokio::try_join!(name, health, administration.statistics(), administration.peers());
-    let (name, health, statistics, peers) = check_administration_result(results)?;
-    Ok(Sample { time: Instant::now(), name, health, statistics, peers })
 }

@@ -2,6 +2,7 @@
 
 mod call;
 mod fixture;
+mod fleet;
 mod monitor;
 mod offline;
 mod stream;

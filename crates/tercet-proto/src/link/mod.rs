@@ -196,20 +196,16 @@ impl Link {
 
     pub fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
-            node_id: self.node_id,
-            address: self.paths.datagram.peer_address().into(),
             is_suspect: self.liveness.is_suspect(),
             uses_datagrams: self.paths.uses_datagrams(),
             datagram_bytes: self.paths.datagram.datagram_bytes(),
             has_connection: self.paths.connection.is_connected(),
             round_trip_us: self.round_trip().as_micros() as u64,
-            held_reference_count: 0,
-            hosted_reference_count: 0,
-            incoming_call_count: 0,
-            stream_count: 0,
-            buffered_bytes: 0,
+            loss_per_mille: self.recovery.loss_rate.compute_per_mille(),
+            has_queued_connection: self.status().slot_wait_start.is_some(),
             bytes_sent: self.bytes_sent,
             bytes_received: self.bytes_received,
+            ..PeerStatistics::new(self.node_id, self.paths.datagram.peer_address().into())
         }
     }
 
@@ -509,6 +505,7 @@ impl Link {
             }
         }
         if is_loss {
+            self.recovery.loss_rate.record_loss();
             self.recovery.handle_loss(context.now);
             context.transfers[Direction::Outgoing].record_loss(self.key, ack.gap);
         }
@@ -732,6 +729,7 @@ impl Link {
 
     fn retransmit(&mut self, context: &mut Context, retransmission: &Retransmission) {
         context.counters.retransmissions += 1;
+        self.recovery.loss_rate.record_loss();
         // Pings to a silent peer continue when retransmissions have backed off.
         if self
             .recovery
@@ -810,6 +808,11 @@ impl Link {
         let segment_size = probe_size.or_else(|| self.write_batch(context, buffer, max_segments))?;
         let length = buffer.len() - batch_start;
         self.bytes_sent += length as u64;
+        self.recovery.loss_rate.record_datagrams(if length <= segment_size {
+            1
+        } else {
+            length.div_ceil(segment_size)
+        });
         Some(Transmit {
             destination,
             source_ip: self.paths.datagram.local_ip(),

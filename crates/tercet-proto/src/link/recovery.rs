@@ -9,6 +9,7 @@ use super::Context;
 use super::RoundTripEstimator;
 use crate::Time;
 use crate::config::KIB;
+use crate::statistics::LossRate;
 use crate::transport::packet::BASE_DATAGRAM_BYTES;
 
 /// Bulk data belongs on a connection, so the window stays small.
@@ -39,6 +40,8 @@ pub(super) struct Recovery {
     /// Consecutive timeouts.
     timeout_count: u8,
     unacknowledged_since: Time,
+    /// Only for statistics.
+    pub loss_rate: LossRate,
 }
 
 impl Recovery {
@@ -54,6 +57,7 @@ impl Recovery {
             is_repair_due: false,
             timeout_count: 0,
             unacknowledged_since: Time::ZERO,
+            loss_rate: LossRate::default(),
         }
     }
 

@@ -72,6 +72,11 @@ impl Endpoint {
         self.0.transport.set_peer_filter(filter);
     }
 
+    /// Sets the name that this node tells the holders of its references, for all partitions. Only the first call counts.
+    pub fn set_name(&mut self, name: String) {
+        _ = self.0.tables.node.name.set(name);
+    }
+
     /// Advances the endpoint's clock. An earlier time is ignored.
     pub fn set_time(&mut self, now: Time) {
         self.0.set_time(now);
@@ -487,10 +492,22 @@ impl Endpoint {
 
     /// Describes each established session.
     pub fn list_peers(&self) -> Vec<PeerStatistics> {
+        let (now, mut waits) = (self.0.tables.outbox.now(), rustc_hash::FxHashMap::<_, (usize, u64)>::default());
+        for (key, progress_at) in self.0.tables.calls.list_unanswered() {
+            let (count, longest_us) = waits.entry(key).or_default();
+            (*count, *longest_us) = (*count + 1, (*longest_us).max((now - progress_at).as_micros() as u64));
+        }
         let sessions = self.0.sessions.iter().filter(|(_, session)| !session.peer().is_ended());
         sessions
             .filter_map(|(key, session)| {
+                let (outgoing_call_count, oldest_call_us) = waits.remove(&key).unwrap_or_default();
                 Some(PeerStatistics {
+                    name: session.peer().name.to_string(),
+                    outgoing_call_count,
+                    oldest_call_us,
+                    outgoing_latency_us: session.peer().outgoing_latency.as_micros(),
+                    incoming_latency_us: session.peer().incoming_latency.as_micros(),
+                    is_draining: session.imports().host_state() == crate::ReferenceState::Draining,
                     held_reference_count: session.imports().len(),
                     hosted_reference_count: session.exports().len(),
                     incoming_call_count: session.exports().usage().call_count(),

@@ -181,10 +181,12 @@ pub(super) enum ImportFrame<'a> {
         descriptor: Descriptor,
     },
     Draining,
+    /// Precedes the first `Confirm` of a host that has a name.
+    Name(String),
 }
 
 impl ImportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 16..=25;
+    const TAGS: RangeInclusive<u8> = 16..=26;
 }
 
 wire_enum!(ImportFrame<'a> {
@@ -198,6 +200,7 @@ wire_enum!(ImportFrame<'a> {
     23 => Revoked(revoker),
     24 => Resolve { placeholder, descriptor },
     25 => Draining,
+    26 => Name(name),
 });
 
 pub(super) struct RedeemFrame {

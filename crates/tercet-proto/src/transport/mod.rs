@@ -185,7 +185,8 @@ impl Transport {
     }
 
     pub fn peer_statistics(&self, key: SessionKey) -> Option<PeerStatistics> {
-        self.sessions.link(key).map(Link::statistics)
+        let has_queued_transfer = self.context.transfers.is_queued(key);
+        Some(PeerStatistics { has_queued_transfer, ..self.sessions.link(key)?.statistics() })
     }
 
     /// Whether no session remains and every last packet was handed to the driver.

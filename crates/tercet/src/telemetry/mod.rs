@@ -4,6 +4,7 @@ mod call_metrics;
 mod observation;
 #[cfg(feature = "opentelemetry")]
 mod opentelemetry;
+mod peer_metrics;
 mod recording;
 mod trace;
 mod trace_context;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use self::call_metrics::CallMetrics;
 pub(crate) use self::observation::Observation;
+use self::peer_metrics::PeerMetrics;
 pub(crate) use self::recording::spawn_metrics_task;
 pub use self::trace_context::{ParseTraceContextError, TraceContext};
 use crate::options::Options;
@@ -25,6 +27,7 @@ pub(crate) struct Telemetry {
     metrics_interval: Option<Duration>,
     call_metrics: Option<CallMetrics>,
     handler_metrics: Option<CallMetrics>,
+    peer_metrics: parking_lot::Mutex<PeerMetrics>,
 }
 
 impl Telemetry {
@@ -34,6 +37,7 @@ impl Telemetry {
         Self {
             call_metrics: register("tercet_call_duration_seconds", "Time from a call until its caller has the outcome"),
             handler_metrics: register("tercet_handler_duration_seconds", "Time from the start of a handler to its end"),
+            peer_metrics: Default::default(),
             name,
             interceptors,
             metrics_interval,

@@ -10,7 +10,8 @@ impl Node {
     /// Copies the node's [`Statistics`](crate::Statistics) to the installed [`metrics`] recorder.
     ///
     /// Each size becomes a gauge, such as `tercet_sessions`, and each counter a counter, such as
-    /// `tercet_calls_handled_total`, with the node's name as the label `node`. Call this before each scrape, or set
+    /// `tercet_calls_handled_total`, with the node's name as the label `node`. The slowest hosts have gauges such as
+    /// `tercet_peer_call_latency_seconds`, with the label `peer`. Call this before each scrape, or set
     /// [`metrics_interval`](crate::NodeBuilder::metrics_interval), which also records the histograms
     /// `tercet_call_duration_seconds` and `tercet_handler_duration_seconds` by `interface`, `method` and `outcome`.
     pub fn record_metrics(&self) {
@@ -27,6 +28,7 @@ impl Node {
             describe_counter!(name.clone(), format!("tercet::Counters::{field}"));
             counter!(name, &labels).absolute(value);
         }
+        self.shared().settings.telemetry.peer_metrics.lock().record(self.name(), self.peers());
     }
 }
 

@@ -95,6 +95,8 @@ async fn metrics_reach_the_recorder() -> Result<()> {
     }));
     assert_eq!(values["tercet_calls_completed_total client"], &DebugValue::Counter(4));
     assert_eq!(values["tercet_sessions client"], &DebugValue::Gauge(1.0.into()));
+    let peer_latency = values[&format!("tercet_peer_call_latency_seconds client {}", host.node.id())];
+    assert!(matches!(peer_latency, DebugValue::Gauge(seconds) if seconds.0 > 0.0), "{peer_latency:?}");
     for (series, sample_count) in [
         ("call_duration_seconds client Service append ok", 1),
         ("call_duration_seconds client Service append_to err", 1),

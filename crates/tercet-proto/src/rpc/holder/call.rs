@@ -113,6 +113,10 @@ impl Call {
         self.timeout
     }
 
+    pub fn progress_at(&self) -> Time {
+        self.progress_at
+    }
+
     pub fn has_channels(&self) -> bool {
         self.has_channels
     }

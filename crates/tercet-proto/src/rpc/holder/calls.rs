@@ -492,6 +492,12 @@ impl Calls {
         self.counts.pending > 0
     }
 
+    /// Returns the peer and the last progress of each call that awaits its answer.
+    pub fn list_unanswered(&self) -> impl Iterator<Item = (SessionKey, Time)> {
+        let calls = self.entries.values().filter(|call| !matches!(call.delivery, Delivery::Answered | Delivery::Ended));
+        calls.map(|call| (call.peer, call.progress_at))
+    }
+
     pub fn add_counters(&self, counters: &mut Counters) {
         counters.calls_completed += self.counts.completed;
         counters.calls_not_executed += self.counts.not_executed;

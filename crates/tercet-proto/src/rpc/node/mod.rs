@@ -5,7 +5,7 @@ mod objects;
 mod publications;
 mod rights;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub(super) use self::issuers::{Issuer, Issuers};
 pub(super) use self::objects::{Object, Objects};
@@ -20,6 +20,7 @@ use crate::{Config, NodeId};
 
 pub(super) struct NodeState {
     pub id: NodeId,
+    pub name: OnceLock<String>,
     pub objects: Objects,
     pub issuers: Issuers,
     pub publications: Publications,
@@ -29,8 +30,8 @@ pub(super) struct NodeState {
 
 impl NodeState {
     pub fn new(id: NodeId, incarnation: Incarnation, config: &Config) -> Self {
-        let (objects, publications) = Default::default();
-        Self { id, objects, issuers: Issuers::new(id, incarnation), publications, quota: Quota::new(config) }
+        let (name, objects, publications) = Default::default();
+        Self { id, name, objects, issuers: Issuers::new(id, incarnation), publications, quota: Quota::new(config) }
     }
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::rpc::frame::{CallFlags, encode_with_prefix};
+use crate::rpc::frame::{CallFlags, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::Calls;
 use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
 use crate::rpc::node::Issuer;
@@ -66,7 +66,7 @@ impl Context<'_> {
         self.peer.info().filter(|_| self.is_loopback()).map_or(self.link.id(), |info| info.remote_session)
     }
 
-    /// Lets every partition verify the peer's certificates.
+    /// Lets every partition verify the peer's certificates, and tells the peer this node's name.
     pub fn register_issuer(&mut self) {
         if self.peer.mark_issuer()
             && let Some(info) = self.peer.info()
@@ -74,6 +74,9 @@ impl Context<'_> {
             let node = &self.tables.node;
             let issuer = Issuer { address: self.address(), quota: self.peer.quota().unwrap_or(&node.quota).clone() };
             node.issuers.insert(self.issuer_id(), issuer, &info.verifying_key);
+            if let Some(name) = node.name.get().cloned() {
+                self.send(&ImportFrame::Name(name));
+            }
         }
     }
 

@@ -89,6 +89,7 @@ impl Dispatcher {
     ) -> Option<FinishedCall> {
         table.update(context, name.reference, |export, context| {
             let call = export.queue_mut().finish(name.position)?;
+            context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let mut finished = FinishedCall {
                 promise: call.promise,
                 resolves_promise: call.resolves_promise,

@@ -174,6 +174,7 @@ impl Import {
         let tables = &mut *context.tables;
         let (id, byte_count) = tables.calls.take_answered(&mut tables.outbox, self.reference, position, is_dropped)?;
         credit.release(&mut self.credit, byte_count);
+        context.peer.outgoing_latency.add_sample(tables.outbox.now() - tables.calls[id].progress_at());
         Some(id)
     }
 

@@ -18,8 +18,8 @@ use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::rpc::partition::{SessionMessage, Task};
 use crate::rpc::small_map::SmallMap;
 use crate::{
-    CallError, CallId, Certificate, IncomingMessage, Limit, NodeId, PeerDescription, ReferenceError, ReferenceId,
-    ReferenceState, RejectReason, SessionError, StreamError, Time, UnknownReason,
+    CallError, CallId, Certificate, IncomingMessage, Limit, MAX_NAME_BYTES, NodeId, PeerDescription, ReferenceError,
+    ReferenceId, ReferenceState, RejectReason, SessionError, StreamError, Time, UnknownReason,
 };
 
 /// The host may start calls without an `Accept` for this part of the time that a handoff has left. The same time again
@@ -254,6 +254,7 @@ impl Imports {
             ImportFrame::Revoked(revoker) if context.tables.revokers.can_revoke(revoker) => {}
             ImportFrame::Revoked(revoker) => self.issuer.remove_revoker(context, revoker),
             ImportFrame::Resolve { placeholder, descriptor } => self.handle_resolve(context, placeholder, descriptor),
+            ImportFrame::Name(name) => context.peer.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             ImportFrame::Draining => {
                 if !std::mem::replace(&mut self.is_draining, true) {
                     self.notify_watchers(context);

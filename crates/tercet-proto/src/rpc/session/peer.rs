@@ -1,6 +1,7 @@
 //! The other node of a session, and what it is charged.
 
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
+use crate::statistics::MeanLatency;
 use crate::transport::SessionInfo;
 use crate::{LimitError, NodeId, ObjectId};
 
@@ -13,11 +14,25 @@ pub(in crate::rpc) struct Peer {
     pub(super) account: MemoryAccount,
     is_ended: bool,
     is_issuer: bool,
+    /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
+    pub name: Box<str>,
+    pub outgoing_latency: MeanLatency,
+    pub incoming_latency: MeanLatency,
 }
 
 impl Peer {
     pub fn new(node_id: NodeId, root: &Quota) -> Self {
-        Self { node_id, info: None, permit: None, account: MemoryAccount::new(root), is_ended: false, is_issuer: false }
+        Self {
+            node_id,
+            info: None,
+            permit: None,
+            account: MemoryAccount::new(root),
+            is_ended: false,
+            is_issuer: false,
+            name: Box::default(),
+            outgoing_latency: MeanLatency::default(),
+            incoming_latency: MeanLatency::default(),
+        }
     }
 
     pub fn node_id(&self) -> NodeId {

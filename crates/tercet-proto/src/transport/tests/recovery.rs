@@ -120,3 +120,16 @@ fn repair_a_stream_that_fills_the_window_before_sending_new_bytes() {
         assert!(timeout_count <= 1, "timeout_count={timeout_count}, is_message={is_message}");
     }
 }
+
+#[test]
+fn report_the_share_of_lost_datagrams_and_forget_it() {
+    let mut network = Network::create_pair(100);
+    for index in 0..200 {
+        network.lost_indexes = Vec::from_iter((index % 10 == 9).then_some(network.datagram_count));
+        network.call_and_run(100);
+    }
+    let loss_per_mille = network.peer_statistics(CLIENT, HOST).loss_per_mille;
+    assert!((50..=110).contains(&loss_per_mille), "loss_per_mille={loss_per_mille}");
+    (0..4000).for_each(|_| network.call_and_run(3));
+    assert_eq!(network.peer_statistics(CLIENT, HOST).loss_per_mille, 0);
+}
