@@ -43,6 +43,7 @@ pub struct JobResult {
     /// The command's exit status, or 128 plus the signal that ended it.
     pub exit_code: i32,
     /// Whether the command was killed at its timeout. `outputs` is then empty.
+    #[serde(default)]
     pub has_timed_out: bool,
     /// Everything at and below the job's output paths, each directory before its content.
     pub outputs: Vec<Entry>,
