@@ -33,7 +33,9 @@ pub(super) struct AckScheduler {
     /// How often to repeat the report of a gap, to a peer that may have no short timer.
     gap_repeat_count: u8,
     unacknowledged_bytes: u32,
-    pong: Option<u64>,
+    pong_token: u64,
+    is_pong_due: bool,
+    is_progress_due: bool,
 }
 
 impl AckScheduler {
@@ -45,7 +47,9 @@ impl AckScheduler {
             is_peer_timer_running,
             gap_repeat_count: 0,
             unacknowledged_bytes: 0,
-            pong: None,
+            pong_token: 0,
+            is_pong_due: false,
+            is_progress_due: false,
         }
     }
 
@@ -74,11 +78,17 @@ impl AckScheduler {
     }
 
     pub fn record_ping(&mut self, token: u64) {
-        (self.pong, self.is_urgent, self.path) = (Some(token), true, PathKind::Datagram);
+        (self.pong_token, self.is_pong_due, self.is_urgent, self.path) = (token, true, true, PathKind::Datagram);
+    }
+
+    pub fn report_progress(&mut self) {
+        (self.is_progress_due, self.is_urgent, self.path) = (true, true, PathKind::Connection);
     }
 
     pub fn record_size_probe(&mut self, token: u64) {
-        self.pong.get_or_insert(token);
+        if !std::mem::replace(&mut self.is_pong_due, true) {
+            self.pong_token = token;
+        }
     }
 
     pub fn record_data(&mut self, now: Time, path: PathKind, length: usize, is_peer_timer_running: bool) {
@@ -100,8 +110,10 @@ impl AckScheduler {
 
     /// Writes the pong and as many acknowledgements as fit before `end`. A gap is reported again at `repeat_at`.
     pub fn write_frames(&mut self, receiver: &mut Receiver, buffer: &mut Vec<u8>, end: usize, repeat_at: Time) {
-        if let Some(token) = self.pong.take() {
-            Frame::Pong(token).encode(buffer);
+        if std::mem::take(&mut self.is_pong_due) {
+            Frame::Pong(self.pong_token).encode(buffer);
+        } else if std::mem::take(&mut self.is_progress_due) {
+            Frame::Progress.encode(buffer);
         }
         while buffer.len() + MAX_FRAME_HEADER_BYTES <= end
             && let Some(ack) = receiver.pop_ack()

@@ -15,6 +15,7 @@ use crate::transport::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
 use crate::{ConnectionId, Time};
 
 const DIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_STALL_DOUBLINGS: u8 = 4;
 
 /// What a link requires of its connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +74,8 @@ pub(super) struct ConnectionPath {
 struct Activity {
     state: State,
     next_dial_at: Time,
-    /// No dial replaces datagrams before this time.
-    fallback_at: Time,
+    /// This node has dialled or requested the connection because its datagrams got no answer.
+    is_fallback: bool,
     dial_failure_count: u8,
     /// The initiator's latest dial failed.
     has_dial_failed: bool,
@@ -93,13 +94,15 @@ struct Activity {
     /// When the connection is abandoned unless it makes progress.
     stall_at: Option<Time>,
     stall_count: u8,
+    /// Since when the bytes of an incomplete packet have been arriving, or since the last report of them.
+    partial_packet_since: Option<Time>,
 }
 
 impl Activity {
     const QUIET: Self = Self {
         state: State::Absent,
         next_dial_at: Time::ZERO,
-        fallback_at: Time::ZERO,
+        is_fallback: false,
         dial_failure_count: 0,
         has_dial_failed: false,
         signal: None,
@@ -112,6 +115,7 @@ impl Activity {
         ack_request: AckRequest::Sent,
         stall_at: None,
         stall_count: 0,
+        partial_packet_since: None,
     };
 }
 
@@ -126,8 +130,12 @@ impl Empty for Activity {
 }
 
 impl ConnectionPath {
-    pub fn new(is_initiator: bool, address: Option<SocketAddr>, is_address_proven: bool) -> Self {
-        Self { is_initiator, address, is_address_proven, ..Self::default() }
+    pub fn new(is_initiator: bool, address: Option<SocketAddr>, has_dialled: bool) -> Self {
+        let mut path = Self { is_initiator, address, is_address_proven: has_dialled, ..Self::default() };
+        if has_dialled {
+            path.activity.is_fallback = true;
+        }
+        path
     }
 
     pub fn id(&self) -> Option<ConnectionId> {
@@ -192,12 +200,27 @@ impl ConnectionPath {
         }
     }
 
-    pub fn fallback_at(&self) -> Time {
-        self.activity.fallback_at
+    pub fn is_queued(&self) -> bool {
+        matches!(self.activity.state, State::Queued(_))
     }
 
-    pub fn set_fallback_at(&mut self, time: Time) {
-        self.activity.fallback_at = time;
+    /// Returns the connection if it only replaces datagrams, and forgets the failures of the outage that has ended.
+    pub fn end_fallback(&mut self) -> Option<ConnectionId> {
+        if !self.activity.is_fallback {
+            return None;
+        }
+        (self.activity.is_fallback, self.activity.dial_failure_count) = (false, 0);
+        let id = self.id()?;
+        // The close of an unanswered connection is no failed dial.
+        self.activity.state = State::Validated(id);
+        Some(id)
+    }
+
+    pub fn cancel_fallback_dial(&mut self, context: &mut Context, round_trip: Duration) {
+        if let State::Dialing(id, SlotKind::FallbackDial) = self.activity.state {
+            context.pool.abort(id);
+            self.detach(context, round_trip);
+        }
     }
 
     pub fn limit_dial_backoff(&mut self, deadline: Time) {
@@ -234,7 +257,7 @@ impl ConnectionPath {
             Activity { state: State::Absent, signal: None, peer_signal: None, signal_at: None, wait_start: None, .. }
         );
         if is_quiet && demand == Demand::None {
-            if self.activity.next_dial_at.max(self.activity.fallback_at) <= context.now {
+            if self.activity.next_dial_at <= context.now && !self.activity.is_fallback {
                 self.activity = LazyBox::default();
             }
         } else {
@@ -305,7 +328,8 @@ impl ConnectionPath {
         self.release_slot(pool);
         (self.activity.state, self.activity.dial_failure_count, self.activity.next_dial_at) =
             (State::Validated(id), 0, Time::ZERO);
-        (self.activity.peer_signal, self.activity.has_dial_failed) = (None, false);
+        (self.activity.peer_signal, self.activity.has_dial_failed, self.activity.partial_packet_since) =
+            (None, false, None);
         if self.activity.ping == Ping::Unanswered {
             self.activity.ping = Ping::None;
         }
@@ -318,13 +342,14 @@ impl ConnectionPath {
             self.activity.next_dial_at =
                 context.now + context.compute_backoff(DIAL_BACKOFF, self.activity.dial_failure_count, limit);
             self.activity.dial_failure_count = self.activity.dial_failure_count.saturating_add(1);
-            self.activity.has_dial_failed |= self.is_initiator;
+            self.activity.has_dial_failed |= self.is_initiator && !self.activity.is_fallback;
         } else if !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
             self.activity.next_dial_at = context.now + 3 * round_trip + Duration::from_millis(2);
         }
         (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
             (State::Absent, None, false, Ping::None);
+        self.activity.partial_packet_since = None;
     }
 
     /// Leaves the queue, or returns a granted slot.
@@ -403,10 +428,25 @@ impl ConnectionPath {
         }
     }
 
+    /// Records that bytes are moving, although too slowly for acknowledgements. Such a connection is left to the kernel.
+    pub fn record_slow_progress(&mut self) {
+        (self.activity.stall_at, self.activity.stall_count) = (None, MAX_STALL_DOUBLINGS);
+    }
+
+    /// Records a read that ended inside a packet. Returns whether to tell the peer that its bytes arrive.
+    pub fn record_partial_packet(&mut self, now: Time) -> bool {
+        let is_slow = now - *self.activity.partial_packet_since.get_or_insert(now) >= CONTROL_RETRY_INTERVAL;
+        if is_slow {
+            self.activity.partial_packet_since = Some(now);
+            self.record_slow_progress();
+        }
+        is_slow
+    }
+
     /// Returns the connection if it has stalled. The caller must detach it.
     pub fn poll_stall(&mut self, now: Time) -> Option<ConnectionId> {
         self.activity.stall_at.filter(|&deadline| deadline <= now)?;
-        self.activity.stall_count = (self.activity.stall_count + 1).min(4);
+        self.activity.stall_count = (self.activity.stall_count + 1).min(MAX_STALL_DOUBLINGS);
         self.id()
     }
 
@@ -417,6 +457,7 @@ impl ConnectionPath {
             State::Absent | State::Granted(..) => None,
             State::Dialing(..) | State::Connected(..) | State::Validated(_) => return,
         };
+        self.activity.is_fallback |= demand >= Demand::Fallback;
         let kind = self.select_slot_kind(context.now, demand, current_kind);
         if kind.is_some() && kind == current_kind {
             return;
@@ -458,7 +499,7 @@ impl ConnectionPath {
                 Some(ConnectionSignal::SlotQueued { limit: context.pool.limit().try_into().unwrap_or(u32::MAX) })
             }
             State::Granted(..) => Some(ConnectionSignal::SlotGrant),
-            State::Absent if !self.is_initiator => {
+            State::Absent | State::Dialing(..) if !self.is_initiator => {
                 let cannot_dial = self.address.is_none() || self.activity.dial_failure_count > 0;
                 (demand == Demand::PeerDial || (demand == Demand::Fallback && cannot_dial))
                     .then_some(ConnectionSignal::DialRequest)
@@ -478,7 +519,8 @@ impl ConnectionPath {
             self.activity.signal_at = None;
         } else if is_changed || has_wait_ended {
             // A connection tells the peer by itself that the negotiation has ended.
-            (self.activity.signal_at, self.activity.signal_count) = (self.id().is_none().then_some(context.now), 0);
+            let is_due = signal.is_some() || self.id().is_none();
+            (self.activity.signal_at, self.activity.signal_count) = (is_due.then_some(context.now), 0);
         }
     }
 }

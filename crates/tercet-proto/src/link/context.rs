@@ -3,12 +3,15 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::acks::MAX_ACK_DELAY;
+use super::fallback::ProbeBudget;
 use super::round_trip::RoundTripEstimator;
 use crate::transfer::Transfers;
 use crate::transport::packet::{BASE_DATAGRAM_BYTES, Segment};
@@ -24,8 +27,6 @@ const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
 const LOSSY_PERIOD: Duration = Duration::from_secs(30);
 /// New links stop probing for jumbo frames after this many probes without a success.
 const MAX_JUMBO_PROBES: u8 = 32;
-/// The time between two dials to silent peers.
-const FALLBACK_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
 
 /// Work for `Transport::poll_event`, in order of arrival.
@@ -42,6 +43,9 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub pool: Pool,
     pub transfers: Transfers,
+    pub probe_budget: ProbeBudget,
+    /// Shared by the node's partitions.
+    pub partition_count: Arc<AtomicUsize>,
     pub inputs: VecDeque<Input>,
     pub(super) link_count: u32,
     /// The size of all out-of-order segments.
@@ -51,9 +55,6 @@ pub(crate) struct Context {
     /// Combines the samples of all links.
     round_trip: RoundTripEstimator,
     lossy_until: Time,
-    next_fallback_dial_at: Time,
-    /// When a peer last answered on a connection but not in datagrams.
-    udp_blocked_at: Option<Time>,
     remaining_jumbo_probes: u8,
     /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
     datagram_errors: HashMap<SocketAddr, (Time, DatagramError)>,
@@ -68,13 +69,13 @@ impl Context {
             counters: Counters::default(),
             inputs: VecDeque::new(),
             transfers: Transfers::default(),
+            probe_budget: ProbeBudget::default(),
+            partition_count: Arc::new(1.into()),
             link_count: 0,
             reassembly_bytes: 0,
             rng,
             round_trip: RoundTripEstimator::default(),
             lossy_until: Time::ZERO,
-            next_fallback_dial_at: Time::ZERO,
-            udp_blocked_at: None,
             remaining_jumbo_probes: 1,
             datagram_errors: HashMap::new(),
         }
@@ -115,7 +116,16 @@ impl Context {
 
     /// Adds up to 25%.
     pub(super) fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration + duration / 1024 * u32::from(self.rng.random::<u8>())
+        duration + self.draw_delay(duration / 4)
+    }
+
+    pub(super) fn draw_delay(&mut self, limit: Duration) -> Duration {
+        limit / 256 * u32::from(self.rng.random::<u8>())
+    }
+
+    /// Estimates the links of all partitions from those of this one.
+    pub(super) fn count_node_links(&self) -> usize {
+        self.link_count as usize * self.partition_count.load(Relaxed)
     }
 
     pub(super) fn generate_token(&mut self) -> u64 {
@@ -136,22 +146,6 @@ impl Context {
         if size > 2 * BASE_DATAGRAM_BYTES {
             self.remaining_jumbo_probes = MAX_JUMBO_PROBES;
         }
-    }
-
-    /// Returns when a link may dial its silent peer. Many silent peers indicate a partition, which no dial overcomes.
-    pub(super) fn schedule_fallback_dial(&mut self, lease_duration: Duration) -> Time {
-        let time = self.next_fallback_dial_at.clamp(self.now, self.now + lease_duration / 4);
-        self.next_fallback_dial_at = time + FALLBACK_DIAL_INTERVAL;
-        time
-    }
-
-    pub(super) fn record_blocked_udp(&mut self) {
-        self.udp_blocked_at = Some(self.now);
-        self.counters.path_fallbacks += 1;
-    }
-
-    pub(super) fn is_udp_blocked_since(&self, time: Time) -> bool {
-        self.udp_blocked_at >= Some(time)
     }
 
     pub(super) fn record_loss(&mut self) {

@@ -28,6 +28,8 @@ pub(super) struct DatagramPath {
     next_challenge_at: Time,
     challenge_count: u8,
     is_ping_due: bool,
+    /// The `LinkCount` frame of the peer's latest datagram, or 0.
+    pub peer_link_count_log2: u8,
     mtu: MtuDiscovery,
 }
 
@@ -44,6 +46,7 @@ impl DatagramPath {
             next_challenge_at: context.now,
             challenge_count: 0,
             is_ping_due: false,
+            peer_link_count_log2: 0,
             mtu: MtuDiscovery::new(),
         }
     }
@@ -148,13 +151,11 @@ impl DatagramPath {
         }
     }
 
-    /// Returns whether the first challenge beside a working connection has had no answer.
-    pub fn record_challenge(&mut self, context: &mut Context) -> bool {
+    pub fn record_challenge(&mut self, context: &mut Context) {
         let limit = context.config.lease_duration / 2;
         self.next_challenge_at =
             context.now + context.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
         self.challenge_count = self.challenge_count.saturating_add(1);
-        self.is_blocked && self.allowance.is_none() && self.challenge_count == 2
     }
 
     /// Returns the size and the ping token of a probe to send now. A host probes early once its recent and unsent
@@ -168,15 +169,14 @@ impl DatagramPath {
         Some((size, self.challenge ^ size as u64))
     }
 
-    /// Returns whether the pong has proven the path.
+    /// Returns whether the pong answers a ping, and not a size probe.
     pub fn handle_pong(&mut self, context: &mut Context, token: u64) -> bool {
-        let was_proven = self.is_proven();
         if token == self.challenge {
-            (self.allowance, self.is_blocked, self.challenge_count) = (None, false, 0);
+            (self.allowance, self.challenge_count) = (None, 0);
         } else {
             self.mtu.confirm_probe(token ^ self.challenge);
             context.record_datagram_size(self.datagram_bytes());
         }
-        self.is_proven() && !was_proven
+        token == self.challenge
     }
 }

@@ -20,7 +20,7 @@ const CLOSED_PORT_TIMEOUT: Duration = PROBE_INTERVAL.checked_div(2).unwrap();
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
 pub(super) struct Liveness {
-    lease_duration: Duration,
+    lease_nanos: u64,
     /// The silence after which an idle link pings.
     renewal_interval: Millis,
     /// The same, if the peer has asked for a shorter one.
@@ -70,7 +70,7 @@ impl Liveness {
     pub fn new(context: &mut Context, lease_duration: Duration, is_initiator: bool) -> Self {
         let interval = if is_initiator { lease_duration / RENEWAL_COUNT } else { lease_duration / 2 };
         Self {
-            lease_duration,
+            lease_nanos: lease_duration.as_nanos().try_into().unwrap_or(u64::MAX),
             renewal_interval: context.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
             probe_interval: PROBE_INTERVAL.into(),
@@ -85,7 +85,7 @@ impl Liveness {
     }
 
     pub fn lease_duration(&self) -> Duration {
-        self.lease_duration
+        Duration::from_nanos(self.lease_nanos)
     }
 
     pub fn last_arrival(&self) -> Time {
@@ -99,7 +99,7 @@ impl Liveness {
     /// Whether the peer has been silent for so long that only renewals are likely to follow.
     pub fn is_idle(&self, now: Time) -> bool {
         now > self.last_arrival
-            + self.keep_alive_interval.map_or(self.lease_duration / RENEWAL_COUNT, Millis::to_duration) / 2
+            + self.keep_alive_interval.map_or(self.lease_duration() / RENEWAL_COUNT, Millis::to_duration) / 2
     }
 
     pub fn is_probing(&self) -> bool {
@@ -113,7 +113,7 @@ impl Liveness {
 
     pub fn lease_expiry(&self) -> Time {
         let since = self.unacknowledged_since.map_or(self.last_arrival, |since| since.min(self.last_arrival));
-        since + (self.lease_duration + self.lease_duration / RENEWAL_COUNT)
+        since + (self.lease_duration() + self.lease_duration() / RENEWAL_COUNT)
     }
 
     pub fn deadline(&self, round_trip: Duration) -> Time {
@@ -177,12 +177,13 @@ impl Liveness {
         if now < self.next_ping_at() {
             return false;
         }
+        let max_interval = self.lease_duration() / 32;
         let probe = self.probe.get_or_insert(Probe::new(now));
         // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
         let (elapsed, min_interval) =
             (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration()));
         let interval = elapsed.min(PROBE_INTERVAL).max(elapsed / 16).max(min_interval + 2 * round_trip);
-        probe.next_ping_at = now + context.add_jitter(interval.min(self.lease_duration / 32));
+        probe.next_ping_at = now + context.add_jitter(interval.min(max_interval));
         probe.ping_count = probe.ping_count.saturating_add(1);
         true
     }

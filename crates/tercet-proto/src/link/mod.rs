@@ -9,6 +9,7 @@ mod clock;
 mod connection_path;
 mod context;
 mod datagram_path;
+mod fallback;
 mod liveness;
 mod mtu;
 mod path_set;
@@ -35,6 +36,7 @@ use self::cipher::{Freshness, PacketCipher, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
+use self::fallback::DEFAULT_LINK_COUNT_LOG2;
 use self::liveness::{Liveness, align_deadline};
 use self::path_set::PathSet;
 use self::receiver::Receiver;
@@ -66,8 +68,8 @@ const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEAD
 const MAX_BATCH_BYTES: usize = 65_000;
 /// A smaller segment is copied into its record packet; a larger one is encrypted from its buffer.
 const MIN_BODY_BYTES: usize = 4 * KIB;
-/// The time without an answer after which datagrams count as blocked; half of it if a connection is open.
-const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time without an answer after which a link starts to probe over TCP.
+const FALLBACK_TIMEOUT: Duration = Duration::from_millis(750);
 /// The keep-alive interval grows by this for each link, which limits the pings of all peers together.
 const KEEP_ALIVE_INTERVAL_PER_LINK: Duration = Duration::from_millis(5);
 
@@ -437,10 +439,15 @@ impl Link {
         if source.connection.is_none() {
             self.paths.connection.set_peer_signal(None);
             self.liveness.set_keep_alive_interval(None);
-            self.is_peer_congested = false;
+            (self.is_peer_congested, self.paths.datagram.peer_link_count_log2) = (false, 0);
         }
         match (source.connection, self.paths.datagram.address()) {
-            (Some(id), _) => self.attach_connection(context, id, source.address),
+            (Some(id), _) => {
+                self.attach_connection(context, id, source.address);
+                if self.paths.connection.is_validated() && self.paths.silence.is_some() {
+                    self.paths.compare_paths(context, self.min_round_trip(), self.is_port_closed(context));
+                }
+            }
             _ if self.is_initiator => {}
             // The initiator can seal a packet only if the response reached this address.
             (_, Some(address)) if address == source.address && is_first => self.paths.datagram.validate_address(),
@@ -501,7 +508,7 @@ impl Link {
             self.recovery.handle_ack(context.now, before.in_datagrams - after.in_datagrams);
             // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
             if path == PathKind::Datagram {
-                self.paths.datagram.set_blocked(false);
+                self.restore_datagrams(context);
             }
         }
         if is_loss {
@@ -528,8 +535,12 @@ impl Link {
             Frame::Ping(_) if path == PathKind::Connection => self.paths.connection.request_packet(),
             Frame::Ping(token) => self.acks.record_ping(token),
             Frame::Pong(token) => {
-                if self.paths.datagram.handle_pong(context, token) {
+                let was_proven = self.paths.datagram.is_proven() && self.paths.silence.is_none();
+                if self.paths.datagram.handle_pong(context, token) && !was_proven {
                     self.recovery.expire_backoff(context.now);
+                    if self.paths.is_pong_proof(self.recovery.has_overdue_data()) {
+                        self.restore_datagrams(context);
+                    }
                 }
                 self.liveness.set_probe_interval(PROBE_INTERVAL);
             }
@@ -538,6 +549,8 @@ impl Link {
                 self.acks.defer_until(align_deadline(context.now + deferral, deferral / 2, 0));
             }
             Frame::SizeProbe(token) => self.acks.record_size_probe(token),
+            Frame::Progress => self.paths.connection.record_slow_progress(),
+            Frame::LinkCount(log2) => self.paths.datagram.peer_link_count_log2 = log2,
             Frame::Congested => self.is_peer_congested = true,
             Frame::ImmediateAck => self.acks.mark_urgent(),
             Frame::Connection(signal) => self.paths.connection.set_peer_signal(Some(signal)),
@@ -557,6 +570,25 @@ impl Link {
         self.paths.connection.handle_connected();
     }
 
+    /// Records a read on connection `id` that ended inside a packet. Returns whether a packet is due.
+    pub fn record_partial_packet(&mut self, now: Time, id: ConnectionId) -> bool {
+        let is_slow = self.connection_id() == Some(id) && self.paths.connection.record_partial_packet(now);
+        if is_slow {
+            self.acks.report_progress();
+        }
+        is_slow
+    }
+
+    /// Records that datagrams reach the peer, and closes a connection that only replaced them.
+    fn restore_datagrams(&mut self, context: &mut Context) {
+        if self.paths.restore_datagrams()
+            && let Some(id) = self.paths.connection.end_fallback()
+        {
+            context.pool.close(context.now, id);
+            self.detach_connection(context);
+        }
+    }
+
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub fn detach_connection(&mut self, context: &mut Context) {
         self.paths.connection.detach(context, self.min_round_trip());
@@ -566,9 +598,8 @@ impl Link {
     /// A port that is closed on each path that has worked suggests that the peer's process has ended. A firewall reports the
     /// same for a live process, and nothing authenticates the report, so the session continues.
     pub fn handle_refused_dial(&mut self, context: &mut Context) {
-        let was_only_path = self.paths.connection.is_address_proven() && !self.paths.datagram.is_working();
-        let is_udp_closed =
-            self.is_directly_reachable && self.find_datagram_error(context) == Some(DatagramError::PortClosed);
+        let was_only_path = self.paths.connection.is_address_proven() && self.paths.is_datagram_path_failing();
+        let is_udp_closed = self.is_directly_reachable && self.is_port_closed(context);
         if !(was_only_path || is_udp_closed) {
             return;
         }
@@ -609,15 +640,18 @@ impl Link {
         self.paths.connection.validate(&mut context.pool, id);
     }
 
-    fn compute_demand(&self, now: Time) -> Demand {
+    fn compute_demand(&self) -> Demand {
         let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
+        let needs_fallback = || !self.paths.datagram.is_working() || self.paths.is_probing_tcp();
         // An initiator whose dial failed keeps trying, because the responder then stops granting.
         let repeats_dial = self.is_initiator && self.paths.connection.has_dial_failed() && self.receiver.has_streams();
         if !self.is_confirmed() {
             // A replayed first message must not obtain a slot.
-            if self.paths.datagram.is_working() { Demand::None } else { Demand::PeerDial }
-        } else if !self.paths.datagram.is_working() && awaits_answer() {
-            if self.paths.connection.fallback_at() <= now { Demand::Fallback } else { Demand::None }
+            if needs_fallback() { Demand::PeerDial } else { Demand::None }
+        } else if self.paths.is_probing_tcp() || (needs_fallback() && awaits_answer()) {
+            Demand::Fallback
+        } else if self.paths.silence.is_some() {
+            Demand::None
         } else if self.paths.has_bulk_data(&self.sender) || repeats_dial {
             Demand::Bulk
         } else if self.is_idle() {
@@ -656,16 +690,15 @@ impl Link {
         if let Some(retransmission) = self.recovery.poll_timeout(now) {
             self.retransmit(context, &retransmission);
         }
-        let is_port_closed = self.find_datagram_error(context) == Some(DatagramError::PortClosed);
-        if self.paths.datagram.is_working() && (self.compute_fallback_time() <= now || is_port_closed) {
-            self.paths.datagram.set_blocked(true);
-            self.paths.connection.set_peer_signal(None);
-            self.paths.connection.set_fallback_at(context.schedule_fallback_dial(self.liveness.lease_duration()));
+        let is_port_closed = self.is_port_closed(context);
+        let was_working = self.paths.datagram.is_working();
+        if !self.paths.is_datagram_path_failing() && (self.compute_fallback_time() <= now || is_port_closed) {
+            self.paths.start_silence(context);
         }
-        if now < self.paths.connection.fallback_at()
-            && (is_port_closed || context.is_udp_blocked_since(self.last_arrival()))
-        {
-            self.paths.connection.set_fallback_at(now);
+        self.paths.advance_silence(context, round_trip, is_port_closed);
+        if was_working && !self.paths.datagram.is_working() {
+            context.counters.path_fallbacks += 1;
+            log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
         }
         if self.liveness.poll_ping(context, round_trip) {
             if self.paths.uses_datagrams() {
@@ -691,7 +724,7 @@ impl Link {
     pub fn finish_poll(&mut self, context: &mut Context) -> Time {
         let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
         if let Some(id) = self.paths.connection.id() {
-            context.pool.set_bulk_only(id, self.paths.datagram.is_proven());
+            context.pool.set_bulk_only(id, self.paths.datagram.is_proven() && self.paths.silence.is_none());
             context.pool.record_session_state(id, self.is_idle() && self.is_confirmed(), round_trip);
             self.paths.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
             if self.has_record(now) {
@@ -713,12 +746,11 @@ impl Link {
         self.compact();
 
         // These take effect in a poll. One that is already due waits for a path, not for a timer.
-        let poll_deadlines =
-            [self.acks.deadline(), self.paths.next_challenge_at(), Some(self.paths.connection.fallback_at())];
+        let poll_deadlines = [self.acks.deadline(), self.paths.next_challenge_at()];
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
         let deadlines = self.recovery.deadline().into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
         let path_deadline =
-            self.paths.connection.deadline(now, self.compute_demand(now)).min(self.compute_fallback_time());
+            self.paths.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
         deadlines.chain(poll_deadlines).fold(self.liveness.deadline(round_trip).min(path_deadline), Time::min)
     }
 
@@ -748,11 +780,14 @@ impl Link {
         self.sender.rewind(PathKind::Datagram);
     }
 
+    /// Returns when a silence starts, or takes its next step.
     fn compute_fallback_time(&self) -> Time {
+        if let Some(deadline) = self.paths.silence_deadline() {
+            return deadline;
+        }
         let failing_since = self.recovery.unacknowledged_since().into_iter().chain(self.liveness.failing_since()).min();
         failing_since.filter(|_| self.paths.datagram.is_working()).map_or(Time::MAX, |since| {
-            let timeout = if self.paths.connection.is_validated() { FALLBACK_TIMEOUT / 2 } else { FALLBACK_TIMEOUT };
-            since + timeout.max(3 * self.min_round_trip()).min(self.liveness.lease_duration() / 8)
+            since + FALLBACK_TIMEOUT.max(3 * self.min_round_trip()).min(self.liveness.lease_duration() / 8)
         })
     }
 
@@ -763,6 +798,10 @@ impl Link {
 
     fn find_datagram_error(&self, context: &Context) -> Option<DatagramError> {
         context.find_datagram_error(self.paths.datagram.address()?, self.last_arrival())
+    }
+
+    fn is_port_closed(&self, context: &Context) -> bool {
+        self.find_datagram_error(context) == Some(DatagramError::PortClosed)
     }
 
     /// A link without datagrams that still waits for a slot has expired because of the limit.
@@ -800,7 +839,7 @@ impl Link {
         max_segments: usize,
     ) -> Option<Transmit> {
         self.paths.refill_tokens(context.now, &self.sender);
-        self.paths.connection.update(context, self.key, self.compute_demand(context.now), self.min_round_trip());
+        self.paths.connection.update(context, self.key, self.compute_demand(), self.min_round_trip());
         let (destination, batch_start) = (self.paths.datagram.address()?, buffer.len());
         let has_large_backlog =
             self.sender.backlog().unsent > self.paths.datagram.datagram_bytes() && self.has_datagram_data();
@@ -818,6 +857,8 @@ impl Link {
             source_ip: self.paths.datagram.local_ip(),
             length,
             segment_size: segment_size.min(length),
+            is_peer_silent: self.paths.is_datagram_path_failing()
+                && context.now - self.last_arrival() >= FALLBACK_TIMEOUT,
         })
     }
 
@@ -906,19 +947,14 @@ impl Link {
         let had_stream_data = self.sender.has_stream_data();
         let packet = self.begin_datagram(context, buffer);
         let is_challenge = self.is_challenge_due(now);
-        // A paused peer is silent on its connection too.
-        if is_challenge
-            && self.paths.datagram.record_challenge(context)
-            && now - self.last_arrival() < FALLBACK_TIMEOUT / 2
-        {
-            context.record_blocked_udp();
-            let (peer, address) = (self.node_id, self.paths.datagram.peer_address());
-            log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
+        if is_challenge {
+            self.paths.datagram.record_challenge(context);
         }
         // The answer to a ping lifts the amplification limit without the acknowledgement delay.
         let is_limited = self.paths.datagram.allowance().is_some()
             && buffer.len() + self.sender.backlog().unsent + DATA_OVERHEAD_BYTES > end;
-        if self.paths.datagram.poll_ping() || is_challenge || is_limited {
+        let has_ping = self.paths.datagram.poll_ping() || is_challenge || is_limited;
+        if has_ping {
             Frame::Ping(self.paths.datagram.challenge()).encode(buffer);
         }
         if self.paths.uses_datagrams() && !defers_ack {
@@ -948,7 +984,7 @@ impl Link {
             Frame::ImmediateAck.encode(buffer);
         }
         // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
-        if self.has_datagram_data() || (is_challenge && !self.paths.datagram.is_working()) {
+        if self.has_datagram_data() || (has_ping && self.paths.needs_padded_ping(is_challenge)) {
             buffer.resize(frames_end, 0);
         }
         self.cipher.seal_packet(packet, buffer);
@@ -981,6 +1017,10 @@ impl Link {
         }
         if context.transfers[Direction::Incoming].is_contended() {
             Frame::Congested.encode(buffer);
+        }
+        let link_count_log2 = context.count_node_links().ilog2() as u8;
+        if link_count_log2 > DEFAULT_LINK_COUNT_LOG2 {
+            Frame::LinkCount(link_count_log2).encode(buffer);
         }
         // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
         if self.may_give && !self.is_directly_reachable {

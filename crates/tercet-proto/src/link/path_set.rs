@@ -7,6 +7,7 @@ use super::Sender;
 use super::acks::AckScheduler;
 use super::connection_path::ConnectionPath;
 use super::datagram_path::DatagramPath;
+use super::fallback::Silence;
 use super::sender::BULK_BYTES;
 use super::token_bucket::TokenBucket;
 use crate::Time;
@@ -15,12 +16,13 @@ use crate::transport::packet::{ChannelId, PathKind, SegmentHeader};
 pub(super) struct PathSet {
     pub datagram: DatagramPath,
     pub connection: ConnectionPath,
+    pub silence: Option<Box<Silence>>,
     tokens: TokenBucket,
 }
 
 impl PathSet {
     pub fn new(datagram: DatagramPath, connection: ConnectionPath) -> Self {
-        Self { datagram, connection, tokens: TokenBucket::new() }
+        Self { datagram, connection, silence: None, tokens: TokenBucket::new() }
     }
 
     /// A blocked or unvalidated path is still tried until a connection replaces it.
@@ -30,7 +32,7 @@ impl PathSet {
 
     /// Whether datagrams get no answer, and the latest dial failed too.
     pub fn have_both_failed(&self) -> bool {
-        !self.datagram.is_working() && self.connection.dial_failure_count() > 0
+        self.is_datagram_path_failing() && self.connection.dial_failure_count() > 0
     }
 
     /// Returns when the datagram path must next prove itself with a ping.

@@ -81,6 +81,10 @@ impl Recovery {
         self.is_ack_deferred
     }
 
+    pub fn has_overdue_data(&self) -> bool {
+        self.timeout_count > 0 && self.timeout_at.is_some()
+    }
+
     /// Whether no data in flight depends on a short timer.
     pub fn allows_deferral(&self) -> bool {
         self.timeout_count == 0 && !self.is_repair_due && (self.is_ack_deferred || self.timeout_at.is_none())

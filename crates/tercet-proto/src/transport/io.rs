@@ -52,12 +52,15 @@ pub struct Transmit {
     pub length: usize,
     /// The size of each datagram; the last one may be shorter.
     pub segment_size: usize,
+    /// The receiver has stopped answering. The kernel may hold datagrams that cannot leave, so the driver should drop
+    /// these before they fill the socket's send buffer.
+    pub is_peer_silent: bool,
 }
 
 impl Transmit {
     /// Describes one datagram of `length` bytes.
     pub fn new(destination: SocketAddr, length: usize) -> Self {
-        Self { destination, source_ip: None, length, segment_size: length }
+        Self { destination, source_ip: None, length, segment_size: length, is_peer_silent: false }
     }
 }
 

@@ -18,7 +18,6 @@ mod tests;
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -82,13 +81,11 @@ pub(crate) struct Transport {
     addresses: Vec<Address>,
     context: Context,
     partition_index: usize,
-    /// Shared by the node's partitions.
-    partition_count: Arc<AtomicUsize>,
     sessions: SessionTable,
     handshakes: Handshakes,
     loopback: Loopback,
     /// Datagrams that do not come from a link.
-    datagrams: VecDeque<(Source, Bytes)>,
+    datagrams: VecDeque<(Transmit, Bytes)>,
     resolutions: VecDeque<IoEvent>,
 }
 
@@ -101,10 +98,9 @@ impl Transport {
     /// Creates another partition of the same incarnation.
     pub fn create_partition(&mut self, index: u8) -> Self {
         let handshakes = self.handshakes.create_partition(index);
-        self.partition_count.fetch_max(usize::from(index) + 1, Relaxed);
+        self.context.partition_count.fetch_max(usize::from(index) + 1, Relaxed);
         let mut partition = Self {
             partition_index: index.into(),
-            partition_count: self.partition_count.clone(),
             ..Self::from_handshakes(
                 self.node_key.clone(),
                 self.addresses.clone(),
@@ -114,6 +110,8 @@ impl Transport {
             )
         };
         partition.context.transfers = self.context.transfers.create_partition();
+        partition.context.probe_budget = self.context.probe_budget.clone();
+        partition.context.partition_count = self.context.partition_count.clone();
         partition
     }
 
@@ -129,7 +127,6 @@ impl Transport {
             addresses,
             context: Context::new(config, rand::SeedableRng::from_seed(handshakes.generate_secret()), now),
             partition_index: 0,
-            partition_count: Arc::new(1.into()),
             sessions: SessionTable::new(),
             handshakes,
             loopback: Loopback::default(),
@@ -254,7 +251,10 @@ impl Transport {
                 self.end_session(key, error);
             }
         }
+        let queued_count = self.datagrams.len();
         self.update_handshakes(Handshakes::handle_timeout);
+        // A handshake's timer sends a datagram only if an earlier one had no answer.
+        self.datagrams.range_mut(queued_count..).for_each(|(transmit, _)| transmit.is_peer_silent = true);
         self.context.pool.handle_timeout(self.context.now);
         self.context.transfers.handle_timeout(self.context.now);
         self.handle_pool_events();
@@ -366,7 +366,7 @@ impl Transport {
                 self.resolutions.push_back(IoEvent::Resolve { session, host, port })
             }
             HandshakeAction::Datagram { destination, packet } => {
-                self.datagrams.push_back((Source::datagram(destination), packet))
+                self.datagrams.push_back((Transmit::new(destination, packet.len()), packet))
             }
             HandshakeAction::Dial { session, address } => {
                 let key = self.sessions.find(session)?;
@@ -436,9 +436,9 @@ impl Transport {
 
     pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
         let transmit = loop {
-            if let Some((destination, packet)) = self.datagrams.pop_front() {
+            if let Some((transmit, packet)) = self.datagrams.pop_front() {
                 buffer.extend_from_slice(&packet);
-                break Transmit { source_ip: destination.local_ip, ..Transmit::new(destination.address, packet.len()) };
+                break transmit;
             }
             let key = self.sessions.pop_scheduled()?;
             if let Some(transmit) = self.poll_link(key, buffer, max_segments.max(1)) {
@@ -456,7 +456,8 @@ impl Transport {
         if let Some(link) = self.sessions.find(id).and_then(|key| self.sessions.link_mut(key))
             && let Address::Ip(address) = link.statistics().address
         {
-            self.datagrams.push_back((Source::datagram(address), link.forge_packet(header, plaintext).into()));
+            let packet = link.forge_packet(header, plaintext);
+            self.send_final_packet(Source::datagram(address), packet.into());
         }
     }
 
@@ -484,7 +485,9 @@ impl Transport {
             self.context.pool.push_packet(id, packet);
             self.context.pool.reclaim(self.context.now, id);
         } else if self.datagrams.len() < MAX_QUEUED_DATAGRAMS {
-            self.datagrams.push_back((destination, packet));
+            let transmit =
+                Transmit { source_ip: destination.local_ip, ..Transmit::new(destination.address, packet.len()) };
+            self.datagrams.push_back((transmit, packet));
         }
     }
 
@@ -510,7 +513,7 @@ impl Transport {
 
     /// Another partition may have the session that `packet` names, or may have answered a copy of it.
     fn check_partition(&self, packet: &[u8]) -> Result<(), Malformed> {
-        let index = io::select_partition(packet, self.partition_count.load(Relaxed));
+        let index = io::select_partition(packet, self.context.partition_count.load(Relaxed));
         if index == Some(self.partition_index) { Ok(()) } else { Err(Malformed) }
     }
 
@@ -570,7 +573,7 @@ impl Transport {
     }
 
     pub fn accept_connection(&mut self, address: SocketAddr) -> Option<ConnectionId> {
-        self.context.pool.close_surplus_connections(self.context.now, self.partition_count.load(Relaxed));
+        self.context.pool.close_surplus_connections(self.context.now, self.context.partition_count.load(Relaxed));
         self.context.pool.accept(self.context.now, canonicalize(address))
     }
 
@@ -610,6 +613,12 @@ impl Transport {
         }
         let Some(packet) = reader.pop_packet().transpose() else {
             self.context.pool.mark_answered(self.context.now, id);
+            if reader.has_partial_packet()
+                && let Some(key) = self.context.pool.find_session(id)
+                && self.sessions.link_mut(key).is_some_and(|link| link.record_partial_packet(self.context.now, id))
+            {
+                self.sessions.schedule(key);
+            }
             return false;
         };
         let length = packet.as_ref().map_or(0, ReceivedPacket::len);

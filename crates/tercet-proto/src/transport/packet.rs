@@ -12,7 +12,7 @@ use crate::{ConnectionId, SessionError, SessionId, Time};
 /// The UDP payload that fits IPv6's minimum MTU. Larger datagrams need a probe.
 pub(crate) const BASE_DATAGRAM_BYTES: usize = 1232;
 /// An upper bound of a sealed packet without `Data`, `Ack` and `Close` frames.
-pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 99;
+pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 101;
 /// Frames from this tag on have a length prefix, so a node can skip those that it does not know.
 const FIRST_EXTENSION_TAG: u8 = 16;
 
@@ -112,6 +112,10 @@ pub(crate) enum Frame {
     ImmediateAck,
     /// A padded ping whose `Pong` waits for the next packet.
     SizeProbe(u64),
+    /// The bytes of an incomplete packet are arriving on the connection.
+    Progress,
+    /// The binary logarithm of the number of the sender's sessions, over which its peers spread their TCP probes.
+    LinkCount(u8),
     /// The sender schedules its incoming transfers, so new ones must wait for credit. It applies until a fresh datagram
     /// without it arrives.
     Congested,
@@ -132,6 +136,8 @@ wire_enum!(Frame {
     8 => DeferAck,
     9 => ImmediateAck,
     10 => SizeProbe(token),
+    11 => Progress,
+    12 => LinkCount(log2),
     14 => Congested,
 });
 

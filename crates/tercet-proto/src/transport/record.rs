@@ -143,6 +143,10 @@ impl RecordReader {
         }
     }
 
+    pub(super) fn has_partial_packet(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     pub(super) fn set_key(&mut self, key: &Arc<PacketKey>) {
         self.key = Some(key.clone());
     }

@@ -89,13 +89,20 @@ impl SendQueue {
         }
     }
 
-    /// Sends datagrams until none remains or the socket's send buffer is full.
+    /// Sends datagrams until none remains or the socket's send buffer is full. Silent peers get only half of that buffer,
+    /// because the kernel holds datagrams for seconds while it tries to resolve an unreachable neighbor.
     pub fn flush(&mut self, socket: &dyn DatagramSocket) {
         let (mut index, mut offset) = (0, 0);
-        while index < self.transmits.len()
-            && let count @ 1.. = socket.send(&self.transmits[index..], &self.contents[offset..])
-        {
-            offset += self.transmits[index..][..count].iter().map(|transmit| transmit.length).sum::<usize>();
+        let drops_silent = self.transmits.iter().any(|transmit| transmit.is_peer_silent) && socket.is_half_full();
+        while let transmits @ [_, ..] = &self.transmits[index..] {
+            let count = match transmits.iter().position(|transmit| drops_silent && transmit.is_peer_silent) {
+                Some(0) => 1,
+                end => socket.send(&transmits[..end.unwrap_or(transmits.len())], &self.contents[offset..]),
+            };
+            if count == 0 {
+                break;
+            }
+            offset += transmits[..count].iter().map(|transmit| transmit.length).sum::<usize>();
             index += count;
         }
         self.transmits.drain(..index);

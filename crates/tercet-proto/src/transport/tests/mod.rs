@@ -1,6 +1,7 @@
 //! Tests of whole transports on an in-memory network.
 
 mod authentication;
+mod fallback;
 mod liveness;
 mod mtu;
 mod network;

@@ -67,6 +67,10 @@ pub struct Network {
     pub max_datagram_bytes: Option<usize>,
     pub oversized_count: usize,
     pub dial_count: usize,
+    /// The most bytes that a node reads from one connection in a millisecond.
+    pub max_read_bytes: Option<usize>,
+    /// The datagrams that were marked `is_peer_silent`.
+    pub silent_datagram_count: usize,
     now: Time,
     ids: Vec<crate::NodeId>,
     sockets: Vec<Socket>,
@@ -262,6 +266,7 @@ impl Network {
         while let Some(transmit) = self.nodes[index].transport.poll_datagram(&mut buffer, 1) {
             let (datagram, is_lost) = (std::mem::take(&mut buffer), self.lost_indexes.contains(&self.datagram_count));
             self.datagram_count += 1;
+            self.silent_datagram_count += usize::from(transmit.is_peer_silent);
             self.datagram_bytes += datagram.len();
             self.nodes[index].last_source_ip = transmit.source_ip;
             match self.nodes.iter_mut().find(|node| node.address == transmit.destination && !is_lost) {
@@ -315,8 +320,10 @@ impl Network {
         }
         node.connections.retain(|&id, &mut socket| {
             let (is_ended, socket) = (self.sockets[socket ^ 1].is_write_closed, &mut self.sockets[socket]);
-            if !socket.received.is_empty() {
-                socket.reader.prepare_buffer().extend_from_slice(&std::mem::take(&mut socket.received));
+            let length = socket.received.len().min(self.max_read_bytes.unwrap_or(usize::MAX));
+            let is_ended = is_ended && length == socket.received.len();
+            if length > 0 {
+                socket.reader.prepare_buffer().extend(socket.received.drain(..length));
                 while node.transport.handle_record(id, &mut socket.reader) {}
             }
             if is_ended {

@@ -176,7 +176,7 @@ fn free_the_slot_of_a_paused_peer_before_it_is_suspect() {
 fn report_no_slot_wait_behind_a_one_way_partition() {
     let mut network = Network::create_star(&Config::default(), 0);
     network.add_node(&Config { max_connections: 1, ..Config::default() }, false);
-    let hosts = [HOST, network.add_node(&Config::default(), true)];
+    let hosts = [0, 1, 2, 3].map(|index| if index == 0 { HOST } else { network.add_node(&Config::default(), true) });
     hosts.into_iter().for_each(|host| network.connect(CLIENT, host));
     network.run_for(100);
     hosts.into_iter().for_each(|host| network.link(CLIENT, host).probe());

@@ -84,6 +84,11 @@ pub trait DatagramSocket: Send + Sync {
     /// length is zero only if the send buffer is full.
     fn send(&self, transmits: &[Transmit], contents: &[u8]) -> usize;
 
+    /// Whether at least half of the send buffer is in use.
+    fn is_half_full(&self) -> bool {
+        false
+    }
+
     /// Returns the most datagrams in one [`Transmit`].
     fn max_segments(&self) -> usize {
         1

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use arrayvec::ArrayVec;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use socket2::Socket;
 use tercet_proto::{DatagramError, Transmit};
@@ -152,6 +153,12 @@ impl DatagramSocket for UdpSocket {
             }
         }
         1
+    }
+
+    fn is_half_full(&self) -> bool {
+        // Linux reports a UDP socket as writable only below that level.
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::OUT)];
+        poll(&mut descriptors, Some(&Timespec::default())).is_ok() && !descriptors[0].revents().contains(PollFlags::OUT)
     }
 
     fn max_segments(&self) -> usize {

@@ -1,0 +1,126 @@
+//! TCP probes of silent peers, and slow connections.
+
+use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::Config;
+use crate::config::KIB;
+
+/// Returns the most connections that the host has in the next `duration_ms`.
+fn measure_peak_connections(network: &mut Network, duration_ms: u64) -> usize {
+    let counts = (0..duration_ms).map(|_| {
+        network.run_for(1);
+        network.statistics(HOST).connection_count
+    });
+    counts.max().unwrap()
+}
+
+#[test]
+fn open_few_connections_after_a_partition() {
+    for duration_ms in [900, 1500, 4000] {
+        let mut network = Network::create_star(&Config::default(), 100);
+        network.reply_bytes = 1;
+        (0..=100).for_each(|index| network.set_firewall(index, Firewall::Drop, Firewall::Drop));
+        (1..=100).for_each(|client| _ = network.send_message(client, HOST, 4));
+        network.run_for(duration_ms);
+        (0..=100).for_each(|index| network.set_firewall(index, Firewall::Accept, Firewall::Accept));
+        let dial_count = network.dial_count;
+        network.run_for(1500);
+        assert!(network.dial_count <= dial_count + 20, "dial_count={dial_count}..{}", network.dial_count);
+        assert_eq!((network.nodes[HOST].message_bytes, network.statistics(HOST).connection_count), (400, 0));
+    }
+}
+
+#[test]
+fn spread_the_probes_of_all_peers_by_the_number_of_the_hosts_sessions() {
+    let mut network = Network::create_star(&Config::default(), 512);
+    network.run_for(100);
+    (1..=512).for_each(|client| network.link(client, HOST).probe());
+    network.run_for(3);
+    network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+    (1..=512).for_each(|client| _ = network.send_message(client, HOST, 4));
+    network.run_until(|network| network.dial_count > 0);
+    network.run_for(100);
+    assert!(network.dial_count < 140, "dial_count={}", network.dial_count);
+}
+
+#[test]
+fn stay_on_datagrams_if_both_paths_answer_after_a_pause() {
+    let mut network = Network::create_pair(100);
+    network.nodes[HOST].is_paused = true;
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.call_and_run(1200);
+    assert_eq!(network.dial_count, 1);
+    network.nodes[HOST].is_paused = false;
+    network.nodes[HOST].udp = Firewall::Accept;
+    assert_eq!(measure_peak_connections(&mut network, 20), 1);
+    assert_eq!(network.nodes[CLIENT].message_bytes, 100);
+    assert_eq!((network.statistics(CLIENT).counters.path_fallbacks, network.statistics(HOST).connection_count), (0, 0));
+}
+
+#[test]
+fn close_a_fallback_connection_when_datagrams_answer() {
+    for is_blocked_at_first in [true, false] {
+        let mut network = Network::create_star(&Config::default(), 0);
+        network.reply_bytes = 100;
+        network.add_node(&Config::default(), true);
+        network.nodes[HOST].udp = if is_blocked_at_first { Firewall::Drop } else { Firewall::Accept };
+        network.connect(CLIENT, HOST);
+        network.run_for(10);
+        network.nodes[HOST].udp = Firewall::Drop;
+        network.call_and_run(1500);
+        assert_eq!((network.nodes[CLIENT].message_bytes, network.statistics(HOST).connection_count), (100, 1));
+        network.nodes[HOST].udp = Firewall::Accept;
+        network.run_for(2000);
+        assert_eq!((network.statistics(HOST).connection_count, network.dial_count), (0, 1));
+    }
+}
+
+#[test]
+fn fall_back_if_only_small_datagrams_arrive() {
+    let mut network = Network::create_pair(0);
+    network.max_datagram_bytes = Some(500);
+    network.send_message(CLIENT, HOST, 1000);
+    assert!(network.run_until(|network| network.nodes[HOST].message_bytes == 1000) < 1050);
+}
+
+#[test]
+fn ask_for_a_dial_if_only_the_responders_probes_fail() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.nodes[CLIENT].tcp = Firewall::Drop;
+    network.send_message(HOST, CLIENT, 50_000);
+    assert!(network.run_until(|network| network.nodes[CLIENT].message_bytes == 50_000) < 3100);
+}
+
+#[test]
+fn keep_a_slow_connection_and_replace_one_that_carries_nothing() {
+    for (read_bytes, is_replaced) in [(8, false), (0, true)] {
+        let mut network = Network::create_pair(0);
+        network.start_stream(CLIENT, HOST, 300 * KIB);
+        network.run_for(100);
+        network.max_read_bytes = Some(read_bytes);
+        network.start_stream(CLIENT, HOST, 300 * KIB);
+        network.run_for(20_000);
+        assert_eq!(network.dial_count > 1, is_replaced, "read_bytes={read_bytes}");
+        network.max_read_bytes = None;
+        network.run_until(|network| network.nodes[HOST].stream_bytes == 600 * KIB);
+    }
+}
+
+#[test]
+fn mark_only_datagrams_to_silent_peers_as_droppable() {
+    let mut network = Network::create_pair(100);
+    network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+    network.call_and_run(700);
+    assert_eq!(network.silent_datagram_count, 0);
+    network.run_for(300);
+    network.datagram_count = network.silent_datagram_count;
+    network.run_for(3000);
+    assert!(network.datagram_count > 0 && network.datagram_count == network.silent_datagram_count);
+
+    let client = network.add_node(&Config::default(), true);
+    network.nodes[CLIENT].is_paused = true;
+    (network.datagram_count, network.silent_datagram_count) = (0, 0);
+    network.connect(client, HOST);
+    network.run_for(1000);
+    assert_eq!(network.silent_datagram_count, network.datagram_count - 1);
+}
