@@ -16,8 +16,15 @@ Both effects now wait for the initiator's first sealed packet, which a replay ca
 
 The rejected options were not built. `tests/promises/replays.rs` covers both effects.
 
-## Not attempted
+## Sessions that are not confirmed yet
 
-The cost of a first contact is unchanged: two agreements and a key on each side. A cache of static agreements, more
-spare keys, starting the handler before the second agreement, and a handshake keyed by the certificate's MAC were
-neither built nor measured.
+A genuine session is unconfirmed for one round trip, and 64 replays in that time closed it. The host cannot tell the two
+apart by their contents: clocks of different incarnations are not comparable. It can by their effects. A session that has
+consumed a certificate is no replay, so it is never closed for a newer one. Any other has run no call.
+
+The lookup of a URI stays exposed. Closing its session as `Idle`, so that the initiator repeats the lookup, was built and failed
+its test: the confirmation leaves with the response, so the reference is already open when the close arrives. Refusing the
+newer session instead would let the same replays fail every lookup.
+
+Near `max_sessions`, an idle session is now closed when the new one is confirmed, not when it arrives. An eighth of the limit
+is left for unconfirmed sessions, and only beyond that can a replay close an idle one.

@@ -38,7 +38,7 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
 }
 
 /// Makes room for a session that a peer has started. Its first message may be a replay, so `max_sessions_per_peer`
-/// counts unconfirmed sessions separately, and closes no confirmed session before [`handle_confirmed_session`].
+/// counts unconfirmed sessions separately, and closes none that has run a call before [`handle_confirmed_session`].
 pub(super) fn admit_session(
     partition: &mut Partition,
     node_id: NodeId,
@@ -52,30 +52,27 @@ pub(super) fn admit_session(
     let active_count = confirmed.into_iter().filter(|&key| !is_obsolete(partition, key, info.incarnation)).count();
     Limit::SessionsPerPeer.check(active_count + 1, max_sessions_per_peer)?;
     let unconfirmed = find_accepted_sessions(partition, node_id, false);
-    if let Err(error) = Limit::SessionsPerPeer.check(unconfirmed.len() + 1, max_sessions_per_peer)
-        && let Some(&oldest) = unconfirmed.first()
-    {
+    if let Err(error) = Limit::SessionsPerPeer.check(unconfirmed.len() + 1, max_sessions_per_peer) {
+        let may_be_replay = |&key: &_| partition.sessions.get(key).is_some_and(|old| !old.peer().has_redeemed());
+        let oldest = unconfirmed.into_iter().find(may_be_replay).ok_or(error)?;
         close_excess_session(partition, node_id, oldest, error);
     }
-    if partition.sessions.count_live() >= max_sessions - max_sessions / 8
-        && let Some(key) = partition.sessions.find_longest_idle()
-    {
-        log_limited!(INFO, max_sessions, "closed an idle session to admit another");
-        partition.update_session(key, |session| session.close(SessionError::Idle));
-    }
+    close_idle_session(partition, max_sessions - 1);
     Ok(Limit::Sessions.check(partition.sessions.count_live() + 1, max_sessions)?)
 }
 
-/// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`.
+/// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`, and keeps an eighth of
+/// `max_sessions` free for unconfirmed sessions.
 pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKey) {
     let Some(peer) = partition.sessions.get(key).map(Session::peer) else { return };
     let (node_id, Some(incarnation)) = (peer.node_id(), peer.info().map(|info| info.incarnation)) else { return };
-    let max_sessions_per_peer = partition.tables.outbox.config().max_sessions_per_peer;
+    let Config { max_sessions, max_sessions_per_peer, .. } = *partition.tables.outbox.config();
     let confirmed = find_accepted_sessions(partition, node_id, true);
     if let Err(error) = Limit::SessionsPerPeer.check(confirmed.len(), max_sessions_per_peer) {
         let oldest = confirmed.into_iter().find(|&other| other != key && is_obsolete(partition, other, incarnation));
         close_excess_session(partition, node_id, oldest.unwrap_or(key), error);
     }
+    close_idle_session(partition, max_sessions - max_sessions / 8);
 }
 
 /// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.
@@ -98,6 +95,16 @@ fn is_obsolete(partition: &Partition, key: SessionKey, incarnation: Incarnation)
 fn close_excess_session(partition: &mut Partition, node_id: NodeId, key: SessionKey, error: LimitError) {
     log_limited!(INFO, peer = %node_id, %error, "closed a session");
     partition.update_session(key, |session| session.close(error.into()));
+}
+
+/// Closes the session that has been idle longest, if more than `max_live_count` are live.
+fn close_idle_session(partition: &mut Partition, max_live_count: usize) {
+    if partition.sessions.count_live() > max_live_count
+        && let Some(key) = partition.sessions.find_longest_idle()
+    {
+        log_limited!(INFO, "closed an idle session to stay within max_sessions");
+        partition.update_session(key, |session| session.close(SessionError::Idle));
+    }
 }
 
 fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selection> {

@@ -209,6 +209,7 @@ impl Export {
         }
         if self.kind == Kind::Certificate {
             context.link.extend_allowance();
+            context.peer.record_redemption();
         }
         let is_exempt = self.kind == Kind::LocalGift || context.is_loopback() || self.serves_during_drain();
         let admission = context.tables.phase.admit_reference(self.kind == Kind::Lookup, is_exempt);

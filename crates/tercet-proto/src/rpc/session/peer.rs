@@ -14,6 +14,7 @@ pub(in crate::rpc) struct Peer {
     pub(super) account: MemoryAccount,
     is_ended: bool,
     is_issuer: bool,
+    has_redeemed: bool,
     /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
     pub name: Box<str>,
     pub outgoing_latency: MeanLatency,
@@ -29,6 +30,7 @@ impl Peer {
             account: MemoryAccount::new(root),
             is_ended: false,
             is_issuer: false,
+            has_redeemed: false,
             name: Box::default(),
             outgoing_latency: MeanLatency::default(),
             incoming_latency: MeanLatency::default(),
@@ -53,6 +55,15 @@ impl Peer {
 
     pub fn is_ended(&self) -> bool {
         self.is_ended
+    }
+
+    /// Whether the session has consumed a certificate, which a replayed first message cannot.
+    pub fn has_redeemed(&self) -> bool {
+        self.has_redeemed
+    }
+
+    pub(super) fn record_redemption(&mut self) {
+        self.has_redeemed = true;
     }
 
     /// Charges the session, and from now on its memory, to `quota` unless it already has one.

@@ -3,6 +3,7 @@
 mod frames;
 mod liveness;
 mod order;
+mod replays;
 mod sessions;
 
 use std::collections::VecDeque;

@@ -1,0 +1,62 @@
+//! First messages that are replayed while a genuine session is unconfirmed or idle.
+
+use super::*;
+
+fn take_first_message(endpoint: &mut Endpoint) -> Vec<u8> {
+    let mut datagram = Vec::new();
+    endpoint.handle_timeout();
+    endpoint.run_handshakes();
+    endpoint.poll_datagram(&mut datagram, 1).unwrap();
+    datagram
+}
+
+fn deliver_to_host(network: &mut Network, source_index: usize, mut datagram: Vec<u8>) {
+    network.endpoints[HOST].handle_datagram(create_address(source_index), &mut datagram);
+    network.endpoints[HOST].run_handshakes();
+    network.requests[HOST].extend(std::iter::from_fn(|| network.endpoints[HOST].poll_request()));
+}
+
+/// Delivers the lookups of `count` earlier incarnations of `CALLEE`, from an address that never answers.
+fn replay_lookups(network: &mut Network, uri: &Uri, count: u8) {
+    for index in 0..count {
+        let (key, seed) = (NodeKey::from_bytes([CALLEE as u8; 32]), [100 + index; 32]);
+        let mut endpoint = Endpoint::new(key, Vec::new(), Config::default(), seed, Time::ZERO).unwrap();
+        endpoint.connect(uri);
+        deliver_to_host(network, 9, take_first_message(&mut endpoint));
+    }
+}
+
+#[test]
+fn keep_an_unconfirmed_session_that_has_started_a_call() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].start_call(gift, OutgoingCall::default()).unwrap();
+    let first_message = take_first_message(&mut network.endpoints[CALLEE]);
+    deliver_to_host(&mut network, CALLEE, first_message);
+    assert_eq!(network.requests[HOST].len(), 1);
+
+    let uri = network.publish_object(HOST);
+    replay_lookups(&mut network, &uri, 100);
+    network.run_for(Duration::from_secs(2));
+    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Ok(())));
+    assert_eq!(network.endpoints[HOST].statistics().session_count, 1 + Config::default().max_sessions_per_peer);
+}
+
+#[test]
+fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
+    let mut network = Network::new(&Config { max_sessions: 16, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].release_reference(reference);
+    network.run_for(Duration::from_secs(1));
+    let uri = network.publish_object(HOST);
+    replay_lookups(&mut network, &uri, 14);
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.endpoints[CALLER].statistics().session_count, 1);
+
+    let reference = network.endpoints[CALLEE].connect(&uri);
+    network.endpoints[CALLEE].start_call(reference, OutgoingCall::default()).unwrap();
+    network.run_for(Duration::from_secs(2));
+    assert_eq!(network.endpoints[CALLER].statistics().session_count, 0);
+}
