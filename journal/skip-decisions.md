@@ -20,8 +20,30 @@ fence behind an unread drop is refused.
 
 A confirmed gift is itself a decision for the drops before its fence, so it does not wait for a dead giver.
 
-The hold and the provisional mark of [call options](call-options.md) remain. Order no longer depends on them, but a handler
-that starts before `timeout()` is called cannot know its deadline.
+A second pass over every way to lose a call found four more:
+
+| Case | Fix |
+|---|---|
+| The refusal had reached the endpoint but not the `Call`, so `detach()` returned `Ok` after `Decide` had let later calls run | `detach()` takes the error from the endpoint |
+| The caller's own node refused the call, and the program gave the reference before reading that, or dropped the `Call` | Such a refusal counts as an unread drop too |
+| An awaited call was skipped without asking, and then dropped | Its update breaks the reference at the host, before the calls that follow it |
+| Breaking an unconfirmed reference reported `Failed` while its calls could start | The report waits for the end of the start window |
+
+The decision in advance stays, by reasoning: an overloaded host refuses only at the head of a queue, so without it each refusal
+would idle that queue for a round trip.
+
+## The hold and the provisional mark
+
+Both are removed; [call options](call-options.md) has their figures. No design lets a handler know a timeout that the
+caller has not set yet, while a `Call` that is never used still runs: a stored `Call` and a descheduled thread look the same.
+A handler now sees the call's present deadline, which moves if `timeout()` arrives late, and nested calls follow it. The cost is
+that a handler which copies its deadline at once can copy the default one. `Context::cancelled` is exact in every schedule.
+
+## The checker
+
+It exempted every refused call, and any early skip during a declared outage. It now treats a refusal like any other missing call,
+and knows of detachment. A caller that times out never learns of a refusal, so the host records its count of refusals, and each
+early skip must be matched with one. Naming each refused call was rejected: an overloaded host does not decode arguments.
 
 ## Deadlines across a pause
 

@@ -13,11 +13,12 @@ use crate::check::check_summaries;
 use crate::error::access_file;
 use crate::log::LogReader;
 use crate::recorder::{HistoryDecoder, LOG_EXTENSION};
-use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary};
+use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary, Supplement};
 use crate::{Error, History, Options, Report};
 
 const SEAL_FILE_NAME: &str = "sealed";
-const COMPACT_FORMAT: &str = "tercet compact history 2";
+const COMPACT_FORMAT: &str = "tercet compact history 3";
+const FORMAT_WITHOUT_SUPPLEMENTS: &str = "tercet compact history 2";
 
 /// Marks the logs in `directory` as complete: their processes have ended, and the machine has stayed up.
 ///
@@ -64,7 +65,8 @@ pub fn compact_directory(directory: &Path, output_file: &Path, options: &Options
     access_file(output_file, || {
         let mut encoder = GzEncoder::new(File::create(output_file)?, Compression::default());
         encoder.write_all(COMPACT_FORMAT.as_bytes())?;
-        encoder.write_all(&postcard::to_vec(&summaries).map_err(io::Error::other)?)?;
+        let supplements: Vec<_> = summaries.iter().map(Summary::create_supplement).collect();
+        encoder.write_all(&postcard::to_vec(&(summaries, supplements)).map_err(io::Error::other)?)?;
         encoder.finish()?.sync_all()
     })
 }
@@ -79,11 +81,19 @@ pub fn check_compacted(paths: &[PathBuf], options: &Options) -> Result<Report, E
 fn read_compacted(path: &Path) -> io::Result<Vec<Summary>> {
     let mut bytes = Vec::new();
     GzDecoder::new(File::open(path)?).read_to_end(&mut bytes)?;
-    bytes
-        .strip_prefix(COMPACT_FORMAT.as_bytes())
-        .and_then(|content| postcard::from_bytes::<Vec<Summary>>(content).ok())
+    decode_summaries(&bytes)
         .filter(|summaries| summaries.iter().all(|summary| summary.block_size == COMPACT_BLOCK_SIZE))
         .ok_or_else(|| io::Error::other(format!("expected a file in the format {COMPACT_FORMAT:?}")))
+}
+
+fn decode_summaries(bytes: &[u8]) -> Option<Vec<Summary>> {
+    if let Some(content) = bytes.strip_prefix(FORMAT_WITHOUT_SUPPLEMENTS.as_bytes()) {
+        return postcard::from_bytes(content).ok();
+    }
+    let content = bytes.strip_prefix(COMPACT_FORMAT.as_bytes())?;
+    let (mut summaries, supplements): (Vec<Summary>, Vec<Supplement>) = postcard::from_bytes(content).ok()?;
+    summaries.iter_mut().zip(supplements).for_each(|(summary, supplement)| summary.apply_supplement(supplement));
+    Some(summaries)
 }
 
 fn summarize_logs(paths: &[PathBuf], block_size: u32, options: &Options) -> Result<Vec<Summary>, Error> {

@@ -75,15 +75,14 @@ pub enum Outcome {
     NotExecuted,
     /// The library reported that the call may have run, or may still run.
     Unknown,
-    /// Like `NotExecuted`, because the call had not started at its deadline. Unlike a refusal, this must fail the gifts
-    /// that were made while the call was pending.
+    /// Like `NotExecuted`, because the call had not started at its deadline. It must not occur earlier.
     Expired,
 }
 
 /// Something that one node did or learned.
 ///
-/// Record `Send`, `Give`, `Restrict`, `Run` and `Release` before the action, and `End`, `Settle` and `Revoke` as
-/// soon as they are known. A reference's `Send` and `Give` events must be in submission order.
+/// Record `Send`, `Give`, `Restrict`, `Run` and `Release` before the action, and `End`, `Detach`, `Abandon`, `Settle` and
+/// `Revoke` as soon as the program knows them. The events of a reference and its calls must be in the program's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant documents its fields")]
 pub enum Event {
@@ -111,7 +110,7 @@ pub enum Event {
     Send { call: CallId, method: u8, digest: Digest, deadline_ms: u32, streaming: bool },
     /// The handler of `call` starts on `object`. Only a streaming call may omit `reply_digest`.
     Run { call: CallId, object: ObjectId, digest: Digest, reply_digest: Option<Digest> },
-    /// A call that this node made has ended.
+    /// The program has received the outcome of its call, or has cancelled it.
     End { call: CallId, outcome: Outcome },
     /// Every call and handoff of this node has ended, and it is about to shut down.
     Exit,
@@ -132,6 +131,14 @@ pub enum Event {
     /// The pending `call` may be dropped if it has not started within `remaining_us`, although its `Send` has a later
     /// deadline.
     Shorten { call: CallId, remaining_us: u64 },
+    /// `detach()` succeeded for `call`, which was never polled. No later call may run without it. An `End` is optional.
+    Detach { call: CallId },
+    /// The program dropped `call` unread, or detached it after a poll. No call that is made from now on may run without it.
+    /// An `End` is optional.
+    Abandon { call: CallId },
+    /// This node has refused `call_count` calls so far. A host that can be overloaded records
+    /// this regularly, since a caller that times out first never learns of a refusal.
+    Refuse { call_count: u64 },
 }
 
 /// An event and its time.

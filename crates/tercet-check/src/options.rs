@@ -22,8 +22,7 @@ pub struct Options {
     /// The longest that a giver's earlier calls can occupy a host. If no call through a confirmed gift starts for that
     /// long while its holder and its host work, the gift depended on its giver. Needs `shared_clock`. Default: unchecked.
     pub max_gift_delay: Option<Duration>,
-    /// The network faults and overloads, which the histories do not show. They explain a gift's delay, and a
-    /// refusal of which the caller never learned.
+    /// The network faults and overloads, which the histories do not show. They explain only a gift's delay.
     pub outages: Vec<Outage>,
 }
 

@@ -112,7 +112,6 @@ fn generate_argument_struct(method: &Method) -> TokenStream {
 
 fn generate_stub(interface_name: &Ident, method: &Method) -> TokenStream {
     let interface_name = interface_name.unraw().to_string();
-    let has_context = method.context.is_some();
     let Method { name, parameters, result_type, .. } = method;
     let attributes = select_attributes(&method.attributes, &["cfg", "doc", "deprecated", "allow"]);
     let wire_name = name.unraw().to_string();
@@ -128,7 +127,6 @@ fn generate_stub(interface_name: &Ident, method: &Method) -> TokenStream {
                     interface: #interface_name,
                     name: ::tercet::__private::MethodName::const_new(#wire_name),
                     returns_reference: <::tercet::__private::ResultType<#result_type>>::RETURNS_REFERENCE,
-                    reads_deadline: #has_context,
                 },
                 &#struct_name { #(#names),* },
             )

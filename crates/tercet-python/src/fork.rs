@@ -93,7 +93,6 @@ pub fn record_socket(socket: BorrowedFd<'_>) {
 
 #[pyfunction]
 pub fn prepare_fork(py: Python<'_>) {
-    tercet::__private::flush_held_call();
     // Another forking thread may hold the lock, and need the GIL to release it.
     FORK_GUARD.set(Some(SOCKETS.lock_py_attached(py).unwrap_or_else(PoisonError::into_inner)));
 }

@@ -220,19 +220,20 @@ impl Ledger {
         }
         let create_refusal = |call| Event::End { call, outcome: Outcome::NotExecuted };
         for history in &mut self.histories {
-            for Record { time_us, event } in std::mem::take(&mut history.records) {
-                match event {
-                    Event::Shorten { call, .. } if refused_calls.contains(&call) && !ended_calls.contains(&call) => {}
+            let mut unended_calls = Vec::new();
+            for Record { event, .. } in &mut history.records {
+                match *event {
                     Event::Send { call, .. } if refused_calls.contains(&call) && !ended_calls.contains(&call) => {
-                        history.push(time_us, event);
-                        history.push(time_us, create_refusal(call));
+                        unended_calls.push(call);
                     }
                     Event::End { call, outcome: Outcome::Unknown } if refused_calls.contains(&call) => {
-                        history.push(time_us, create_refusal(call));
+                        *event = create_refusal(call);
                     }
-                    _ => history.push(time_us, event),
+                    _ => {}
                 }
             }
+            let end_us = history.records.last().map_or(0, |record| record.time_us);
+            unended_calls.into_iter().for_each(|call| history.push(end_us, create_refusal(call)));
         }
     }
 

@@ -10,15 +10,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{CallId, MethodName, OutgoingCall};
 
-use crate::context::ParentWatch;
+use crate::context::{ParentChange, ParentWatch};
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
-use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason, held_call};
+use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
 
 /// A call in progress. Await it for the result.
 ///
 /// The call took its position in the order of its reference when the method was called. Dropping a `Call` discards the
-/// outcome, but does not retract or cancel the call, except after [`cancel_on_drop`](Self::cancel_on_drop).
+/// outcome, but does not retract or cancel the call, except after [`cancel_on_drop`](Self::cancel_on_drop). If a call
+/// whose `Call` was dropped is not executed, its reference breaks.
 ///
 /// ```
 /// # tercet::__doctest!(|node, counter| {
@@ -42,8 +43,6 @@ pub struct Method {
     pub name: MethodName,
     /// Whether the result can be pipelined.
     pub returns_reference: bool,
-    /// Whether the handler is expected to take a [`Context`](crate::Context).
-    pub reads_deadline: bool,
 }
 
 impl<T> Call<T> {
@@ -54,10 +53,11 @@ impl<T> Call<T> {
     /// Replaces [`Config::call_timeout`](crate::Config::call_timeout) for this call. For a call with streams, it limits
     /// the time without progress. [`Duration::MAX`] means no timeout.
     ///
-    /// The call is already queued. If it has also been sent, its handler sees no
-    /// [`deadline`](crate::Context::deadline), or the one that [`Remote::with_timeout`] has fixed before the call.
+    /// The call is already queued, so its handler may have started. Its [`deadline`](crate::Context::deadline) then
+    /// moves. [`Remote::with_timeout`] sets the timeout before the call.
     pub fn timeout(mut self, timeout: Duration) -> Self {
-        self.inner.set_timeout(timeout);
+        self.inner.timeout = Some(timeout);
+        self.inner.update_timeout();
         self
     }
 
@@ -78,11 +78,7 @@ impl<T> Call<T> {
     /// A call that has already timed out returns that error.
     pub fn detach(mut self) -> Result<(), CallError> {
         self.inner.cancels_on_drop = false;
-        let refusal = match &self.inner.stage {
-            Stage::Refused(_) => Some(self.inner.describe_refusal()),
-            _ => self.inner.release_slot(true),
-        };
-        refusal.map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
+        self.inner.release(true).map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
     }
 
     /// Signals the handler through its [`Context`](crate::Context), and stops waiting for it.
@@ -135,14 +131,17 @@ struct UntypedCall {
     node: Node,
     stage: Stage,
     pipelined: Option<Reference>,
-    parent: Option<ParentWatch>,
+    /// The program's own limit, which `parent` can shorten.
+    timeout: Option<Duration>,
+    parent: Option<Box<ParentWatch>>,
     observation: Option<Box<Observation>>,
     cancels_on_drop: bool,
 }
 
 #[derive(Debug)]
 enum Stage {
-    Refused(Box<RejectReason>),
+    /// The call has no position on this reference.
+    Refused(Box<(Reference, RejectReason)>),
     Pending {
         id: CallId,
         /// The index in the node's `CallTable`.
@@ -157,8 +156,13 @@ impl UntypedCall {
         let parent = target.call_options().parent.as_ref().map(ParentWatch::new);
         let (node, cancels_on_drop) = (target.node().clone(), parent.is_some());
         let observation = Observation::for_call(&node, &method, &target.call_options().metadata);
-        let mut call = Self { node, stage: Stage::Ended, pipelined: None, parent, observation, cancels_on_drop };
-        call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| Stage::Refused(Box::new(reason)));
+        let timeout = target.call_options().timeout;
+        let mut call =
+            Self { node, stage: Stage::Ended, pipelined: None, timeout, parent, observation, cancels_on_drop };
+        call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| {
+            call.node.shared().lock().endpoint.start_refusal(target.id());
+            Stage::Refused(Box::new((target.clone(), reason)))
+        });
         call
     }
 
@@ -169,18 +173,15 @@ impl UntypedCall {
         arguments: Result<Encoded, String>,
     ) -> Result<Stage, RejectReason> {
         let (node, shared) = (target.node(), target.node().shared());
-        held_call::flush();
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
         let find_callee = || shared.lock().endpoint.callee_id(target.id());
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
-        if self.parent.as_ref().is_some_and(ParentWatch::has_ended) {
+        if self.parent.as_deref().is_some_and(ParentWatch::has_ended) {
             return Err(RejectReason::Cancelled);
         }
 
-        let timeout = self.limit_timeout(target.call_options().timeout);
-        let is_provisional = timeout.is_none();
-        let is_held = is_provisional && method.reads_deadline && !shared.is_driver_thread();
+        let timeout = self.compute_timeout();
         let mut attachments = None;
         let started = shared.update(|state| {
             let message;
@@ -191,8 +192,6 @@ impl UntypedCall {
                 timeout,
                 returns_reference: method.returns_reference,
                 metadata: metadata.unwrap_or_default(),
-                is_provisional,
-                is_held,
                 tracks_error: true,
             };
             let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
@@ -203,22 +202,17 @@ impl UntypedCall {
         }
 
         let (id, slot_index, pipelined) = started?;
-        if is_held {
-            held_call::register(shared, id);
-        }
         self.pipelined = pipelined.map(|id| Reference::new(node, id));
         Ok(Stage::Pending { id, slot_index, is_unpolled: true })
     }
 
     /// A nested call has the rest of its parent's timeout, or else a shorter one of its own.
-    fn limit_timeout(&self, timeout: Option<Duration>) -> Option<Duration> {
-        timeout.into_iter().chain(self.parent.as_ref().map(ParentWatch::compute_timeout)).min()
+    fn compute_timeout(&self) -> Option<Duration> {
+        self.timeout.into_iter().chain(self.parent.as_deref().map(ParentWatch::compute_timeout)).min()
     }
 
-    fn set_timeout(&mut self, timeout: Duration) {
-        let timeout = self.limit_timeout(Some(timeout)).unwrap_or(timeout);
-        if let Stage::Pending { id, .. } = &self.stage {
-            held_call::unregister(self.node.shared(), *id);
+    fn update_timeout(&self) {
+        if let (Stage::Pending { id, .. }, Some(timeout)) = (&self.stage, self.compute_timeout()) {
             self.node.shared().update(|state| state.endpoint.set_call_timeout(*id, timeout));
         }
     }
@@ -230,36 +224,30 @@ impl UntypedCall {
     }
 
     fn poll_reply(&mut self, context: &mut task::Context<'_>) -> Poll<Result<Received, CallError>> {
-        if self.parent.take_if(|parent| parent.poll_cancelled(context).is_ready()).is_some() {
-            self.cancel();
+        while let Some(Poll::Ready(change)) = self.parent.as_mut().map(|parent| parent.poll_change(context)) {
+            match change {
+                ParentChange::Deadline => self.update_timeout(),
+                ParentChange::Cancelled => {
+                    self.parent = None;
+                    self.cancel();
+                }
+            }
         }
         let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
-            return Poll::Ready(Err(self.describe_refusal()));
+            return Poll::Ready(Err(self.release(true).expect("`Call` polled after completion")));
         };
-        let shared = self.node.shared();
-        let mut state = shared.lock();
-        let was_held = mem::take(is_unpolled) && state.endpoint.commit_call(id);
+        let mut state = self.node.shared().lock();
+        if mem::take(is_unpolled) {
+            state.endpoint.mark_call_awaited(id);
+        }
         let outcome = state.waiters.calls.take_outcome(slot_index, context.waker());
         if matches!(outcome, Ok(Err(_))) {
             state.endpoint.mark_error_read(id);
         }
         drop(state);
-        if was_held {
-            held_call::unregister(shared, id);
-            shared.update(|_| {});
-        }
-        let Ok(outcome) = outcome else {
-            held_call::flush();
-            return Poll::Pending;
-        };
+        let Ok(outcome) = outcome else { return Poll::Pending };
         self.stage = Stage::Ended;
         Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
-    }
-
-    #[cold]
-    fn describe_refusal(&self) -> CallError {
-        let Stage::Refused(reason) = &self.stage else { panic!("`Call` polled after completion") };
-        CallError::NotExecuted(RejectReason::clone(reason))
     }
 
     #[inline]
@@ -278,41 +266,44 @@ impl UntypedCall {
         result
     }
 
-    /// Stops waiting for the outcome. With `reads_refusal`, returns a refusal or timeout that has already arrived.
-    fn release_slot(&mut self, reads_refusal: bool) -> Option<CallError> {
-        let Stage::Pending { id, slot_index, .. } = self.stage else { return None };
-        self.stage = Stage::Ended;
-        held_call::unregister(self.node.shared(), id);
-        let outcome = self.node.shared().update(|state| {
-            let outcome = state.waiters.calls.remove(slot_index);
-            match outcome {
-                Ok(Ok(_)) => {}
-                Ok(Err(ref error)) if reads_refusal && may_be_skipped(error) => state.endpoint.mark_error_read(id),
-                _ if self.cancels_on_drop => state.endpoint.cancel_call(id),
-                _ => state.endpoint.detach_call(id),
+    /// Stops waiting for the outcome. With `reads_refusal`, returns a refusal or timeout that has already occurred.
+    fn release(&mut self, reads_refusal: bool) -> Option<CallError> {
+        let shared = self.node.shared();
+        let refusal = match mem::replace(&mut self.stage, Stage::Ended) {
+            Stage::Ended => return None,
+            Stage::Refused(refusal) => {
+                let ((target, reason), is_read) = (*refusal, reads_refusal || self.cancels_on_drop);
+                shared.update(|state| state.endpoint.end_refusal(target.id(), is_read));
+                reads_refusal.then_some(CallError::NotExecuted(reason))
             }
-            outcome
-        });
-        match outcome {
-            Ok(Ok(message)) => drop(Received::new(&self.node, message)),
-            Ok(Err(error)) if reads_refusal && may_be_skipped(&error) => return Some(error),
-            _ => {}
-        }
-        if let Some(observation) = self.observation.take() {
+            Stage::Pending { id, slot_index, .. } => {
+                let (outcome, refusal) = shared.update(|state| {
+                    let refusal = if reads_refusal { state.endpoint.take_refusal(id) } else { None };
+                    match refusal {
+                        Some(_) => {}
+                        None if self.cancels_on_drop => state.endpoint.cancel_call(id),
+                        None => state.endpoint.detach_call(id),
+                    }
+                    (state.waiters.calls.remove(slot_index), refusal)
+                });
+                if let Ok(Ok(message)) = outcome {
+                    drop(Received::new(&self.node, message));
+                }
+                refusal
+            }
+        };
+        if let Some(observation) = self.observation.take_if(|_| refusal.is_none()) {
             observation.finish_dropped_call();
         }
-        None
+        refusal
     }
 }
 
-/// Whether later calls may run without the call that ended in `error`.
-fn may_be_skipped(error: &CallError) -> bool {
-    use UnknownReason::{Blocked, Queued, Timeout};
-    matches!(error, CallError::NotExecuted(_) | CallError::OutcomeUnknown(Timeout { .. } | Blocked { .. } | Queued(_)))
-}
-
 impl Drop for UntypedCall {
+    #[inline]
     fn drop(&mut self) {
-        self.release_slot(false);
+        if !matches!(self.stage, Stage::Ended) {
+            self.release(false);
+        }
     }
 }

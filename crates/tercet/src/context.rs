@@ -1,12 +1,13 @@
 //! What a handler knows about its call.
 
-use std::pin::Pin;
-use std::task::{self, Poll};
+use std::task::{self, Poll, ready};
 use std::time::{Duration, Instant};
 
-use tercet_proto::RequestId;
-use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
+use tercet_proto::{RequestId, Time};
+use tokio::sync::watch;
+use tokio_util::sync::ReusableBoxFuture;
 
+use crate::shared::Shared;
 use crate::{Metadata, Node, NodeId, RequestError};
 
 /// The caller, metadata, deadline and cancellation state of a call.
@@ -49,25 +50,25 @@ impl Context {
         &self.metadata
     }
 
-    /// Returns when the caller will stop waiting, if that is known. The handler is not aborted then.
+    /// Returns when the caller will stop waiting. The handler is not aborted then.
     ///
-    /// It is never earlier than the deadline that the caller has set. It is `None` for a call with streams, for a call
-    /// without a timeout, and for one that was sent before its caller had set a timeout or awaited it.
-    /// [`Remote::with_context`](crate::Remote::with_context) passes it on.
+    /// It is `None` for a call with streams or without a timeout. It moves if the caller applies
+    /// [`Call::timeout`](crate::Call::timeout) after the handler has started, so await [`cancelled`](Self::cancelled) to
+    /// stop in time. [`Remote::with_context`](crate::Remote::with_context) passes it on, with its changes.
     pub fn deadline(&self) -> Option<Instant> {
-        self.lifetime.deadline
+        self.lifetime.get_status().deadline
     }
 
     /// Returns whether the caller has stopped waiting for the result.
     ///
     /// Cancellation is advisory: the handler runs to completion unless it checks.
     pub fn is_cancelled(&self) -> bool {
-        self.lifetime.cancellation.is_cancelled()
+        self.lifetime.get_status().is_cancelled
     }
 
     /// Waits until [`is_cancelled`](Self::is_cancelled) is true. That does not change after the handler has returned.
     pub async fn cancelled(&self) {
-        self.lifetime.cancellation.cancelled().await;
+        _ = self.lifetime.0.subscribe().wait_for(|status| status.is_cancelled).await;
     }
 
     /// Checks that a call which a [`DynamicObject`](crate::DynamicObject) has queued for its own executor may still start.
@@ -88,37 +89,79 @@ impl Context {
     }
 }
 
-/// For how long the caller of a handler waits.
+/// For how long the caller of a handler waits. Clones share their status.
 #[derive(Clone, Debug)]
-pub(crate) struct CallLifetime {
-    pub deadline: Option<Instant>,
-    pub cancellation: CancellationToken,
+pub(crate) struct CallLifetime(watch::Sender<CallStatus>);
+
+#[derive(Clone, Copy, Debug)]
+struct CallStatus {
+    deadline: Option<Instant>,
+    is_cancelled: bool,
+}
+
+impl CallLifetime {
+    pub(crate) fn new(shared: &Shared, deadline: Option<Time>, is_cancelled: bool) -> Self {
+        Self(watch::Sender::new(CallStatus { deadline: convert_deadline(shared, deadline), is_cancelled }))
+    }
+
+    pub(crate) fn cancel(&self) {
+        self.0.send_modify(|status| status.is_cancelled = true);
+    }
+
+    pub(crate) fn set_deadline(&self, shared: &Shared, deadline: Option<Time>) {
+        self.0.send_modify(|status| status.deadline = convert_deadline(shared, deadline));
+    }
+
+    fn get_status(&self) -> CallStatus {
+        *self.0.borrow()
+    }
+}
+
+fn convert_deadline(shared: &Shared, deadline: Option<Time>) -> Option<Instant> {
+    deadline.map(|deadline| shared.to_instant(deadline).into_std())
 }
 
 /// Ties a nested call to the call whose handler made it.
 pub(crate) struct ParentWatch {
-    lifetime: Box<CallLifetime>,
-    cancelled: Pin<Box<WaitForCancellationFutureOwned>>,
+    lifetime: CallLifetime,
+    /// The endpoint counts the nested call's timeout from this time.
+    started_at: Instant,
+    change: ReusableBoxFuture<'static, watch::Receiver<CallStatus>>,
+}
+
+pub(crate) enum ParentChange {
+    Deadline,
+    Cancelled,
 }
 
 impl ParentWatch {
-    pub(crate) fn new(lifetime: &CallLifetime) -> Self {
-        Self {
-            lifetime: Box::new(lifetime.clone()),
-            cancelled: Box::pin(lifetime.cancellation.clone().cancelled_owned()),
-        }
+    pub(crate) fn new(lifetime: &CallLifetime) -> Box<Self> {
+        let change = ReusableBoxFuture::new(wait_for_change(lifetime.0.subscribe()));
+        Box::new(Self { lifetime: lifetime.clone(), started_at: tokio::time::Instant::now().into_std(), change })
     }
 
     /// Without a deadline, the parent's cancellation ends the nested call when the parent times out.
     pub(crate) fn compute_timeout(&self) -> Duration {
-        self.lifetime.deadline.map_or(Duration::MAX, |deadline| deadline - tokio::time::Instant::now().into_std())
+        self.lifetime.get_status().deadline.map_or(Duration::MAX, |deadline| deadline - self.started_at)
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.lifetime.cancellation.is_cancelled() || self.compute_timeout().is_zero()
+        self.lifetime.get_status().is_cancelled || self.compute_timeout().is_zero()
     }
 
-    pub(crate) fn poll_cancelled(&mut self, context: &mut task::Context<'_>) -> Poll<()> {
-        self.cancelled.as_mut().poll(context)
+    pub(crate) fn poll_change(&mut self, context: &mut task::Context<'_>) -> Poll<ParentChange> {
+        let receiver = ready!(self.change.poll(context));
+        self.change.set(wait_for_change(receiver));
+        Poll::Ready(if self.lifetime.get_status().is_cancelled {
+            ParentChange::Cancelled
+        } else {
+            ParentChange::Deadline
+        })
     }
+}
+
+async fn wait_for_change(mut receiver: watch::Receiver<CallStatus>) -> watch::Receiver<CallStatus> {
+    // The `ParentWatch` holds a sender, so the channel stays open.
+    _ = receiver.changed().await;
+    receiver
 }

@@ -143,11 +143,7 @@ impl Reference {
     }
 
     fn start_dynamic_call<T>(&self, name: &str, arguments: &Value, returns_reference: bool) -> Call<T> {
-        Call::start(
-            self,
-            Method { interface: "", name: name.into(), returns_reference, reads_deadline: true },
-            arguments,
-        )
+        Call::start(self, Method { interface: "", name: name.into(), returns_reference }, arguments)
     }
 }
 

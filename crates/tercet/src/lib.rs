@@ -47,7 +47,6 @@ mod driver;
 mod dynamic;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod held_call;
 mod interceptor;
 mod message_stream;
 mod metadata;

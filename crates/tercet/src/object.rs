@@ -8,7 +8,6 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{ObjectOptions, Request, RequestId, Time};
-use tokio_util::sync::CancellationToken;
 
 use crate::context::CallLifetime;
 use crate::dynamic::DESCRIBE_METHOD;
@@ -39,18 +38,18 @@ pub(crate) struct HostedObject {
 }
 
 impl HostedObject {
-    /// Prepares the handler of `request`, which runs user code. Fills `cancellation` if the handler can observe it.
+    /// Prepares the handler of `request`, which runs user code. Fills `lifetime` if the handler can observe it.
     #[inline]
     pub(crate) fn start(
         &self,
         node: &Node,
         request: Request,
-        cancellation: &mut Option<CancellationToken>,
+        lifetime: &mut Option<CallLifetime>,
     ) -> Result<Handler, RequestError> {
         let Request { id, caller, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
         let metadata = Metadata::decode(metadata).map_err(RequestError::InvalidArguments)?;
-        let mut call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, cancellation };
+        let mut call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, lifetime };
         if Observation::is_needed(node, &call.metadata) {
             self.dispatch_observed(&mut call)
         } else {
@@ -108,7 +107,7 @@ pub struct IncomingCall<'a> {
     metadata: Metadata,
     deadline: Option<Time>,
     /// Allocated only for handlers that can observe it.
-    cancellation: &'a mut Option<CancellationToken>,
+    lifetime: &'a mut Option<CallLifetime>,
 }
 
 impl<'a> IncomingCall<'a> {
@@ -125,10 +124,8 @@ impl<'a> IncomingCall<'a> {
 
     /// Creates the handler's context.
     pub fn create_context(&mut self) -> Context {
-        let lifetime = CallLifetime {
-            deadline: self.deadline.map(|deadline| self.node.shared().to_instant(deadline).into_std()),
-            cancellation: self.cancellation.get_or_insert_default().clone(),
-        };
+        let lifetime =
+            self.lifetime.get_or_insert_with(|| CallLifetime::new(self.node.shared(), self.deadline, false)).clone();
         Context {
             node: self.node.clone(),
             request_id: self.id,

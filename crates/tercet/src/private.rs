@@ -18,11 +18,6 @@ pub fn start_call<T>(target: &Reference, method: Method, arguments: &impl Serial
     Call::start(target, method, arguments)
 }
 
-/// Leaves this thread without a call that a child process would inherit. The Python package calls it before a fork.
-pub fn flush_held_call() {
-    crate::held_call::flush();
-}
-
 /// Joins the lines of a documentation comment.
 pub fn join_documentation(lines: &[&str]) -> String {
     lines.iter().map(|line| line.strip_prefix(' ').unwrap_or(line)).collect::<Vec<_>>().join("\n")

@@ -10,7 +10,7 @@ use tercet_proto::{Endpoint, Gift, ReferenceId};
 use crate::context::CallLifetime;
 use crate::revoker::RevokerHandle;
 use crate::summary::InterfaceSummary;
-use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote, held_call};
+use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
 ///
@@ -157,7 +157,6 @@ impl Reference {
 
     /// Calls `poll` after each change of this reference until it is ready.
     pub(crate) async fn wait_until<T>(&self, mut poll: impl FnMut(&mut Endpoint, ReferenceId) -> Poll<T>) -> T {
-        held_call::flush();
         loop {
             let changed = {
                 let (mut state, _) = self.node().shared().lock_and_set_time();

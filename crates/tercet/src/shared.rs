@@ -149,11 +149,6 @@ impl Shared {
         self.runtime.spawn(task)
     }
 
-    /// Whether the driver cannot run while the calling thread does.
-    pub(crate) fn is_driver_thread(&self) -> bool {
-        self.runtime.is_only_thread()
-    }
-
     #[inline]
     pub(crate) fn now(&self) -> Time {
         self.runtime.now()

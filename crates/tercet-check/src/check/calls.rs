@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use super::index::JoinedReference;
 use super::lineage::Lineage;
+use crate::Report;
 use crate::report::add_violation;
 use crate::summary::{BlockHash, HeldReference, ListedCall, Summary};
-use crate::{Options, Report};
 
 /// What a caller knows about one of its calls.
 #[derive(Clone, Copy)]
@@ -35,12 +35,10 @@ pub(super) fn check_calls(
     reference: &JoinedReference<'_>,
     lineage: &Lineage,
     host: Option<&Summary>,
-    options: &Options,
     report: &mut Report,
 ) {
     let mut checker = CallChecker { reference, host, report };
     checker.check_blocks();
-    checker.check_gaps(lineage, options);
     checker.check_methods(lineage);
 }
 
@@ -129,23 +127,6 @@ impl CallChecker<'_> {
             self.report.counts.unverified_replies += expected.reply_count;
         } else if expected.hash.replies != actual.replies {
             add_violation!(self.report, WrongReply, "a reply digest differs on {id} at positions {positions:?}");
-        }
-    }
-
-    /// Checks that no call ran behind one that was lost, or that was dropped before its deadline.
-    fn check_gaps(&mut self, lineage: &Lineage, options: &Options) {
-        let find_violation = |&(position, time_us): &(u32, u64)| {
-            let missing = lineage.missing_calls.find_before(position)?;
-            let mut outages = self.host.into_iter().flat_map(|host| options.list_outages(host.node));
-            let is_early = options.shared_clock
-                && time_us < missing.last_expiring.expiry_us
-                && !outages.any(|outage| outage.contains(&time_us));
-            Some([position, missing.first_overtaken.or(is_early.then_some(missing.last_expiring.position))?])
-        };
-        let mut runs = self.reference.execution.into_iter().flat_map(|execution| &execution.runs_after_gaps);
-        if let Some(positions) = runs.find_map(find_violation) {
-            let [later, missing] = positions.map(|position| self.reference.get_call(position));
-            add_violation!(self.report, ReferenceOrder, "call {later} ran, although {missing} had not");
         }
     }
 

@@ -3,7 +3,7 @@
 use super::index::{Index, JoinedReference};
 use super::missing::MissingCalls;
 use crate::report::add_violation;
-use crate::summary::{ExecutedCall, GivenGift, Grant, Origin};
+use crate::summary::{ExecutedCall, GivenGift, Grant, Origin, UnansweredCall};
 use crate::{CallId, GiftId, ObjectId, Report};
 
 /// The constraints on a reference. Lost events leave constraints out and never add one.
@@ -13,11 +13,11 @@ pub(super) struct Lineage {
     pub object: Option<ObjectId>,
     /// Of the calls made before a gift in the chain, the one that ran last.
     pub last_predecessor: Option<ExecutedCall>,
-    /// A call made before a gift in the chain that was pending then, and neither ran nor was refused.
+    /// A call made before a gift in the chain that never ran, and whose error the giver had not received.
     pub missing_predecessor: Option<CallId>,
-    /// Of the calls made before a gift in the chain that neither ran nor were refused, the last to expire.
+    /// Of the calls made before a gift in the chain that never ran, the last to expire.
     pub last_expiring_predecessor: Option<(u64, CallId)>,
-    /// The calls on this reference that neither ran nor were refused.
+    /// The calls on this reference that never ran.
     pub missing_calls: MissingCalls,
     /// The intersection of the grants in the chain.
     pub grant: Grant,
@@ -142,11 +142,14 @@ impl Lineage {
     fn apply_own_calls(&mut self, reference: &JoinedReference<'_>) {
         // Lost events could hold the refusal, or the grant that explains it.
         let is_conclusive = !reference.holder.truncated && self.object.is_some();
-        // A call outside the grant is refused, even if its caller never learns that.
-        let missing_calls = reference.held.unanswered_calls.iter().filter(|call| {
-            is_conclusive && self.grant.methods & (1 << call.method) != 0 && !reference.has_run(call.position)
-        });
-        self.missing_calls = MissingCalls::new(missing_calls.copied());
+        let calls = reference.held.unanswered_calls.iter();
+        let missing_calls = calls.filter(|call| is_conclusive && !reference.has_run(call.position));
+        // A call outside the grant is refused at once, even if its caller never learns that.
+        self.missing_calls =
+            MissingCalls::new(missing_calls.map(|&call| match self.grant.methods & (1 << call.method) {
+                0 => UnansweredCall { expiry_us: 0, precedes_early_result: false, ..call },
+                _ => call,
+            }));
 
         // A lifetime starts no later than the first call under it.
         if let (Some(execution), Some(lifetime_ms)) = (reference.execution, self.grant.lifetime_ms) {

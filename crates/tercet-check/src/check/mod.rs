@@ -5,6 +5,7 @@ mod handoff;
 mod index;
 mod lineage;
 mod missing;
+mod skips;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::summary::{Execution, Origin, Summary};
 use crate::{GiftId, NodeName, Options, Report};
 use index::{Index, JoinedReference};
 use lineage::{Defect, Lineage};
+use skips::SkipChecker;
 
 /// Monotonic clocks are assumed to differ in rate by less than one part in this many.
 const CLOCK_RATE_TOLERANCE: u64 = 100;
@@ -25,6 +27,7 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
     summaries.iter().for_each(|summary| report.add_report(&summary.report));
     let index = Index::build(summaries, &mut report);
     let lineages = lineage::trace_lineages(&index, &mut report);
+    let mut skips = SkipChecker::default();
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);
         if options.shared_clock {
@@ -43,8 +46,10 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
             check_gift_order(execution, lineage, options, &mut report);
             check_termination(execution, lineage, options, &mut report);
         }
-        calls::check_calls(reference, lineage, index.get_host(lineage.object), options, &mut report);
+        calls::check_calls(reference, lineage, index.get_host(lineage.object), &mut report);
+        skips.check_reference(reference, lineage, index.get_host(lineage.object), options, &mut report);
     }
+    skips.finish(&mut report);
     check_certificates(summaries, &index, &mut report);
     report.set_verdict(options.missing_histories);
     report
@@ -101,7 +106,9 @@ fn check_retention(
 ) {
     let held = reference.held;
     let is_acquired = matches!(held.origin, Origin::Acquired(_));
-    let may_end_early = lineage.revocation.is_some() || lineage.grant.lifetime_ms.is_some();
+    let must_break = lineage.missing_predecessor.is_some()
+        || lineage.missing_calls.iter_calls().any(|call| call.details.first_dependent.is_some());
+    let may_end_early = must_break || lineage.revocation.is_some() || lineage.grant.lifetime_ms.is_some();
     if may_end_early || !(is_acquired || held.working_since_us.is_some()) {
         return;
     }

@@ -73,6 +73,9 @@ fn convert_event(event: Event) -> JsonEvent {
             };
             JsonEvent::End { call: call.to_string(), outcome, reply_digest, expired }
         }
+        Event::Detach { call } => JsonEvent::Detach { call: call.to_string() },
+        Event::Abandon { call } => JsonEvent::Abandon { call: call.to_string() },
+        Event::Refuse { call_count } => JsonEvent::Refuse { call_count },
         Event::Exit => JsonEvent::Exit,
         Event::Restrict { gift, methods, lifetime_ms, onward_gifts } => {
             JsonEvent::Restrict { gift: gift.to_string(), methods, lifetime_ms, onward_gifts }

@@ -120,6 +120,9 @@ impl<'a> Importer<'a> {
             JsonEvent::End { call, outcome, reply_digest, .. } => {
                 Event::End { call: self.get_call(call), outcome: self.get_outcome(outcome, reply_digest.as_ref()) }
             }
+            JsonEvent::Detach { call } => Event::Detach { call: self.get_call(call) },
+            JsonEvent::Abandon { call } => Event::Abandon { call: self.get_call(call) },
+            &JsonEvent::Refuse { call_count } => Event::Refuse { call_count },
             JsonEvent::Exit => Event::Exit,
             &JsonEvent::Restrict { ref gift, methods, lifetime_ms, onward_gifts } => {
                 Event::Restrict { gift: self.get_gift(gift), methods, lifetime_ms, onward_gifts }

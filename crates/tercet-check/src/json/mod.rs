@@ -98,6 +98,15 @@ enum JsonEvent {
         call: String,
         remaining_ms: f64,
     },
+    Detach {
+        call: String,
+    },
+    Abandon {
+        call: String,
+    },
+    Refuse {
+        call_count: u64,
+    },
     /// The last line of a node whose later events may have been lost.
     Truncated,
 }

@@ -59,7 +59,8 @@ pub(crate) struct ListedCall {
     pub reply_digest: Option<Digest>,
 }
 
-/// A call that neither returned a result nor was refused. If it never ran, it restricts what may run behind it.
+/// A call without a result. If it never ran, it restricts what may run behind it. A refused call is omitted unless it was
+/// detached or preceded a gift.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UnansweredCall {
     pub position: u32,
@@ -68,8 +69,18 @@ pub(crate) struct UnansweredCall {
     pub expiry_us: u64,
     /// Whether a later call on the reference returned a result before `expiry_us`.
     pub precedes_early_result: bool,
-    /// The number of gifts that the node had made when the call ended.
+    /// The number of gifts that the node had made when the program received the error.
     pub gift_count: u32,
+    /// Stored in [`super::Supplement`].
+    #[serde(skip)]
+    pub details: CallDetails,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CallDetails {
+    pub send_us: u64,
+    /// For a detached call, the position from which no call may run without it.
+    pub first_dependent: Option<u32>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,6 +120,8 @@ struct ReferenceState {
     held: HeldReference,
     pending_count: u32,
     is_released: bool,
+    /// The fence of the latest gift.
+    last_fence: u32,
     /// The position and the time of each result that had the highest position so far.
     results: Vec<(u32, u64)>,
 }
@@ -119,17 +132,17 @@ struct PendingCall {
     digest: Digest,
     /// `None` for a streaming call.
     deadline: Option<Duration>,
-    /// When the call times out, unless it makes progress.
-    timeout_us: u64,
     expiry_us: u64,
+    first_dependent: Option<u32>,
 }
 
 impl PendingCall {
-    fn to_unanswered(&self, position: u32, gift_times: &[u64]) -> UnansweredCall {
-        // After a pause, a node can make a gift before it records a timeout that the library has already reported.
-        let gift_count = gift_times.partition_point(|&time_us| time_us < self.timeout_us);
-        let Self { method, expiry_us, .. } = *self;
-        UnansweredCall { position, method, expiry_us, precedes_early_result: false, gift_count: gift_count as u32 }
+    fn to_unanswered(&self, position: u32, gift_count: u32) -> UnansweredCall {
+        let Self { start, method, expiry_us, first_dependent, .. } = *self;
+        // The program never receives the error of a detached call.
+        let gift_count = if first_dependent.is_some() { u32::MAX } else { gift_count };
+        let details = CallDetails { send_us: start.time_us, first_dependent };
+        UnansweredCall { position, method, expiry_us, precedes_early_result: false, gift_count, details }
     }
 }
 
@@ -151,7 +164,6 @@ pub(super) struct HolderSummarizer<'a> {
     pending_calls: FxHashMap<CallId, PendingCall>,
     handoffs: FxHashMap<GiftId, Handoff>,
     gifts: FxHashMap<GiftId, GivenGift>,
-    gift_times: Vec<u64>,
     grants: FxHashMap<GiftId, Grant>,
 }
 
@@ -165,7 +177,6 @@ impl<'a> HolderSummarizer<'a> {
             pending_calls: FxHashMap::default(),
             handoffs: FxHashMap::default(),
             gifts: FxHashMap::default(),
-            gift_times: Vec::new(),
             grants: FxHashMap::default(),
         }
     }
@@ -185,11 +196,18 @@ impl<'a> HolderSummarizer<'a> {
                 let deadline = (!streaming).then(|| Duration::from_millis(deadline_ms.into()));
                 let (start, expiry_us) =
                     (self.timing.start_operation(), time_us.saturating_add(u64::from(deadline_ms) * 1000));
-                self.send_call(call, PendingCall { start, method, digest, deadline, timeout_us: expiry_us, expiry_us })
+                self.send_call(call, PendingCall { start, method, digest, deadline, expiry_us, first_dependent: None })
             }
             Event::Shorten { call, remaining_us } => {
                 let pending = self.pending_calls.get_mut(&call).ok_or("the call is not pending")?;
                 pending.expiry_us = pending.expiry_us.min(time_us.saturating_add(remaining_us));
+                Ok(())
+            }
+            Event::Detach { call } | Event::Abandon { call } => {
+                let pending = self.pending_calls.get_mut(&call).ok_or("the call is not pending")?;
+                let call_count = self.references[&call.reference].held.call_count;
+                let is_unpolled = matches!(event, Event::Detach { .. });
+                pending.first_dependent.get_or_insert(if is_unpolled { call.position + 1 } else { call_count });
                 Ok(())
             }
             Event::End { call, outcome } => self.end_call(call, outcome, time_us, report),
@@ -240,7 +258,7 @@ impl<'a> HolderSummarizer<'a> {
             listed_calls: Vec::new(),
             unanswered_calls: Vec::new(),
         };
-        let state = ReferenceState { held, pending_count: 0, is_released: false, results: Vec::new() };
+        let state = ReferenceState { held, pending_count: 0, is_released: false, last_fence: 0, results: Vec::new() };
         insert_new(&mut self.references, id, state)
     }
 
@@ -280,9 +298,13 @@ impl<'a> HolderSummarizer<'a> {
                 held.stalled_since_us = Some(since_us.min(held.stalled_since_us.unwrap_or(u64::MAX)));
             }
         }
-        if matches!(outcome, Outcome::Unknown | Outcome::Expired) {
-            held.unanswered_calls.push(pending.to_unanswered(position, &self.gift_times));
-        }
+        let unanswered = pending.to_unanswered(position, self.gifts.len() as u32);
+        held.unanswered_calls.extend(match outcome {
+            Outcome::Result(_) => None,
+            Outcome::Unknown | Outcome::Expired => Some(unanswered),
+            Outcome::NotExecuted => (position < state.last_fence || pending.first_dependent.is_some())
+                .then_some(UnansweredCall { expiry_us: 0, ..unanswered }),
+        });
         match outcome {
             Outcome::Result(reply_digest) => {
                 counts.results += 1;
@@ -321,8 +343,8 @@ impl<'a> HolderSummarizer<'a> {
         counts.gifts += 1;
         counts.order_races += u64::from(state.pending_count > 0);
         let fence = state.held.call_count;
-        let index = self.gift_times.len() as u32;
-        self.gift_times.push(self.timing.start_operation().time_us);
+        state.last_fence = fence;
+        let index = self.gifts.len() as u32;
         let gift = GivenGift { id, index, reference, fence, recipient_identity, grant: None, revocation: None };
         insert_new(&mut self.gifts, id, gift)
     }
@@ -372,9 +394,11 @@ impl<'a> HolderSummarizer<'a> {
         for (call, pending) in self.pending_calls.drain() {
             let PendingCall { start, method, digest, deadline, .. } = pending;
             report.counts.unfinished_calls += 1;
-            self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
+            if pending.first_dependent.is_none() {
+                self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
+            }
             let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
-            state.held.unanswered_calls.push(pending.to_unanswered(call.position, &self.gift_times));
+            state.held.unanswered_calls.push(pending.to_unanswered(call.position, u32::MAX));
             state.held.listed_calls.push(ListedCall { position: call.position, method, digest, reply_digest: None });
         }
         for (gift, Handoff { reference, start, confirmed }) in self.handoffs.drain() {

@@ -21,6 +21,14 @@ pub(crate) struct HostedObject {
     pub lifetime_us: Option<(u64, u64)>,
 }
 
+/// The number of calls that a host refused between two times.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RefusalPeriod {
+    pub start_us: u64,
+    pub end_us: u64,
+    pub call_count: u64,
+}
+
 /// The calls of one reference that ran on one object.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Execution {
@@ -149,6 +157,10 @@ struct ObjectState {
 pub(super) struct HostSummarizer {
     has_exited: bool,
     run_count: u64,
+    refusals: Vec<RefusalPeriod>,
+    /// The time of the latest [`Event::Refuse`].
+    counted_until_us: Option<u64>,
+    refused_call_count: u64,
     objects: FxHashMap<ObjectId, ObjectState>,
     /// Each execution, still without its calls, and its runs in execution order.
     executions: FxHashMap<(ObjectId, ReferenceId), (Execution, Vec<Run>)>,
@@ -176,6 +188,15 @@ impl HostSummarizer {
                 }
                 _ => add_violation!(report, MalformedHistory, "{object} was dropped but did not exist"),
             },
+            Event::Refuse { call_count } => {
+                let start_us = self.counted_until_us.replace(time_us).unwrap_or(0);
+                let call_count = call_count.saturating_sub(std::mem::replace(&mut self.refused_call_count, call_count));
+                self.refusals.extend((call_count > 0).then_some(RefusalPeriod {
+                    start_us,
+                    end_us: time_us,
+                    call_count,
+                }));
+            }
             Event::Exit => self.has_exited = true,
             _ => {}
         }
@@ -209,6 +230,11 @@ impl HostSummarizer {
     }
 
     pub fn finish(self, summary: &mut Summary) {
+        summary.refusals = self.refusals;
+        // A host that was killed has not counted its last refusals.
+        if let Some(start_us) = self.counted_until_us.filter(|_| !self.has_exited) {
+            summary.refusals.push(RefusalPeriod { start_us, end_us: u64::MAX, call_count: u64::MAX });
+        }
         summary.objects = self.objects.into_values().map(|state| state.hosted).collect();
         summary.objects.sort_unstable_by_key(|object| object.id);
 

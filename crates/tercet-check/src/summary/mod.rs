@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use holder::{GivenGift, Grant, HeldReference, ListedCall, Origin, UnansweredCall};
-pub(crate) use host::{ExecutedCall, Execution, HostedObject};
+pub(crate) use holder::{CallDetails, GivenGift, Grant, HeldReference, ListedCall, Origin, UnansweredCall};
+pub(crate) use host::{ExecutedCall, Execution, HostedObject, RefusalPeriod};
 
 use crate::{Digest, Event, GiftId, NodeName, Options, Record, Report};
 use holder::HolderSummarizer;
@@ -38,6 +38,30 @@ pub(crate) struct Summary {
     pub accepted_presentations: Vec<GiftId>,
     pub objects: Vec<HostedObject>,
     pub executions: Vec<Execution>,
+    /// In order of time. Stored in [`Supplement`].
+    #[serde(skip)]
+    pub refusals: Vec<RefusalPeriod>,
+}
+
+/// The fields of a summary that compact format 2 lacks. They follow the summaries, so one decoder reads both formats.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Supplement {
+    refusals: Vec<RefusalPeriod>,
+    /// One for each unanswered call.
+    call_details: Vec<CallDetails>,
+}
+
+impl Summary {
+    pub fn create_supplement(&self) -> Supplement {
+        let calls = self.references.iter().flat_map(|held| &held.unanswered_calls);
+        Supplement { refusals: self.refusals.clone(), call_details: calls.map(|call| call.details).collect() }
+    }
+
+    pub fn apply_supplement(&mut self, supplement: Supplement) {
+        let calls = self.references.iter_mut().flat_map(|held| &mut held.unanswered_calls);
+        calls.zip(supplement.call_details).for_each(|(call, details)| call.details = details);
+        self.refusals = supplement.refusals;
+    }
 }
 
 /// The sums of the hashes of a block's calls. Sums let the second stage add the calls that only it knows have run.

@@ -181,7 +181,9 @@ impl Generator<'_> {
             let (object, reply_digest) = (queue.object, (!streaming).then_some(reply_digest));
             self.histories[queue.host].push(queue.last_run_us, Event::Run { call, object, digest, reply_digest });
         }
-        let end_us = queue.last_run_us + self.sample_delay_us();
+        // A gift may pass only a refusal that its giver has read.
+        let end_us =
+            if outcome == Outcome::NotExecuted { queue.time_us } else { queue.last_run_us + self.sample_delay_us() };
         self.histories[queue.holder].push(end_us, Event::End { call, outcome });
     }
 

@@ -192,8 +192,64 @@ fn calls_before_a_gift_must_run_first_along_a_chain() {
         let overtaken = chain.complete_call(holder);
         overtaken.run_call(GIVER, 0).end_call(GIVER, 0, RESULT).assert_violations([GiftOrder]);
         overtaken.end_call(GIVER, 0, Outcome::Unknown).assert_violations([GiftOrder]);
-        overtaken.end_call(GIVER, 0, Outcome::NotExecuted).assert_violations([]);
+        overtaken.end_call(GIVER, 0, Outcome::NotExecuted).assert_violations([GiftOrder]);
     }
+}
+
+#[test]
+fn gift_may_pass_a_refused_call_only_after_the_program_has_read_the_error() {
+    let (sent, call) = (Scenario::new().send_call(GIVER), CallId { reference: get_reference(GIVER), position: 0 });
+    let read_error = |scenario: &Scenario| scenario.end_call(GIVER, 0, Outcome::NotExecuted);
+    let give = |scenario: &Scenario| scenario.complete_handoff(GIVER, RECIPIENT);
+    give(&read_error(&sent)).complete_call(RECIPIENT).assert_violations([]);
+    read_error(&give(&sent)).assert_violations([]);
+    read_error(&give(&sent)).complete_call(RECIPIENT).assert_violations([GiftOrder]);
+    for event in [Event::Detach { call }, Event::Abandon { call }] {
+        let detached = sent.add_event(GIVER, event).advance_seconds(2);
+        give(&detached).run_call(GIVER, 0).complete_call(RECIPIENT).assert_violations([]);
+        give(&detached).complete_call(RECIPIENT).assert_violations([GiftOrder]);
+        give(&read_error(&detached)).complete_call(RECIPIENT).assert_violations([GiftOrder]);
+    }
+}
+
+#[test]
+fn no_call_may_run_behind_a_detached_call_that_never_ran() {
+    let (sent, call) = (Scenario::new().send_call(GIVER), CallId { reference: get_reference(GIVER), position: 0 });
+    for event in [Event::Detach { call }, Event::Abandon { call }] {
+        let detached = sent.add_event(GIVER, event).advance_seconds(2);
+        detached.assert_violations([]);
+        detached.run_call(GIVER, 0).complete_call(GIVER).assert_violations([]);
+        detached.complete_call(GIVER).assert_violations([ReferenceOrder]);
+        for outcome in [Outcome::NotExecuted, Outcome::Expired, Outcome::Unknown] {
+            detached.end_call(GIVER, 0, outcome).complete_call(GIVER).assert_violations([ReferenceOrder]);
+        }
+    }
+    let skipped = sent.complete_call(GIVER);
+    skipped.add_event(GIVER, Event::Detach { call }).assert_violations([ReferenceOrder]);
+    let abandoned = skipped.add_event(GIVER, Event::Abandon { call });
+    abandoned.assert_violations([]);
+    abandoned.complete_call(GIVER).assert_violations([ReferenceOrder]);
+}
+
+#[test]
+fn each_skip_before_a_deadline_needs_a_refusal_of_its_own() {
+    let outages = vec![Outage { identity: HOST as u32, interval_us: 0..u64::MAX }];
+    let start = Scenario::new().with_options(Options { shared_clock: true, outages, ..Options::default() });
+    let refuse = |scenario: &Scenario, call_count| scenario.add_event(HOST, Event::Refuse { call_count });
+    let send_calls = |scenario: &Scenario| scenario.send_call(GIVER).send_call(GIVER).send_call(GIVER);
+    let time_out = |scenario: &Scenario| {
+        (0..3).fold(scenario.advance_seconds(1), |scenario, position| {
+            scenario.end_call(GIVER, position, Outcome::Unknown)
+        })
+    };
+    let sent = send_calls(&start);
+    time_out(&refuse(&sent, 2).run_call(GIVER, 2)).assert_violations([]);
+    time_out(&refuse(&sent.run_call(GIVER, 2), 2)).assert_violations([]);
+    time_out(&sent.run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
+    time_out(&refuse(&sent, 1).run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
+    // These refusals precede the calls, or follow the run.
+    time_out(&send_calls(&refuse(&start, 2)).run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
+    time_out(&refuse(&refuse(&sent.run_call(GIVER, 2), 0), 2)).assert_violations([ReferenceOrder]);
 }
 
 #[test]

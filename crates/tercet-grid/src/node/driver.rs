@@ -249,6 +249,9 @@ impl Driver {
     async fn record_heartbeats(&self) {
         loop {
             self.recorder.record_heartbeat();
+            if let Some(node) = &self.node {
+                self.recorder.record(Event::Refuse { call_count: node.statistics().counters.calls_refused });
+            }
             if let Some((_, meter)) = self.started.get() {
                 meter.sample_gauges(|| self.read_gauges());
             }

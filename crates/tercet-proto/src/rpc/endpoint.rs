@@ -11,7 +11,7 @@ use super::holder::Capability;
 use super::ids::Fence;
 use super::message::check_message;
 use super::node::NodeState;
-use super::partition::{Partition, Phase, Tables, apply_to_stream, giving};
+use super::partition::{Partition, Phase, Tables, Task, apply_to_stream, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::prefetch::prefetch_value;
 use crate::transport::{SessionKey, Transport};
@@ -275,20 +275,14 @@ impl Endpoint {
         }
     }
 
-    /// Changes the time without progress after which the call and its streams fail, and makes it final.
+    /// Changes the time without progress after which the call and its streams fail.
     pub fn set_call_timeout(&mut self, id: CallId, timeout: Duration) {
         self.0.tables.calls.set_timeout(&mut self.0.tables.outbox, id, timeout);
     }
 
-    /// Declares that the program awaits the call, which makes its timeout final. Returns whether the call was held.
-    pub fn commit_call(&mut self, id: CallId) -> bool {
+    /// Declares that the program awaits the call, so that the host need not ask before it skips the call.
+    pub fn mark_call_awaited(&mut self, id: CallId) {
         self.0.tables.calls.mark_awaited(id);
-        self.0.tables.calls.commit(&mut self.0.tables.outbox, id)
-    }
-
-    /// Lets a held call be sent with its provisional timeout. Returns whether it was held.
-    pub fn flush_call(&mut self, id: CallId) -> bool {
-        self.0.tables.calls.flush(&mut self.0.tables.outbox, id)
     }
 
     /// Declares that nobody reads the call's outcome. If the call cannot start, its reference breaks. A large result
@@ -299,7 +293,27 @@ impl Endpoint {
 
     /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.
     pub fn mark_error_read(&mut self, id: CallId) {
-        self.0.tables.calls.remove_unread_error(id);
+        self.0.tables.calls.take_unread_error(id);
+    }
+
+    /// Returns the call's unread error and marks it as read, if later calls may run without the call. The error is
+    /// available before its [`Event::CallEnded`] is polled.
+    pub fn take_refusal(&mut self, id: CallId) -> Option<CallError> {
+        self.0.tables.calls.take_refusal(id)
+    }
+
+    /// Declares that a call on `target` was refused before it took a position. Gifts of `target` fail until
+    /// [`Endpoint::end_refusal`].
+    pub fn start_refusal(&mut self, target: ReferenceId) {
+        self.0.tables.calls.add_unread_drop(target);
+    }
+
+    /// Declares that the program has read such a refusal, or else has discarded it, which breaks `target`.
+    pub fn end_refusal(&mut self, target: ReferenceId, is_read: bool) {
+        match is_read {
+            true => self.0.tables.calls.remove_unread_drop(target),
+            false => self.0.tables.outbox.push(Task::BreakReference(target, Box::new(ReferenceError::CallDropped))),
+        }
     }
 
     /// Stops waiting for a call and signals its handler. The call can start until its deadline.

@@ -91,14 +91,10 @@ pub struct OutgoingCall {
     pub returns_reference: bool,
     /// At most 8 KiB that the host receives beside the arguments.
     pub metadata: Box<[u8]>,
-    /// Whether the caller may still change `timeout`. If so, the handler sees no deadline.
-    pub is_provisional: bool,
     /// The program may read an error later than [`Event::CallEnded`], or never. The driver then owes
     /// [`Endpoint::mark_error_read`](crate::Endpoint::mark_error_read) or
     /// [`Endpoint::detach_call`](crate::Endpoint::detach_call).
     pub tracks_error: bool,
-    /// Whether the call waits up to 2 ms for its timeout to become final before it is sent.
-    pub is_held: bool,
 }
 
 /// A call whose handler must start now.
@@ -160,6 +156,8 @@ pub enum RequestError {
 pub enum Event {
     /// The caller of a running handler has stopped waiting.
     RequestCancelled(RequestId),
+    /// The caller of a running handler has changed its timeout. This replaces [`Request::deadline`].
+    RequestDeadlineChanged(RequestId, Option<Time>),
     /// [`Endpoint::poll_reply_capacity`](crate::Endpoint::poll_reply_capacity) may be ready.
     RequestResumed(RequestId),
     /// This node dropped or refused an incoming call. Enabled by `Endpoint::report_dropped_calls`.

@@ -235,15 +235,13 @@ pub(super) struct CallFlags(u8);
 wire_struct!(CallFlags { 0 });
 
 impl CallFlags {
-    /// The caller may still change the timeout.
-    pub const PROVISIONAL: Self = Self(1);
     /// Nobody reads the outcome, so the call must not be dropped by itself.
     pub const DETACHED: Self = Self(2);
     pub const CANCELLED: Self = Self(4);
     /// The frame implies `Accept`.
     pub const ACCEPTS: Self = Self(8);
     /// The program was awaiting the outcome when the call was sent.
-    pub const AWAITED: Self = Self(16);
+    pub const AWAITED: Self = Self(1);
 
     /// Whether the holder has decided in advance that later calls may run without this one.
     pub fn allows_skip(self) -> bool {
@@ -266,9 +264,11 @@ pub(super) enum CallUpdate {
     Expire,
     Detach,
     SetTimeout(Duration),
+    /// Detaches a call that was sent as awaited, so the host may already have skipped it.
+    RetractSkip,
 }
 
-wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout) });
+wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip });
 
 /// The certificates that were issued on a reference. Its export outlives a release until each is redeemed or expired.
 #[derive(Clone, Copy, Default)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tercet_check::{Event, Outcome, ReferenceId};
-use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall};
+use tercet_proto::{CallError, CallId, IncomingMessage, OutgoingCall, RejectReason};
 
 use super::message::{Role, create_message, find_description, record_large_payload};
 use super::reference::Origin;
@@ -19,6 +19,18 @@ pub const METHODS: [&str; 3] = ["read", "write", "delete"];
 const MAX_PAYLOAD_DURATION: Duration = Duration::from_secs(15);
 /// More pending calls can exceed the `max_buffered_bytes_per_peer` of [`Profile::LargeReplies`].
 const MAX_CALLS_WITHIN_SMALL_LIMIT: usize = 64;
+/// Below the slack of the history checker.
+const MAX_PREEMPTION: Duration = Duration::from_millis(400);
+
+/// What a program does with its `Call`. The driver can run before each step.
+#[derive(Clone, Copy, Debug)]
+pub enum CallUse {
+    Await,
+    Cancel,
+    ShortenTimeout,
+    Detach { deadline: Duration },
+    Drop { deadline: Duration },
+}
 
 impl Application {
     pub fn call_each_reference(&mut self, world: &mut World) {
@@ -60,6 +72,12 @@ impl Application {
             // A detached call that expires breaks its reference.
             world.ledger.permit_failure(Operation::Hold(call.reference));
         }
+        if let Err(error) = &result {
+            if let Some(unread_error) = self.unpolled_calls.get_mut(&id) {
+                return *unread_error = Some(error.clone());
+            }
+            self.endpoint.mark_error_read(id);
+        }
         if result.as_ref().is_ok_and(|message| message.payload.is_empty()) {
             assert!(detached_deadline.is_some(), "the result of {call} has no payload");
             return world.record_event(self.node, Event::End { call, outcome: Outcome::Unknown });
@@ -81,17 +99,57 @@ impl Application {
         }
     }
 
-    pub(super) fn detach_call(&mut self, id: CallId, deadline: Duration) {
-        self.detached_calls.extend(self.calls.get(&id).map(|&call| (call, deadline)));
-        self.endpoint.detach_call(id);
+    /// Applies the program's next step to a call, which may have ended.
+    pub(super) fn use_call(&mut self, world: &mut World, id: CallId, call: tercet_check::CallId, call_use: CallUse) {
+        let unpolled_call = self.unpolled_calls.remove(&id);
+        let (is_unpolled, unread_error) = (unpolled_call.is_some(), unpolled_call.flatten());
+        let is_pending = self.calls.contains_key(&id);
+        match call_use {
+            CallUse::Await => self.endpoint.mark_call_awaited(id),
+            CallUse::Cancel => {
+                self.endpoint.cancel_call(id);
+                self.handle_ready_events(world);
+            }
+            CallUse::ShortenTimeout => {
+                if is_pending {
+                    world.ledger.permit_failure(Operation::Start(call));
+                    world.record_event(self.node, Event::Shorten { call, remaining_us: 0 });
+                }
+                self.endpoint.set_call_timeout(id, world.random.draw_delay(Duration::from_millis(500)));
+            }
+            _ if !is_pending && unread_error.is_none() => {}
+            CallUse::Detach { .. } if self.endpoint.take_refusal(id).is_some() => {}
+            CallUse::Detach { deadline } | CallUse::Drop { deadline } => {
+                let is_strict = is_unpolled && matches!(call_use, CallUse::Detach { .. });
+                world.record_event(self.node, if is_strict { Event::Detach { call } } else { Event::Abandon { call } });
+                self.detached_calls.extend(is_pending.then_some((call, deadline)));
+                self.endpoint.detach_call(id);
+                if unread_error.is_some() && deadline <= world.timeline.now {
+                    world.ledger.permit_failure(Operation::Handoff(call.reference));
+                } else if unread_error.is_some() {
+                    world.ledger.add_dependency(Operation::Handoff(call.reference), Operation::Call(call));
+                }
+            }
+        }
+        if let Some(error) = unread_error {
+            self.endpoint.mark_error_read(id);
+            self.record_end(world, call, Err(&error));
+        }
     }
 
-    pub(super) fn shorten_timeout(&mut self, world: &mut World, id: CallId) {
-        if let Some(&call) = self.calls.get(&id) {
-            world.ledger.permit_failure(Operation::Start(call));
-            world.record_event(self.node, Event::Shorten { call, remaining_us: 0 });
+    pub(super) fn end_refusal(
+        &mut self,
+        world: &mut World,
+        target: tercet_proto::ReferenceId,
+        call: tercet_check::CallId,
+    ) {
+        let is_read = world.random.draw_bool(0.7);
+        if !is_read {
+            world.record_event(self.node, Event::Abandon { call });
+            world.ledger.permit_failure(Operation::Handoff(call.reference));
         }
-        self.endpoint.set_call_timeout(id, world.random.draw_delay(Duration::from_millis(500)));
+        self.endpoint.end_refusal(target, is_read);
+        self.record_end(world, call, Err(&CallError::NotExecuted(RejectReason::Refused(String::new()))));
     }
 
     fn start_call(&mut self, world: &mut World, index: usize) {
@@ -108,6 +166,15 @@ impl Application {
         }
 
         let (streams, has_default_timeout) = (call.message.streams.clone(), call.timeout.is_none());
+        if world.random.draw_bool(program.deliberate_failure) {
+            self.release_adopted_references();
+            streams.into_iter().for_each(|stream| self.close_stream(world, stream));
+            self.endpoint.start_refusal(target.id);
+            world.ledger.refused_calls.insert(name);
+            world.ledger.permit_failure(Operation::Call(name));
+            world.ledger.permit_failure(Operation::Start(name));
+            return self.schedule_task(world, compute_preemption(world), Task::EndRefusal(target.id, name));
+        }
         let result = self.endpoint.start_call(target.id, call);
         self.release_adopted_references();
         let (id, pipelined_id) = match result {
@@ -126,24 +193,23 @@ impl Application {
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
             self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Promise);
         }
-        // The driver can run between a method and the first use of its call.
-        let is_preempted = world.random.draw_bool(0.5);
-        if world.random.draw_bool(program.deliberate_failure) {
+        self.unpolled_calls.insert(id, None);
+        let deadline = world.timeline.now + world.scenario.timeouts().call_timeout;
+        let last_use = if world.random.draw_bool(program.deliberate_failure) {
             world.ledger.permit_failure(Operation::Call(name));
-            let task = world.random.choose_item([Task::CancelCall(id), Task::ShortenTimeout(id)]);
-            self.schedule_task(world, 4 * world.scenario.network.max_latency, task);
+            world.random.choose_item([CallUse::Cancel, CallUse::ShortenTimeout])
         } else if has_default_timeout && pipelined_name.is_none() && world.random.draw_bool(program.detachment) {
-            let deadline = world.timeline.now + world.scenario.timeouts().call_timeout;
-            match is_preempted {
-                true => {
-                    self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::DetachCall(id, deadline))
-                }
-                false => self.detach_call(id, deadline),
-            }
-        } else if is_preempted {
-            self.schedule_task(world, 4 * world.scenario.network.max_latency, Task::AwaitCall(id));
+            world.random.choose_item([CallUse::Detach { deadline }, CallUse::Drop { deadline }])
         } else {
-            self.endpoint.commit_call(id);
+            CallUse::Await
+        };
+        if world.random.draw_bool(0.3) {
+            self.use_call(world, id, name, CallUse::Await);
+        }
+        if matches!(last_use, CallUse::Cancel) || world.random.draw_bool(0.6) {
+            self.schedule_task(world, compute_preemption(world), Task::UseCall(id, name, last_use));
+        } else {
+            self.use_call(world, id, name, last_use);
         }
         self.start_streams(world, &streams);
     }
@@ -178,7 +244,14 @@ impl Application {
         let remaining_us = world.scenario.scale_to_fastest_clock(effective_timeout).as_micros() as u64;
         world.record_event(self.node, Event::Shorten { call, remaining_us });
         let method = METHODS[method_index].into();
-        OutgoingCall { method, message, timeout, returns_reference: pipelined.is_some(), ..OutgoingCall::default() }
+        OutgoingCall {
+            method,
+            message,
+            timeout,
+            returns_reference: pipelined.is_some(),
+            tracks_error: true,
+            ..OutgoingCall::default()
+        }
     }
 
     fn record_end(&self, world: &mut World, call: tercet_check::CallId, result: Result<&IncomingMessage, &CallError>) {
@@ -186,6 +259,10 @@ impl Application {
         world.record_event(self.node, Event::End { call, outcome });
         self.record_outcome(world, Operation::Call(call), result.map(|_| ()));
     }
+}
+
+fn compute_preemption(world: &World) -> Duration {
+    (4 * world.scenario.network.max_latency).min(MAX_PREEMPTION)
 }
 
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last

@@ -23,17 +23,21 @@ pub struct Handler {
 
 impl Application {
     pub(super) fn handle_request(&mut self, world: &mut World, request: Request) {
-        if !(request.is_refusable && world.random.draw_bool(world.scenario.program.deliberate_failure)) {
+        if !world.random.draw_bool(world.scenario.program.deliberate_failure) {
             return self.start_handler(world, request);
         }
         let call = find_description(world, &request.message.payload).call;
-        world.timeline.write_trace(self.node, format_args!("{call} is refused as overloaded"));
+        world.timeline.write_trace(self.node, format_args!("{call} is refused"));
         world.ledger.refused_calls.insert(call);
         world.ledger.permit_failure(Operation::Call(call));
         world.ledger.permit_failure(Operation::Start(call));
         request.message.references.into_iter().for_each(|id| self.endpoint.release_reference(id));
         request.message.streams.into_iter().for_each(|id| self.endpoint.close_stream(id));
-        self.endpoint.finish_request(request.id, Err(RequestError::Overloaded { delay: Duration::from_millis(20) }));
+        let error = match request.is_refusable {
+            true => RequestError::Overloaded { delay: Duration::from_millis(20) },
+            false => RequestError::InvalidArguments(String::new()),
+        };
+        self.endpoint.finish_request(request.id, Err(error));
     }
 
     /// Notes a refusal. The checker needs no help with a call that is dropped at its deadline.

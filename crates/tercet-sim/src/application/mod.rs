@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tercet_proto::{
-    CallId, Endpoint, Event, ForeignGift, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId,
+    CallError, CallId, Endpoint, Event, ForeignGift, ObjectKey, ReferenceId, RequestId, RevokerId, Statistics, StreamId,
 };
 
 use self::reference::HeldReference;
@@ -49,6 +49,8 @@ pub struct Application {
     presentations: Vec<gift::Presentation>,
     revokers: BTreeMap<RevokerId, gift::Revoker>,
     calls: BTreeMap<CallId, tercet_check::CallId>,
+    /// The calls that the program has not polled yet, each with the error that waits for it.
+    unpolled_calls: BTreeMap<CallId, Option<CallError>>,
     /// The deadline of each detached call.
     detached_calls: BTreeMap<tercet_check::CallId, Duration>,
     /// The number of calls that each reference makes once it has capacity.
@@ -60,10 +62,9 @@ pub struct Application {
 #[derive(Clone, Copy, Debug)]
 enum Task {
     RunBurst,
-    CancelCall(CallId),
-    ShortenTimeout(CallId),
-    DetachCall(CallId, Duration),
-    AwaitCall(CallId),
+    UseCall(CallId, tercet_check::CallId, call::CallUse),
+    /// The program reads or drops a call that took no position.
+    EndRefusal(ReferenceId, tercet_check::CallId),
     ResumeHandler(RequestId),
     ResumeStream(StreamId),
     RevokeGifts(RevokerId),
@@ -89,6 +90,7 @@ impl Application {
             presentations: Vec::new(),
             revokers: BTreeMap::new(),
             calls: BTreeMap::new(),
+            unpolled_calls: BTreeMap::new(),
             detached_calls: BTreeMap::new(),
             floods: BTreeMap::new(),
             handlers: BTreeMap::new(),
@@ -141,10 +143,11 @@ impl Application {
         while let Some(index) = self.tasks.iter().position(|(time, _)| *time <= world.timeline.now) {
             match self.tasks.remove(index).1 {
                 Task::RunBurst => self.run_burst(world),
-                Task::CancelCall(call) => self.endpoint.cancel_call(call),
-                Task::ShortenTimeout(call) => self.shorten_timeout(world, call),
-                Task::DetachCall(call, deadline) => self.detach_call(call, deadline),
-                Task::AwaitCall(call) => _ = self.endpoint.commit_call(call),
+                Task::UseCall(id, call, call_use) => {
+                    self.handle_ready_events(world);
+                    self.use_call(world, id, call, call_use);
+                }
+                Task::EndRefusal(target, call) => self.end_refusal(world, target, call),
                 Task::ResumeHandler(request) => self.resume_handler(world, request),
                 Task::ResumeStream(stream) => self.resume_stream(world, stream),
                 Task::RevokeGifts(revoker) => self.revoke_gifts(world, revoker),
@@ -156,15 +159,19 @@ impl Application {
         loop {
             if let Some(request) = self.endpoint.poll_request() {
                 // The history must show the calls that have ended before the gifts that the handler makes.
-                while let Some(event) = self.endpoint.poll_ready_event() {
-                    self.handle_event(world, event);
-                }
+                self.handle_ready_events(world);
                 self.handle_request(world, request);
             } else if let Some(event) = self.endpoint.poll_event() {
                 self.handle_event(world, event);
             } else if !self.endpoint.has_ready_request() {
                 return;
             }
+        }
+    }
+
+    fn handle_ready_events(&mut self, world: &mut World) {
+        while let Some(event) = self.endpoint.poll_ready_event() {
+            self.handle_event(world, event);
         }
     }
 
@@ -183,7 +190,9 @@ impl Application {
             }
             Event::StreamReady(stream) => self.poll_stream(world, stream),
             Event::Revoked { revoker, result } => self.end_revocation(world, revoker, result),
-            Event::RequestCancelled(_) | Event::RequestResumed(_) => world.timeline.count_variant("event", &event),
+            Event::RequestCancelled(_) | Event::RequestDeadlineChanged(..) | Event::RequestResumed(_) => {
+                world.timeline.count_variant("event", &event)
+            }
         }
     }
 

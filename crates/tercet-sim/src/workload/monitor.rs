@@ -15,6 +15,7 @@ pub async fn monitor_node(application: &Application) {
     let mut result = Ok(());
     while environment.elapsed() < end {
         result = result.and_then(|()| check_limits(application));
+        environment.record_event(tercet_check::Event::Refuse { call_count: node.statistics().counters.calls_refused });
         tokio::time::sleep(INTERVAL).await;
     }
     if let Err(message) = result.and_then(|()| check_drained(application)) {

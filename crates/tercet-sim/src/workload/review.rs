@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tercet::Config;
-use tercet_check::{Event, History, Options, Outage, ReferenceId, Verdict};
+use tercet_check::{Event, History, Options, ReferenceId, Verdict};
 
 use super::plan::{FaultKind, LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
@@ -178,10 +178,7 @@ impl Review<'_> {
     fn check_histories(&mut self, histories: &[History]) {
         let mut histories = histories.to_vec();
         histories.iter_mut().for_each(|history| self.insert_pauses(history));
-        let outages = Vec::from_iter(
-            (self.plan.scenario == Scenario::Overload).then_some(Outage { identity: 0, interval_us: 0..u64::MAX }),
-        );
-        let options = Options { shared_clock: true, outages, slack: Duration::from_secs(1), ..Options::default() };
+        let options = Options { shared_clock: true, slack: Duration::from_secs(1), ..Options::default() };
         let report = tercet_check::check_histories(&histories, &options);
         self.failures.extend(report.violations.iter().map(|violation| format!("history violation {violation}")));
         let has_exited = |history: &&History| history.records.iter().any(|record| record.event == Event::Exit);

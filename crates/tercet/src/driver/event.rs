@@ -2,16 +2,17 @@
 
 use std::task::Waker;
 
-use tercet_proto::Event;
-use tokio_util::sync::CancellationToken;
+use tercet_proto::{Event, Time};
 
 use super::request::drop_object;
+use crate::context::CallLifetime;
 use crate::node::WeakNode;
 use crate::shared::{State, StateGuard};
 use crate::waiters;
 
 pub(super) enum Notification {
-    Cancel(CancellationToken),
+    Cancel(CallLifetime),
+    SetDeadline(CallLifetime, Option<Time>),
     Wake(Waker),
     Waiter(waiters::Notification),
 }
@@ -20,7 +21,8 @@ impl Notification {
     #[inline]
     pub fn deliver(self, node: &WeakNode) {
         match self {
-            Self::Cancel(token) => token.cancel(),
+            Self::Cancel(lifetime) => lifetime.cancel(),
+            Self::SetDeadline(lifetime, deadline) => lifetime.set_deadline(node.shared(), deadline),
             Self::Wake(waker) => waker.wake(),
             Self::Waiter(notification) => notification.deliver(node),
         }
@@ -31,6 +33,9 @@ impl Notification {
 pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notification> {
     match event {
         Event::RequestCancelled(id) => state.handlers.cancel(id).map(Notification::Cancel),
+        Event::RequestDeadlineChanged(id, deadline) => {
+            Some(Notification::SetDeadline(state.handlers.set_deadline(id, deadline)?, deadline))
+        }
         Event::RequestResumed(id) => state.handlers.throttled.remove(&id).map(Notification::Wake),
         Event::StreamReady(id) => state.stream_wakers.remove(&id).map(Notification::Wake),
         Event::ObjectReleased(key) => {

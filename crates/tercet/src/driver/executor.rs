@@ -1,12 +1,10 @@
 //! The runtime, platform and clock of a node.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use tercet_proto::Time;
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -20,8 +18,6 @@ pub(crate) struct Executor {
     is_simulated: bool,
     /// The platform's clock at `Time::ZERO`.
     origin: Instant,
-    /// The thread on which a current-thread runtime last ran the driver.
-    driver_thread: Option<Arc<AtomicUsize>>,
 }
 
 impl Executor {
@@ -29,14 +25,7 @@ impl Executor {
     pub(crate) fn new(simulated_platform: Option<Arc<dyn Platform>>) -> Self {
         let (handle, is_simulated) = (Handle::current(), simulated_platform.is_some());
         let platform = simulated_platform.unwrap_or_else(|| Arc::new(System::new()));
-        Self {
-            thread_count: handle.metrics().num_workers(),
-            driver_thread: (handle.runtime_flavor() == RuntimeFlavor::CurrentThread).then(Arc::default),
-            origin: platform.now(),
-            handle,
-            platform,
-            is_simulated,
-        }
+        Self { thread_count: handle.metrics().num_workers(), origin: platform.now(), handle, platform, is_simulated }
     }
 
     pub(crate) fn platform(&self) -> &dyn Platform {
@@ -74,18 +63,6 @@ impl Executor {
         self.platform.to_runtime_instant(self.origin + (time - Time::ZERO))
     }
 
-    /// Whether this is the thread of a current-thread runtime.
-    pub(crate) fn is_only_thread(&self) -> bool {
-        self.driver_thread.as_ref().is_some_and(|thread| thread.load(Relaxed) == identify_thread())
-            && Handle::try_current().is_ok_and(|handle| handle.id() == self.handle.id())
-    }
-
-    pub(super) fn record_driver_thread(&self) {
-        if let Some(thread) = &self.driver_thread {
-            thread.store(identify_thread(), Relaxed);
-        }
-    }
-
     /// Lets other threads run the task that this thread woke last. Tokio keeps that task in a slot from which it cannot
     /// be stolen, until another one replaces it.
     pub(super) fn share_woken_task(&self) {
@@ -110,10 +87,4 @@ impl Executor {
         })
         .await;
     }
-}
-
-/// Returns a nonzero number that no other running thread has.
-fn identify_thread() -> usize {
-    thread_local!(static MARKER: u8 = const { 0 });
-    MARKER.with(|marker| std::ptr::from_ref(marker).addr())
 }

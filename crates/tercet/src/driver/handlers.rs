@@ -7,18 +7,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use tercet_proto::{Endpoint, MethodName, ObjectKey, Request, RequestId};
-use tokio_util::sync::CancellationToken;
+use tercet_proto::{Endpoint, MethodName, ObjectKey, Request, RequestId, Time};
 
+use super::event::Notification;
 use super::overload::OverloadDetector;
+use crate::context::CallLifetime;
 use crate::object::HostedObject;
 
 #[derive(Default)]
 pub(crate) struct Handlers {
     /// The handlers in their first poll: at most one for each thread.
     starting: Vec<StartingHandler>,
-    /// The suspended handlers that can observe cancellation.
-    cancellations: FxHashMap<RequestId, CancellationToken>,
+    /// The suspended handlers that have a `Context`.
+    lifetimes: FxHashMap<RequestId, CallLifetime>,
     /// The suspended handlers that wait until there is room for their result.
     pub(super) throttled: FxHashMap<RequestId, Waker>,
     /// Objects whose destructors have yet to run.
@@ -32,43 +33,56 @@ pub(super) struct StartingHandler {
     pub object: ObjectKey,
     pub method: MethodName,
     is_cancelled: bool,
+    new_deadline: Option<Option<Time>>,
 }
 
 impl Handlers {
     #[inline]
     pub(super) fn start(&mut self, request: &Request) {
         let Request { id, object, is_cancelled, .. } = *request;
-        self.starting.push(StartingHandler { id, object, method: request.method.clone(), is_cancelled });
+        self.starting.push(StartingHandler {
+            id,
+            object,
+            method: request.method.clone(),
+            is_cancelled,
+            new_deadline: None,
+        });
     }
 
-    /// Records the end of a first poll. Returns `cancellation` if the request was cancelled during it.
-    pub(super) fn suspend(
-        &mut self,
-        id: RequestId,
-        cancellation: Option<CancellationToken>,
-    ) -> Option<CancellationToken> {
-        if self.remove_starting(id).is_some_and(|handler| handler.is_cancelled) {
-            return cancellation;
+    /// Records the end of a first poll. Returns the change of `lifetime` that arrived during it.
+    pub(super) fn suspend(&mut self, id: RequestId, lifetime: Option<CallLifetime>) -> Option<Notification> {
+        let (handler, lifetime) = (self.remove_starting(id)?, lifetime?);
+        if handler.is_cancelled {
+            return Some(Notification::Cancel(lifetime));
         }
-        self.cancellations.insert(id, cancellation?)
+        self.lifetimes.insert(id, lifetime.clone());
+        Some(Notification::SetDeadline(lifetime, handler.new_deadline?))
     }
 
     #[inline]
     pub(super) fn finish(&mut self, id: RequestId) {
         if self.remove_starting(id).is_none() {
-            self.cancellations.remove(&id);
+            self.lifetimes.remove(&id);
         }
     }
 
-    /// Returns the token to cancel without the lock.
-    pub(super) fn cancel(&mut self, id: RequestId) -> Option<CancellationToken> {
+    /// Returns the lifetime to cancel without the lock.
+    pub(super) fn cancel(&mut self, id: RequestId) -> Option<CallLifetime> {
         self.starting.iter_mut().for_each(|handler| handler.is_cancelled |= handler.id == id);
-        self.cancellations.remove(&id)
+        self.lifetimes.remove(&id)
     }
 
-    pub(super) fn cancel_all(&mut self) -> impl Iterator<Item = CancellationToken> {
+    /// Returns the lifetime to update without the lock.
+    pub(super) fn set_deadline(&mut self, id: RequestId, deadline: Option<Time>) -> Option<CallLifetime> {
+        if let Some(handler) = self.starting.iter_mut().find(|handler| handler.id == id) {
+            handler.new_deadline = Some(deadline);
+        }
+        self.lifetimes.get(&id).cloned()
+    }
+
+    pub(super) fn cancel_all(&mut self) -> impl Iterator<Item = CallLifetime> {
         self.starting.iter_mut().for_each(|handler| handler.is_cancelled = true);
-        self.cancellations.drain().map(|(_, token)| token)
+        self.lifetimes.drain().map(|(_, lifetime)| lifetime)
     }
 
     pub(super) fn starting(&self) -> &[StartingHandler] {

@@ -136,7 +136,6 @@ impl Driver {
     async fn run_iterations(&mut self) -> Option<()> {
         let mut has_queued_work = false;
         while self.heartbeat.record_progress() {
-            self.shared.runtime.record_driver_thread();
             let now = self.shared.now();
             let lateness = self.deadline.filter(|&deadline| deadline <= now).map(|deadline| now - deadline);
             let has_datagrams = self.receive_input(lateness, has_queued_work).await? == Reception::Partial;

@@ -9,9 +9,9 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tercet_proto::{MethodName, Request, RequestId, log_limited};
-use tokio_util::sync::CancellationToken;
 
 use super::event::Notification;
+use crate::context::CallLifetime;
 use crate::object::{Handler, HandlerFuture, HandlerResult, HostedObject, describe_panic};
 use crate::payload::{Attachments, Received};
 use crate::shared::{Phase, Shared, State};
@@ -23,7 +23,7 @@ pub(super) const BLOCKING_THRESHOLD: Duration = Duration::from_millis(250);
 /// A request after the first poll of its handler.
 pub(super) enum Outcome {
     Finished(Reply),
-    Suspended { id: RequestId, handler: Handler, cancellation: Option<CancellationToken> },
+    Suspended { id: RequestId, handler: Handler, lifetime: Option<CallLifetime> },
 }
 
 /// What remains to be done for an [`Outcome`] without the lock.
@@ -47,14 +47,14 @@ pub(super) struct Invocation {
 #[inline]
 pub(super) fn start_request(node: &Node, request: Request, object: &HostedObject) -> Outcome {
     let Request { id, caller, .. } = request;
-    let mut cancellation = request.is_cancelled.then(CancellationToken::new).inspect(CancellationToken::cancel);
-    let mut handler = match catch_panic(|| object.start(node, request, &mut cancellation)).flatten() {
+    let mut lifetime = request.is_cancelled.then(|| CallLifetime::new(node.shared(), request.deadline, true));
+    let mut handler = match catch_panic(|| object.start(node, request, &mut lifetime)).flatten() {
         Ok(handler) => handler,
         Err(error) => return Outcome::Finished(Reply { id, result: Err(error) }),
     };
     match poll_handler(node, caller, &mut handler.future, &mut Context::from_waker(Waker::noop())) {
         Poll::Ready(result) => Outcome::Finished(Reply { id, result }),
-        Poll::Pending => Outcome::Suspended { id, handler, cancellation },
+        Poll::Pending => Outcome::Suspended { id, handler, lifetime },
     }
 }
 
@@ -113,8 +113,8 @@ impl Outcome {
     pub fn submit(self, state: &mut State, notifications: &mut Vec<Notification>) -> Option<Continuation> {
         match self {
             Self::Finished(reply) => reply.submit(state).map(Continuation::StartStreams),
-            Self::Suspended { id, handler, cancellation } => {
-                notifications.extend(state.handlers.suspend(id, cancellation).map(Notification::Cancel));
+            Self::Suspended { id, handler, lifetime } => {
+                notifications.extend(state.handlers.suspend(id, lifetime));
                 state.endpoint.mark_started(id);
                 if handler.is_concurrent {
                     state.endpoint.unblock_queue(id);

@@ -1,6 +1,6 @@
 //! Deadlines and cancellation, also of nested calls.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -11,7 +11,7 @@ use crate::support::*;
 const LONG_TIMEOUT: Duration = Duration::from_secs(600);
 
 test_matrix!(
-    timeout_that_is_set_after_sending_gives_no_deadline,
+    late_timeout_moves_the_deadlines_of_the_handler_and_its_nested_call,
     timeout_that_is_fixed_before_the_call_reaches_the_handler,
     call_that_is_never_polled_runs,
     dropping_cancels_only_on_request,
@@ -35,6 +35,21 @@ trait Relay {
         }
     }
 
+    /// Returns the remaining time when it starts, and after its deadline has passed `LONG_TIMEOUT / 2`.
+    async fn wait_for_later_deadline(&self, context: Context, log: ServiceRef) -> [Option<Duration>; 2] {
+        let get_remaining = || context.deadline().map(|deadline| deadline - Instant::now());
+        let initial = get_remaining();
+        log.append(1).await.unwrap();
+        while get_remaining().is_some_and(|remaining| remaining < LONG_TIMEOUT / 2) && !context.is_cancelled() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        [initial, get_remaining()]
+    }
+
+    async fn forward_wait(&self, context: Context, next: RelayRef, log: ServiceRef) -> [Option<Duration>; 2] {
+        next.with_context(&context).wait_for_later_deadline(log).await.unwrap()
+    }
+
     async fn panic(&self, target: ServiceRef) -> Result<(), NestedCallError> {
         Ok(target.panic(false).await?)
     }
@@ -48,7 +63,7 @@ fn assert_near(remaining: Option<Duration>, timeout: Duration) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
-async fn handler_never_sees_an_earlier_deadline() -> Result<()> {
+async fn handler_always_sees_a_deadline() -> Result<()> {
     let (_client, host) = start_pair().await;
     let call_count = if cfg!(debug_assertions) { 8_000 } else { 1_000_000 };
     let tasks = (0..16).map(|_| {
@@ -56,7 +71,7 @@ async fn handler_never_sees_an_earlier_deadline() -> Result<()> {
         tokio::spawn(async move {
             for _ in 0..call_count / 16 {
                 let (_, remaining) = service.inspect_context().timeout(LONG_TIMEOUT).await.unwrap();
-                assert_near(remaining.or(Some(LONG_TIMEOUT)), LONG_TIMEOUT);
+                assert!(remaining.is_some_and(|remaining| remaining <= LONG_TIMEOUT), "{remaining:?}");
             }
         })
     });
@@ -64,11 +79,14 @@ async fn handler_never_sees_an_earlier_deadline() -> Result<()> {
     Ok(())
 }
 
-async fn timeout_that_is_set_after_sending_gives_no_deadline() -> Result<()> {
-    let (_client, host) = start_pair().await;
-    let call = host.service.inspect_context();
-    host.service.append(1).await?;
-    assert_eq!(call.timeout(LONG_TIMEOUT).await?.1, None);
+async fn late_timeout_moves_the_deadlines_of_the_handler_and_its_nested_call() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let relay = RelayRef::new(&client, ());
+    let call = relay.forward_wait(RelayRef::new(&client, ()), host.service.clone());
+    host.server.wait_for_log(&[1]).await;
+    let [initial, last] = call.timeout(LONG_TIMEOUT).await?;
+    assert_near(initial, client.config().call_timeout);
+    assert_near(last, LONG_TIMEOUT);
     Ok(())
 }
 
@@ -78,7 +96,6 @@ async fn timeout_that_is_fixed_before_the_call_reaches_the_handler() -> Result<(
     host.service.append(1).await?;
     assert_near(call.await?.1, LONG_TIMEOUT);
     assert_eq!(host.service.with_timeout(Duration::MAX).inspect_context().await?.1, None);
-    assert_eq!(host.service.inspect_context().timeout(Duration::MAX).await?.1, None);
     Ok(())
 }
 

@@ -75,6 +75,22 @@ async fn unread_refusal_fails_gifts_and_is_returned_by_detach_or_breaks_the_refe
 }
 
 #[tokio::test]
+async fn call_that_is_detached_during_a_cut_is_not_skipped() {
+    let [host, giver] = Peer::start_group().await;
+    let store = giver.connect_to(&host).await;
+    let (_blocking_call, call) = (store.wait_for_barrier(), store.with_timeout(10 * SHORT_TIMEOUT).append(1));
+    let later_call = store.append(2);
+    wait_until("the calls arrive", || host.node.statistics().incoming_call_count == 3).await;
+    giver.set_conditions_with(&host, Conditions::CUT);
+    call.detach().unwrap();
+    wait_for_expired_calls(&host, 1).await;
+    host.state.barrier.cancel();
+    giver.set_conditions_with(&host, Conditions::HEALTHY);
+    assert_eq!(later_call.await, Err(NotExecuted(RejectReason::BrokenReference(ReferenceError::CallDropped))));
+    host.assert_final_entries(&[]).await;
+}
+
+#[tokio::test]
 async fn expired_call_runs_if_a_confirmed_gift_waits_for_it_or_it_is_detached() {
     let [host, giver, recipient] = Peer::start_group().await;
     let (store, timeout) = (giver.connect_to(&host).await, Duration::from_secs(2));

@@ -24,6 +24,7 @@ mod peer;
 mod pipelining;
 mod pool;
 mod random_faults;
+mod refusals;
 mod replays;
 mod store;
 mod wormhole;

@@ -1,16 +1,13 @@
 //! Random calls, gifts, releases and revocations under random faults, judged by the history checker.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tercet::{Bytes, CallError, Config, Paths, ReferenceState, RejectReason, Remote, Revoker};
-use tercet_check::{
-    CallId, Event, GiftId, NodeName, ObjectId, Options, Outage, Outcome, Recorder, ReferenceId, Verdict,
-};
+use tercet::{Bytes, CallError, Config, Context, Paths, ReferenceState, RejectReason, Remote, Revoker};
+use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Options, Outcome, Recorder, ReferenceId, Verdict};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -25,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_millis(800);
 #[tercet::interface]
 trait Recorded {
     /// Returns the reply digest.
-    async fn run_call(&self, call: CallId, padding: Bytes) -> u32;
+    async fn run_call(&self, context: Context, call: CallId, padding: Bytes) -> u32;
     async fn receive_gift(&self, id: u64, reference: RecordedRef);
 }
 
@@ -37,9 +34,10 @@ struct RecordedObject {
 }
 
 impl Recorded for RecordedObject {
-    async fn run_call(&self, call: CallId, padding: Bytes) -> u32 {
+    async fn run_call(&self, context: Context, call: CallId, padding: Bytes) -> u32 {
         let (object, digest) = (ObjectId(self.node_index as u64), padding.len() as u32);
         let reply_digest = (call.reference.0 as u32) << 16 | call.position;
+        self.recorder.record(Event::Refuse { call_count: context.node().statistics().counters.calls_refused });
         self.recorder.record(Event::Run { call, object, digest, reply_digest: Some(reply_digest) });
         reply_digest
     }
@@ -127,15 +125,12 @@ impl<'a> Workload<'a> {
         self.recorders[holder].record(Event::Send { call, method: 0, digest, deadline_ms, streaming: false });
         let reply = reference.run_call(call, create_padding(digest.into())).timeout(TIMEOUT);
         self.holdings[index].next_call.position += 1;
-        self.spawn_operation(holder, async move {
-            let outcome = match reply.await {
-                Ok(reply_digest) => Outcome::Result(reply_digest),
-                Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
-                Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
-                Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
-            };
-            Some(Event::End { call, outcome })
-        });
+        // A refusal breaks the reference, so only gifts, which are replaced all the time, have detached calls.
+        if index >= MEMBER_COUNT * MEMBER_COUNT && self.random.random_bool(0.1) {
+            let end = |error| Event::End { call, outcome: convert_outcome(Err(error)) };
+            return self.recorders[holder].record(reply.detach().map_or_else(end, |()| Event::Detach { call }));
+        }
+        self.spawn_operation(holder, async move { Some(Event::End { call, outcome: convert_outcome(reply.await) }) });
     }
 
     fn give_reference(&mut self, index: usize, gift: GiftId) {
@@ -201,22 +196,17 @@ impl<'a> Workload<'a> {
     }
 }
 
-fn get_name(node_index: usize) -> NodeName {
-    NodeName { identity: node_index as u32, incarnation: 0 }
+fn convert_outcome(result: Result<u32, CallError>) -> Outcome {
+    match result {
+        Ok(reply_digest) => Outcome::Result(reply_digest),
+        Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
+        Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
+        Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
+    }
 }
 
-/// After a pause, a host refuses a part of its backlog as overloaded, and a caller may time out before it learns that.
-fn list_overload_periods(directory: &Path) -> Vec<Outage> {
-    let mut outages = Vec::new();
-    for path in tercet_check::list_logs(directory).unwrap() {
-        let history = tercet_check::read_log(&path).unwrap();
-        for record in history.records {
-            let Event::Pause { duration_us } = record.event else { continue };
-            let interval_us = record.time_us - duration_us..record.time_us + TIMEOUT.as_micros() as u64;
-            outages.push(Outage { identity: history.node.identity, interval_us });
-        }
-    }
-    outages
+fn get_name(node_index: usize) -> NodeName {
+    NodeName { identity: node_index as u32, incarnation: 0 }
 }
 
 async fn check_seed(seed: u64) -> tercet_check::Counts {
@@ -230,9 +220,9 @@ async fn check_seed(seed: u64) -> tercet_check::Counts {
     let options = Options { handoff_timeout: config.handoff_timeout, shared_clock: true, ..Options::default() };
     let peers = Peer::start_configured_group::<MEMBER_COUNT>(config).await;
     let directory = tempfile::tempdir().unwrap();
-    let recorders =
-        (0..MEMBER_COUNT).map(|index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap()));
-    Workload::connect_peers(&peers, recorders.collect(), seed).await.run_steps().await;
+    let create_recorder = |index| Arc::new(Recorder::create(directory.path(), get_name(index)).unwrap());
+    let recorders: Vec<_> = (0..MEMBER_COUNT).map(create_recorder).collect();
+    Workload::connect_peers(&peers, recorders.clone(), seed).await.run_steps().await;
 
     let is_drained = |peer: &Peer| {
         let statistics = peer.node.statistics();
@@ -243,8 +233,8 @@ async fn check_seed(seed: u64) -> tercet_check::Counts {
             == 0
     };
     wait_until(&format!("the tables of seed {seed} are empty"), || peers.iter().all(is_drained)).await;
+    recorders.iter().for_each(|recorder| recorder.record(Event::Exit));
     tercet_check::seal_directory(directory.path()).unwrap();
-    let options = Options { outages: list_overload_periods(directory.path()), ..options };
     let report = tercet_check::check_directory(directory.path(), &options).unwrap();
     assert_eq!(report.verdict, Verdict::Pass, "seed {seed}: {report}");
     report.counts

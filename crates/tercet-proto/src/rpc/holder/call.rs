@@ -9,9 +9,6 @@ use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{CallId, MethodName, ReferenceId, StreamId, Time};
 
-/// The longest time for which a call waits for its caller to set a timeout.
-const MAX_HOLD: Duration = Duration::from_millis(2);
-
 pub(in crate::rpc) struct Call {
     pub(super) reference: ReferenceId,
     pub(super) position: Position,
@@ -40,8 +37,6 @@ pub(in crate::rpc) struct Call {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Delivery {
-    /// It waits for its caller to set a timeout.
-    Held,
     /// `has_yielded`: it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
     Unsent {
         has_yielded: bool,
@@ -121,6 +116,11 @@ impl Call {
         self.has_channels
     }
 
+    pub fn is_ignored(&self) -> bool {
+        self.is_ignored
+    }
+
+    /// Whether the call must outlast its deadline: it is ignored, or it has expired unsent before a gift.
     pub fn is_detached(&self) -> bool {
         self.flags.contains(CallFlags::DETACHED)
     }
@@ -131,7 +131,7 @@ impl Call {
     }
 
     pub(super) fn is_unsent(&self) -> bool {
-        matches!(self.delivery, Delivery::Held | Delivery::Unsent { .. })
+        matches!(self.delivery, Delivery::Unsent { .. })
     }
 
     /// Returns the part of its session's credit that the call uses.
@@ -149,15 +149,6 @@ impl Call {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.progress_at + if self.delivery == Delivery::Held { self.timeout.min(MAX_HOLD) } else { self.timeout }
-    }
-
-    /// Returns whether the call was held.
-    pub(super) fn release_hold(&mut self) -> bool {
-        let was_held = self.delivery == Delivery::Held;
-        if was_held {
-            self.delivery = Delivery::Unsent { has_yielded: false };
-        }
-        was_held
+        self.progress_at + self.timeout
     }
 }

@@ -41,6 +41,7 @@ pub(in crate::rpc) struct Calls {
 /// An error that was reported to the driver, and that the program has not read.
 struct UnreadError {
     reference: ReferenceId,
+    error: CallError,
     /// The call is known never to run.
     is_dropped: bool,
 }
@@ -115,23 +116,21 @@ impl Calls {
         gifts: Vec<FencedGift>,
         promise: Option<ReferenceId>,
     ) -> CallId {
-        let OutgoingCall { method, metadata, message, timeout, is_provisional, is_held, tracks_error, .. } = call;
-        let mut flags = CallFlags::default();
-        flags.set(CallFlags::PROVISIONAL, is_provisional);
+        let OutgoingCall { method, metadata, message, timeout, tracks_error, .. } = call;
         let list = open_list(&mut self.lists, reference);
         let id = self.entries.insert(Call {
             reference,
             position: list.next_position(),
             peer,
             charge,
-            delivery: if is_held { Delivery::Held } else { Delivery::Unsent { has_yielded: false } },
+            delivery: Delivery::Unsent { has_yielded: false },
             outcome: Outcome::Pending,
             tracks_error,
             is_ignored: false,
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
             promise,
-            flags,
+            flags: CallFlags::default(),
             timeout: timeout.unwrap_or(outbox.config().call_timeout),
             has_late_timeout: false,
             progress_at: outbox.now(),
@@ -148,26 +147,9 @@ impl Calls {
         id
     }
 
-    /// Returns whether the call was held.
-    pub fn flush(&mut self, outbox: &mut Outbox, id: CallId) -> bool {
-        let was_held = self.entries.get_mut(id).is_some_and(Call::release_hold);
-        if was_held {
-            outbox.schedule_reference(self.entries[id].reference);
-        }
-        was_held
-    }
-
-    /// Makes the timeout final. Returns whether the call was held.
-    pub fn commit(&mut self, outbox: &mut Outbox, id: CallId) -> bool {
-        if let Some(call) = self.entries.get_mut(id) {
-            call.flags.set(CallFlags::PROVISIONAL, false);
-        }
-        self.flush(outbox, id)
-    }
-
     /// Lets the host skip the call without asking, if it has not been sent yet.
     pub fn mark_awaited(&mut self, id: CallId) {
-        if let Some(call) = self.entries.get_mut(id) {
+        if let Some(call) = self.entries.get_mut(id).filter(|call| call.is_unsent()) {
             call.flags.set(CallFlags::AWAITED, true);
         }
     }
@@ -175,7 +157,6 @@ impl Calls {
     pub fn set_timeout(&mut self, outbox: &mut Outbox, id: CallId, timeout: Duration) {
         // Another thread can complete a call before its caller has set the timeout, which its streams still need.
         self.set_channel_timeouts(outbox, id, timeout);
-        self.commit(outbox, id);
         let Some(call) = self.find_pending(id) else { return };
         call.timeout = timeout;
         call.has_late_timeout = !call.is_unsent();
@@ -186,29 +167,49 @@ impl Calls {
     }
 
     pub fn detach(&mut self, outbox: &mut Outbox, id: CallId) {
-        self.commit(outbox, id);
         let call = match self.unread_errors.remove(&id) {
             // The drop stays unread, so a gift fails even before the task has run.
-            Some(UnreadError { reference, is_dropped: true }) => {
+            Some(UnreadError { reference, is_dropped: true, .. }) => {
                 return outbox.push(Task::BreakReference(reference, Box::new(ReferenceError::CallDropped)));
             }
             Some(_) => self.entries.get_mut(id),
             None => self.find_pending(id),
         };
-        let Some(call) = call.filter(|call| !call.is_detached()) else { return };
+        let Some(call) = call else { return };
+        let update = if call.flags.allows_skip() { CallUpdate::RetractSkip } else { CallUpdate::Detach };
         call.flags.set(CallFlags::DETACHED, true);
         call.is_ignored = true;
         let timeout = call.timeout;
-        self.update_host(outbox, id, CallUpdate::Detach);
+        self.update_host(outbox, id, update);
         self.set_channel_timeouts(outbox, id, timeout);
     }
 
-    pub fn remove_unread_error(&mut self, id: CallId) {
-        if let Some(UnreadError { reference, is_dropped: true }) = self.unread_errors.remove(&id)
-            && let Some(list) = self.lists.get_mut(reference)
-        {
-            list.remove_unread_drop();
+    /// Returns the unread error of a call that later calls may have passed, and marks it as read.
+    pub fn take_refusal(&mut self, id: CallId) -> Option<CallError> {
+        use UnknownReason::{Blocked, Queued, Timeout};
+        let UnreadError { error, is_dropped, .. } = self.unread_errors.get(&id)?;
+        let is_refusal = matches!(
+            error,
+            CallError::NotExecuted(_) | CallError::OutcomeUnknown(Timeout { .. } | Blocked { .. } | Queued(_))
+        );
+        if is_refusal || *is_dropped { self.take_unread_error(id) } else { None }
+    }
+
+    pub fn take_unread_error(&mut self, id: CallId) -> Option<CallError> {
+        let UnreadError { reference, error, is_dropped } = self.unread_errors.remove(&id)?;
+        if is_dropped {
+            self.remove_unread_drop(reference);
         }
+        Some(error)
+    }
+
+    /// Fails the gifts of `reference` until [`Self::remove_unread_drop`].
+    pub fn add_unread_drop(&mut self, reference: ReferenceId) {
+        open_list(&mut self.lists, reference).add_unread_drop();
+    }
+
+    pub fn remove_unread_drop(&mut self, reference: ReferenceId) {
+        self.lists.get_mut(reference).map(CallList::remove_unread_drop);
     }
 
     /// The payload of a detached call outlasts `timeout`, as the call does.
@@ -222,7 +223,6 @@ impl Calls {
 
     pub fn cancel(&mut self, outbox: &mut Outbox, id: CallId) {
         if self.find_pending(id).is_some() {
-            self.commit(outbox, id);
             self.abandon(outbox, id, UnknownReason::Cancelled, &StreamError::Aborted("its call was cancelled".into()));
             self.update_host(outbox, id, CallUpdate::Cancel);
         }
@@ -251,11 +251,8 @@ impl Calls {
     }
 
     /// Fixes the place of a gift that is made now.
-    pub fn create_fence(&mut self, outbox: &mut Outbox, reference: ReferenceId) -> Fence {
+    pub fn create_fence(&mut self, reference: ReferenceId) -> Fence {
         let Some(list) = self.lists.get_mut(reference) else { return Fence::settled(Position(0)) };
-        if list.unsent().rev().take_while(|&(_, id)| self.entries[id].release_hold()).count() > 0 {
-            outbox.schedule_reference(reference);
-        }
         list.create_fence(|id| {
             let call = &self.entries[id];
             call.outcome == Outcome::Pending || call.is_ignored || self.unread_errors.contains_key(&id)
@@ -281,8 +278,7 @@ impl Calls {
     /// Returns the next call to send.
     #[inline]
     pub fn first_unsent(&self, reference: ReferenceId) -> Option<CallId> {
-        let (_, id) = self.lists.get(reference)?.first_unsent()?;
-        Some(id).filter(|&id| self.entries[id].delivery != Delivery::Held)
+        Some(self.lists.get(reference)?.first_unsent()?.1)
     }
 
     /// Returns the position of the next call that will be sent.
@@ -546,7 +542,6 @@ impl Calls {
         self.next_deadline();
         while let Some(id) = self.timers.pop_expired(outbox.now()) {
             self.entries[id].timer = Timer::default();
-            self.flush(outbox, id);
             if let Some(deadline) = self.check_deadline(outbox, id).filter(|&deadline| deadline < Time::MAX) {
                 self.timers.arm(&mut self.entries[id].timer, id, deadline);
             }
@@ -647,8 +642,9 @@ impl Calls {
         self.counts.pending -= 1;
         let call = &mut self.entries[id];
         call.outcome = Outcome::Reported;
-        if result.is_err() && call.tracks_error && !call.is_ignored {
-            self.unread_errors.insert(id, UnreadError { reference: call.reference, is_dropped: false });
+        if let (Err(error), true) = (&result, call.tracks_error && !call.is_ignored) {
+            let unread = UnreadError { reference: call.reference, error: error.clone(), is_dropped: false };
+            self.unread_errors.insert(id, unread);
         }
         if let Some(promise) = call.promise.take() {
             outbox.push(Task::BreakPromise(promise, evidence));

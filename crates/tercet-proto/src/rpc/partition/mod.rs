@@ -301,7 +301,8 @@ impl Partition {
                 );
                 self.break_reference(id, error, Evidence::None);
             }
-            Task::BreakReference(id, _) if self.tables.references.get(id).is_none() => {}
+            Task::BreakReference(id, _) if self.tables.references.get(id).is_none_or(|held| held.error().is_some()) => {
+            }
             Task::BreakReference(id, error) => self.break_reference(id, *error, Evidence::None),
             Task::BreakPromise(id, evidence) => {
                 self.break_reference(id, ReferenceError::PipelineFailed, evidence);

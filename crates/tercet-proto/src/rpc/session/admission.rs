@@ -129,6 +129,7 @@ fn open_call(
             method: method.into(),
             flags,
             timeout,
+            made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
             arrived_at,
             promise,
             resolves_promise: true,
@@ -139,7 +140,6 @@ fn open_call(
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
-        made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
         is_expired: false,
     }
 }

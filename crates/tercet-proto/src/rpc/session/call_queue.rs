@@ -17,6 +17,8 @@ pub(super) struct IncomingCall {
     pub method: MethodName,
     pub flags: CallFlags,
     pub timeout: Duration,
+    /// When the caller made the call, in this node's clock and neglecting the network's delay.
+    pub made_at: Time,
     pub arrived_at: Time,
     /// The export that holds the calls which are pipelined on the result.
     pub promise: Option<ReferenceNumber>,
@@ -25,6 +27,15 @@ pub(super) struct IncomingCall {
     pub schedule: Schedule,
     pub attachments: Option<Box<Attachments>>,
     pub charge: usize,
+}
+
+impl IncomingCall {
+    /// The timeout of a call with streams counts from their last progress, which the caller tracks.
+    #[inline]
+    pub fn deadline(&self) -> Option<Time> {
+        let has_streams = self.attachments.as_ref().is_some_and(|attachments| !attachments.streams.is_empty());
+        Some(self.made_at + self.timeout).filter(|&deadline| deadline < Time::MAX && !has_streams)
+    }
 }
 
 /// How the throttling of its session has affected a running call.
@@ -49,22 +60,16 @@ pub(super) struct QueuedCall {
     pub message: IncomingMessage,
     /// The channel and the length of a large payload that is still arriving.
     pub missing_payload: Option<(StreamId, usize)>,
-    /// When the caller made the call, in this node's clock and neglecting the network's delay.
-    pub made_at: Time,
     /// The caller has said that the call has timed out.
     pub is_expired: bool,
 }
 
 impl QueuedCall {
-    /// The timeout of a call with channels counts from their last progress, which the caller tracks.
     #[inline]
     pub fn deadline(&self) -> Time {
         match self.is_expired {
-            true => self.made_at,
-            false if self.message.streams.is_empty() && self.missing_payload.is_none() => {
-                self.made_at + self.call.timeout
-            }
-            false => Time::MAX,
+            true => self.call.made_at,
+            false => self.call.deadline().filter(|_| self.missing_payload.is_none()).unwrap_or(Time::MAX),
         }
     }
 
@@ -238,7 +243,7 @@ impl CallQueue {
 
     pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, now: Time) {
         let Some(queued) = self.find_queued(position) else { return };
-        (queued.message.payload, queued.made_at, queued.call.arrived_at) = (payload, now, now);
+        (queued.message.payload, queued.call.made_at, queued.call.arrived_at) = (payload, now, now);
         let missing_payload = queued.missing_payload.take();
         self.forget_payload(position, missing_payload);
     }

@@ -518,7 +518,7 @@ impl Export {
     #[inline]
     pub fn enqueue(&mut self, context: &mut Context<'_>, queued: QueuedCall) {
         self.stream_count += queued.message.streams.len();
-        self.scan_at = self.scan_at.min(queued.made_at + queued.call.timeout / 2);
+        self.scan_at = self.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
         self.queue.push(&mut context.tables.spare_queues, queued);
     }
 
@@ -533,23 +533,26 @@ impl Export {
         let is_cancelled = matches!(update, CallUpdate::Cancel | CallUpdate::Expire);
         let apply = |call: &mut IncomingCall| match update {
             CallUpdate::Cancel | CallUpdate::Expire => call.flags.set(CallFlags::CANCELLED, true),
-            CallUpdate::Detach => call.flags.set(CallFlags::DETACHED, true),
-            CallUpdate::SetTimeout(timeout) => {
-                call.timeout = timeout;
-                call.flags.set(CallFlags::PROVISIONAL, false);
-            }
+            CallUpdate::Detach | CallUpdate::RetractSkip => call.flags.set(CallFlags::DETACHED, true),
+            CallUpdate::SetTimeout(timeout) => call.timeout = timeout,
         };
         if let Some(queued) = self.queue.find_queued(position) {
             apply(&mut queued.call);
             queued.is_expired |= matches!(update, CallUpdate::Expire);
-            let scan_at = queued.deadline().min(queued.made_at + queued.call.timeout / 2);
+            let scan_at = queued.deadline().min(queued.call.made_at + queued.call.timeout / 2);
             self.scan_at = self.scan_at.min(scan_at.max(self.compute_earliest_scan(context.now())));
         } else if let Some(call) = self.queue.find_running(position) {
             let was_cancelled = call.flags.contains(CallFlags::CANCELLED);
             apply(call);
-            if is_cancelled && !was_cancelled {
+            if let CallUpdate::SetTimeout(_) = update {
+                let id = context.create_request_id(CallName { reference: self.number, position });
+                context.emit(Event::RequestDeadlineChanged(id, call.deadline()));
+            } else if is_cancelled && !was_cancelled {
                 self.cancel_request(context, position);
             }
+        } else if matches!(update, CallUpdate::RetractSkip) && self.drops.contains(position) && self.accepts_calls() {
+            // The calls that the holder has made since it detached this one follow the update.
+            self.fail_from(context, self.queue.next_position(), ReferenceError::CallDropped);
         }
     }
 
@@ -603,7 +606,7 @@ impl Export {
             caller: context.peer.node_id(),
             method,
             message,
-            deadline: Some(deadline).filter(|&time| time < Time::MAX && !flags.contains(CallFlags::PROVISIONAL)),
+            deadline: Some(deadline).filter(|&time| time < Time::MAX),
             is_cancelled: flags.contains(CallFlags::CANCELLED),
             metadata,
             arrived_at: arrived_at.max(self.blocked_until),
@@ -708,11 +711,11 @@ impl Export {
         let (mut expired, mut scan_at, mut is_report_due) = (Vec::new(), Time::MAX, false);
         for queued in self.queue.queued() {
             let IncomingCall { position, timeout, .. } = queued.call;
-            let half_time = queued.made_at + timeout / 2;
+            let half_time = queued.call.made_at + timeout / 2;
             is_report_due |= half_time <= now;
             let deadline = match queued.is_detached() {
                 _ if self.forks.waits_for(position) => Time::MAX,
-                true => progress_at.max(queued.made_at) + Calls::compute_retention(context.config(), timeout),
+                true => progress_at.max(queued.call.made_at) + Calls::compute_retention(context.config(), timeout),
                 false => queued.deadline(),
             };
             match deadline <= now {

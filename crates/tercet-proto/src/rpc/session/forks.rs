@@ -142,6 +142,11 @@ impl DropLog {
         self.0.push_back(DropRecord { first: position, last: position, drop_count });
     }
 
+    /// Can also be true for a call between merged drops.
+    pub fn contains(&self, position: Position) -> bool {
+        self.0.iter().any(|record| (record.first..=record.last).contains(&position))
+    }
+
     /// Whether a call was dropped whose error the giver's program had not read when it made the gift with `fence`.
     pub fn affects(&self, fence: Fence) -> bool {
         if fence == Fence::failed(fence.end) {

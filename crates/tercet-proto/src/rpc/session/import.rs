@@ -226,7 +226,7 @@ impl Import {
             // A host starts no such call after the end of its session, so only a copy of the first message could.
             ReferenceError::Session(Reset) if !may_run(Evidence::OnlyFirstMessage) => Some(Time::ZERO),
             ReferenceError::Session(Shutdown) => Some(Time::ZERO),
-            ReferenceError::Session(_) | ReferenceError::Limit(_) => Some(last_start),
+            ReferenceError::Session(_) | ReferenceError::Limit(_) | ReferenceError::CallDropped => Some(last_start),
             _ => Some(Time::ZERO),
         }
     }

@@ -351,16 +351,17 @@ impl Imports {
         let tables = &mut *context.tables;
         let reference = tables.calls[id].reference();
         // A callee that is not the host cannot fail the gifts behind the call.
-        let must_break = tables.calls[id].is_detached() || tables.references[reference].is_speculative();
+        let must_break = tables.calls[id].is_ignored() || tables.references[reference].is_speculative();
         let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
         tables.calls.end(&mut tables.outbox, id, Err(CallError::NotExecuted(reason)));
         if stops_queue {
             context.send(&ExportFrame::Decide { call, is_skipped: !must_break });
         }
         if must_break {
-            // Earlier calls can still start, so this is no failed handoff even if the reference is unconfirmed.
-            context.tables.references.fail(&mut context.tables.outbox, reference, error.clone(), None);
-            let evidence = if stops_queue { Evidence::FirstUnstarted(call.position) } else { Evidence::None };
+            context.tables.references.replace_speculation(reference, None);
+            // Earlier calls can still start, so a handoff must not fail before its start window ends.
+            let is_proven = stops_queue && context.tables.references[reference].poll_ready().is_ready();
+            let evidence = if is_proven { Evidence::FirstUnstarted(call.position) } else { Evidence::None };
             self.fail(context, call.reference, error, evidence);
         }
     }

@@ -80,6 +80,24 @@ fn break_the_reference_if_a_refusal_is_discarded_unread() {
 }
 
 #[test]
+fn run_no_call_that_follows_the_detachment_of_an_awaited_call_which_the_host_has_skipped() {
+    let (mut network, reference, id) = start_tracked_call(1025);
+    network.endpoints[CALLER].mark_call_awaited(id);
+    network.poll_endpoint(CALLER);
+    network.endpoints[CALLER].detach_call(id);
+    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    network.poll_endpoint(CALLER);
+    assert!(network.endpoints[HOST].poll_request().is_none());
+}
+
+#[test]
+fn return_a_refusal_whose_event_has_not_been_polled() {
+    let (mut network, _, id) = refuse_first_call(None);
+    network.poll_endpoint(HOST);
+    assert!(matches!(network.endpoints[CALLER].take_refusal(id), Some(CallError::NotExecuted(_))));
+}
+
+#[test]
 fn drop_a_call_that_expired_in_the_socket_of_a_paused_host() {
     let (mut network, ..) = start_tracked_call(1);
     let mut datagram = Vec::new();
