@@ -28,6 +28,15 @@ enum Fault {
         peer: usize,
         duration: Duration,
     },
+    /// A firewall reports the node's port as closed, for datagrams and dials.
+    Rejection {
+        duration: Duration,
+    },
+    /// A pause in which the node receives nothing. Some hypervisors also stop its clock.
+    Suspend {
+        is_clock_stopped: bool,
+        duration: Duration,
+    },
     TcpReset,
     TcpCorruption,
     Pause {
@@ -57,7 +66,9 @@ impl Simulation {
         world.timeline.write_trace(node, format_args!("FAULT {fault:?}"));
         world.timeline.count_variant("fault", &fault);
         world.ledger.faulted_nodes.push(node);
-        if let Fault::Isolation { duration } | Fault::OneWayPartition { duration, .. } = fault {
+        if let Fault::Isolation { duration } | Fault::OneWayPartition { duration, .. } | Fault::Rejection { duration } =
+            fault
+        {
             let [start_us, end_us] =
                 [world.timeline.now, world.timeline.now + duration].map(|time| time.as_micros() as u64);
             world.ledger.outages.push(tercet_check::Outage { identity: node as u32, interval_us: start_us..end_us });
@@ -75,6 +86,15 @@ impl Simulation {
             }
             Fault::TcpBlock { peer, duration } => {
                 self.world.network.links[node][peer].tcp_blocked_until = self.extend_fault_period(duration);
+            }
+            Fault::Rejection { duration } => {
+                self.world.network.interfaces[node].rejects_until = self.extend_fault_period(duration);
+            }
+            Fault::Suspend { is_clock_stopped, duration } => {
+                self.block_links((0..self.processes.len()).map(|peer| (peer, node)), duration);
+                if let Some(process) = &mut self.processes[node] {
+                    process.suspend(&mut self.world, duration, is_clock_stopped);
+                }
             }
             Fault::TcpReset => world.network.reset_connections(&mut world.timeline, node),
             Fault::TcpCorruption => world.network.corrupt_connections(node),
@@ -144,6 +164,7 @@ impl Simulation {
                     Fault::Crash { is_power_loss, duration: 2 * duration },
                     Fault::Isolation { duration },
                     Fault::OneWayPartition { peer, duration },
+                    Fault::Rejection { duration },
                 ])
             }
             _ => random.choose_item([
@@ -155,6 +176,8 @@ impl Simulation {
                 Fault::OneWayPartition { peer, duration },
                 Fault::UdpBlock { peer, duration },
                 Fault::TcpBlock { peer, duration },
+                Fault::Rejection { duration },
+                Fault::Suspend { is_clock_stopped: is_power_loss, duration },
                 Fault::TcpReset,
                 Fault::TcpCorruption,
                 Fault::Pause { duration },

@@ -82,6 +82,13 @@ impl Process {
         world.timeline.schedule_event(end, Event::WakeNode(self.node));
     }
 
+    pub fn suspend(&mut self, world: &mut World, duration: Duration, is_clock_stopped: bool) {
+        if is_clock_stopped && self.pause.is_none() {
+            self.clock.start_time += duration;
+        }
+        self.pause_until(world, world.timeline.now + duration);
+    }
+
     /// Sets the endpoint's clock, or returns `None` during a pause.
     pub fn resume(&mut self, world: &mut World) -> Option<&mut Self> {
         if let Some((start, end)) = self.pause.take_if(|(_, end)| *end <= world.timeline.now) {

@@ -15,6 +15,8 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "call: Err OutcomeUnknown BrokenReference Session Reset",
         "confirmed reference: Err Revoked",
         "confirmed reference: Err Session LeaseExpired",
+        "fault: Rejection",
+        "fault: Suspend",
         "gift: Unconfirmed",
         "handoff: Err HandoffTimeout",
         "handoff: Err HostRestarted",

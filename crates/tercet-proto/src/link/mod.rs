@@ -479,6 +479,9 @@ impl Link {
                 (self.paths.datagram.peer_address().ip(), self.min_round_trip() != previous_minimum);
             context.transfers.add_round_trip(now, self.key, peer, now - echo, is_minimum);
             context.add_round_trip(now - echo);
+        } else if self.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
+            // Only a round trip tells a delayed packet from a clock that has stopped.
+            self.liveness.start_probe(now);
         }
         // Only the latest packet can defer acknowledgements.
         self.acks.end_deferral(now);

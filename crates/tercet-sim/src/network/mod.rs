@@ -31,6 +31,7 @@ pub struct Interface {
     pub address: SocketAddr,
     pub is_running: bool,
     pub is_listening: bool,
+    pub rejects_until: Duration,
     pub datagrams: VecDeque<Datagram>,
     pub errors: Vec<(SocketAddr, DatagramError)>,
     pub backlog: VecDeque<tcp::SocketId>,
@@ -65,6 +66,7 @@ impl Network {
             address: ([192, 0, 2, host_number], PORT).into(),
             is_running: false,
             is_listening: false,
+            rejects_until: Duration::ZERO,
             errors: Vec::new(),
             datagrams: VecDeque::new(),
             backlog: VecDeque::new(),
@@ -86,7 +88,9 @@ impl Network {
         let Some(node) = self.find_node(destination) else { return };
         let (link, impairments) = (&self.links[sender][node], self.settings.impairments);
         let max_bytes = self.settings.reduced_datagram_bytes;
-        let is_rejected = self.interfaces[sender].is_udp_blocked || self.interfaces[node].is_udp_blocked;
+        let is_rejected = self.interfaces[sender].is_udp_blocked
+            || self.interfaces[node].is_udp_blocked
+            || timeline.now < self.interfaces[node].rejects_until;
         let is_too_big = link.is_mtu_reduced && bytes.len() > max_bytes;
         let is_dropped = timeline.now < link.udp_blocked_until || self.random.draw_bool(impairments.loss);
         let is_closed = !self.interfaces[node].is_running && !timeline.now.is_zero();

@@ -147,7 +147,7 @@ impl Network {
 
     pub(super) fn receive_syn(&mut self, timeline: &mut Timeline, socket: SocketId) -> usize {
         let node = self.sockets[socket.0].node;
-        if self.interfaces[node].is_listening {
+        if self.interfaces[node].is_listening && self.interfaces[node].rejects_until <= timeline.now {
             self.interfaces[node].backlog.push_back(socket);
             self.send_segment(timeline, socket, Segment::Established);
         } else {

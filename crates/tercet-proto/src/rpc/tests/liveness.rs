@@ -204,3 +204,21 @@ fn exclude_the_wait_behind_a_giver_from_the_queueing_delay() {
     network.endpoints[HOST].finish_request(blocker.id, Ok(OutgoingMessage::default()));
     assert_eq!(network.take_request(HOST).unwrap().arrived_at, expected);
 }
+
+#[test]
+fn hand_off_at_once_after_a_suspend_has_stopped_the_hosts_clock() {
+    let config = Config::default();
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_for(SECOND);
+    (network.isolated, network.clock_lags[HOST]) = (Some(HOST), 50 * SECOND);
+    network.run_for(50 * SECOND);
+    network.isolated = None;
+    network.run_until(|network| network.endpoints[CALLER].reference_state(reference) == ReferenceState::Healthy);
+
+    let certificate = network.issue_certificate(reference);
+    assert_eq!(certificate.claims.issued_at - network.endpoints[HOST].0.transport.now(), Duration::ZERO);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}

@@ -1,5 +1,6 @@
 //! Tests that need exact times, or frames that no correct peer sends.
 
+mod closed_ports;
 mod frames;
 mod liveness;
 mod order;
@@ -27,6 +28,10 @@ struct Network {
     requests: [VecDeque<Request>; 3],
     /// An endpoint whose datagrams are lost in both directions.
     isolated: Option<usize>,
+    /// An endpoint for which a firewall rejects datagrams and dials. Its own datagrams are lost.
+    rejected: Option<usize>,
+    /// The time for which each endpoint's clock has been stopped.
+    clock_lags: [Duration; 3],
     now: Time,
     dial_counts: [usize; 3],
 }
@@ -54,6 +59,8 @@ impl Network {
             events: Default::default(),
             requests: Default::default(),
             isolated: None,
+            rejected: None,
+            clock_lags: Default::default(),
             now: Time::ZERO,
             dial_counts: [0; 3],
         }
@@ -68,13 +75,30 @@ impl Network {
         self.set_time(end);
     }
 
+    /// Returns the elapsed time.
+    #[track_caller]
+    fn run_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) -> Duration {
+        let start = self.now;
+        while !condition(self) {
+            assert!(self.now - start < Duration::from_secs(60), "the condition is still false after 60 s");
+            self.run_for(Duration::from_millis(1));
+        }
+        self.now - start
+    }
+
     fn find_next_deadline(&mut self) -> Option<(Time, usize)> {
-        self.endpoints.iter_mut().zip(0..).filter_map(|(endpoint, index)| Some((endpoint.poll_timeout()?, index))).min()
+        self.endpoints
+            .iter_mut()
+            .zip(0..)
+            .filter_map(|(endpoint, index)| Some((endpoint.poll_timeout()? + self.clock_lags[index], index)))
+            .min()
     }
 
     fn set_time(&mut self, now: Time) {
         self.now = now;
-        self.endpoints.iter_mut().for_each(|endpoint| endpoint.set_time(now));
+        for (endpoint, lag) in self.endpoints.iter_mut().zip(self.clock_lags) {
+            endpoint.set_time(Time::ZERO + (now - (Time::ZERO + lag)));
+        }
     }
 
     fn poll_endpoint(&mut self, index: usize) {
@@ -85,14 +109,25 @@ impl Network {
         let mut datagram = Vec::new();
         while let Some(transmit) = self.endpoints[index].poll_datagram(&mut datagram, 1) {
             let destination = usize::from(transmit.destination.port() - 1);
-            let is_lost = [Some(index), Some(destination)].contains(&self.isolated);
+            let is_lost = [Some(index), Some(destination)].contains(&self.isolated)
+                || [Some(index), Some(destination)].contains(&self.rejected);
+            if self.rejected == Some(destination) {
+                self.endpoints[index].handle_datagram_error(transmit.destination, DatagramError::PortClosed);
+            }
             if let Some(receiver) = self.endpoints.get_mut(destination).filter(|_| !is_lost) {
                 receiver.handle_datagram(create_address(index), &mut datagram);
                 receiver.run_handshakes();
             }
             datagram.clear();
         }
-        self.dial_counts[index] += std::iter::from_fn(|| self.endpoints[index].poll_io_event()).count();
+        while let Some(event) = self.endpoints[index].poll_io_event() {
+            self.dial_counts[index] += 1;
+            if let IoEvent::Connect { connection, address } = event
+                && self.rejected.map(create_address) == Some(address)
+            {
+                self.endpoints[index].handle_dial_refused(connection);
+            }
+        }
     }
 
     fn take_events(&mut self, index: usize) -> Vec<Event> {
