@@ -48,7 +48,7 @@ use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::prefetch::prefetch_value;
-use crate::transfer::Direction;
+use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::transport::packet::{
     Ack, ChannelId, Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind, SealedHeader, Segment,
     SegmentHeader, Source, Timestamp,
@@ -359,7 +359,7 @@ impl Link {
         }
         if is_fresh {
             self.record_source(context, source, length);
-            self.record_timestamp(context, &timestamp);
+            self.record_timestamp(context, &timestamp, length);
             if header.path == PathKind::Datagram {
                 self.paths.datagram.record_arrival_size(context, length);
             }
@@ -387,8 +387,11 @@ impl Link {
     pub fn receive_segment(&mut self, context: &mut Context, segment: Segment) -> bool {
         let (session, channel) = (self.key, segment.channel);
         let may_buffer = context.reassembly_bytes < context.config.max_buffered_bytes / 16;
-        if channel != ChannelId::MESSAGES {
-            context.transfers[Direction::Incoming].record_loss(session, self.receiver.count_skipped_bytes(&segment));
+        if channel != ChannelId::MESSAGES || segment.bytes.len() >= MIN_BULK_BYTES {
+            let scheduler = &mut context.transfers[Direction::Incoming];
+            scheduler.record_loss(context.now, session, self.receiver.count_skipped_bytes(&segment));
+            scheduler.record_transfer(context.now, session, segment.bytes.len());
+            scheduler.record_delivery(context.now, session, segment.bytes.len());
         }
         // A stream's segment has already waited at the front of the queue.
         let mut index = if channel == ChannelId::MESSAGES { context.inputs.len() } else { 0 };
@@ -462,7 +465,7 @@ impl Link {
         }
     }
 
-    fn record_timestamp(&mut self, context: &mut Context, timestamp: &Timestamp) {
+    fn record_timestamp(&mut self, context: &mut Context, timestamp: &Timestamp, length: usize) {
         let now = context.now;
         if self.liveness.is_idle(now) {
             self.recent_message_count = 0;
@@ -477,7 +480,8 @@ impl Link {
             self.recovery.add_round_trip(now - echo);
             let (peer, is_minimum) =
                 (self.paths.datagram.peer_address().ip(), self.min_round_trip() != previous_minimum);
-            context.transfers.add_round_trip(now, self.key, peer, now - echo, is_minimum);
+            let is_bulk = length.max(self.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
+            context.transfers.add_round_trip(now, peer, now - echo, is_minimum, is_bulk);
             context.add_round_trip(now - echo);
         } else if self.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
             // Only a round trip tells a delayed packet from a clock that has stopped.
@@ -517,13 +521,14 @@ impl Link {
         if is_loss {
             self.recovery.loss_rate.record_loss();
             self.recovery.handle_loss(context.now);
-            context.transfers[Direction::Outgoing].record_loss(self.key, ack.gap);
+            context.transfers[Direction::Outgoing].record_loss(context.now, self.key, ack.gap);
         }
         if after.on_connection() < before.on_connection() {
             self.paths.connection.record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
-            context.transfers[Direction::Outgoing].record_delivery(before.unacknowledged - after.unacknowledged);
+            let byte_count = before.unacknowledged - after.unacknowledged;
+            context.transfers[Direction::Outgoing].record_delivery(context.now, self.key, byte_count);
             self.recovery.reset_backoff();
             self.liveness.set_probe_interval(PROBE_INTERVAL);
             if ack.channel == ChannelId::MESSAGES {
@@ -981,8 +986,9 @@ impl Link {
             }
         }
         // Other sessions wait for the acknowledgement of an allowance's last bytes.
-        let ends_allowance =
-            had_stream_data && !self.sender.has_stream_data() && context.transfers[Direction::Outgoing].is_contended();
+        let ends_allowance = had_stream_data
+            && !self.sender.has_stream_data()
+            && context.transfers[Direction::Outgoing].is_contended(now);
         if self.recovery.record_datagram(bytes_in_flight, self.sender.backlog().in_datagrams) || ends_allowance {
             Frame::ImmediateAck.encode(buffer);
         }
@@ -1018,7 +1024,7 @@ impl Link {
         if needs_answer {
             self.paths.datagram.request_ping();
         }
-        if context.transfers[Direction::Incoming].is_contended() {
+        if context.transfers[Direction::Incoming].is_congested(context.now) {
             Frame::Congested.encode(buffer);
         }
         let link_count_log2 = context.count_node_links().ilog2() as u8;

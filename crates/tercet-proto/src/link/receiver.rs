@@ -61,9 +61,10 @@ impl Receiver {
         !self.streams.is_empty()
     }
 
-    /// Returns how many bytes are missing between the stream's latest bytes and `segment`.
+    /// Returns how many bytes are missing between the channel's latest bytes and `segment`.
     pub fn count_skipped_bytes(&self, segment: &Segment) -> u64 {
-        let Some(channel) = self.streams.get(&segment.channel) else { return 0 };
+        let messages = (segment.channel == ChannelId::MESSAGES).then_some(&self.messages);
+        let Some(channel) = messages.or_else(|| self.streams.get(&segment.channel)) else { return 0 };
         let last_segment = channel.out_of_order.last_key_value();
         segment.offset.saturating_sub(
             last_segment.map_or(channel.delivered, |(start, bytes)| start.saturating_add(bytes.len() as u64)),

@@ -441,6 +441,11 @@ impl Endpoint {
         self.0.tables.streams.create()
     }
 
+    /// Tells the transfer schedulers of both nodes how many bytes an outgoing stream will probably have.
+    pub fn set_expected_stream_length(&mut self, id: StreamId, length: u64) {
+        self.0.tables.streams.set_expected_length(id, length);
+    }
+
     /// Returns how many bytes [`Endpoint::write_stream`] accepts now. Other streams of the session wait for that write, or
     /// for [`Endpoint::reserve_stream_capacity`].
     pub fn poll_stream_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {

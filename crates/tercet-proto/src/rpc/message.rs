@@ -10,6 +10,8 @@ use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceEr
 
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
 pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
+/// A payload up to this size never waits for a transfer scheduler.
+const MAX_UNSCHEDULED_BYTES: usize = 8 * KIB;
 /// The most references and streams in a message.
 pub(super) const MAX_ATTACHMENTS: usize = 4096;
 /// Only this many certificates of a message carry a wormhole.
@@ -49,7 +51,7 @@ impl<'a> Wire<'a> for Message<'a> {
         let references = wire::decode_list(input, MAX_ATTACHMENTS)?;
         let (stream_count, payload) = (usize::decode(input)?, Payload::decode(input)?);
         let is_valid = stream_count <= MAX_ATTACHMENTS - references.len()
-            && !matches!(payload, Payload::Channel { length: ..=MAX_INLINE_BYTES })
+            && !matches!(payload, Payload::Channel { length: ..=MAX_UNSCHEDULED_BYTES })
             && !matches!(payload, Payload::Inline(bytes) if bytes.len() > MAX_INLINE_BYTES);
         if is_valid { Ok(Self { references, stream_count, payload }) } else { Err(Malformed) }
     }
@@ -64,8 +66,12 @@ pub(super) enum Payload<'a> {
 wire_enum!(Payload<'a> { 0 => Inline(bytes), 1 => Channel { length } });
 
 impl<'a> Payload<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        if bytes.len() <= MAX_INLINE_BYTES { Self::Inline(bytes) } else { Self::Channel { length: bytes.len() } }
+    /// A payload of medium size takes a channel only if it must wait for a transfer scheduler.
+    #[inline]
+    pub fn new(bytes: &'a [u8], admit_message: impl FnOnce(usize) -> bool) -> Self {
+        let length = bytes.len();
+        let is_inline = length <= MAX_UNSCHEDULED_BYTES || (length <= MAX_INLINE_BYTES && admit_message(length));
+        if is_inline { Self::Inline(bytes) } else { Self::Channel { length } }
     }
 
     pub fn len(self) -> usize {

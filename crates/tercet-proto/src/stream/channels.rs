@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::context::ChannelKey::{self, Recv, Send};
+use super::context::HeldBytes;
 use super::queue_status::QueueStatus;
 use super::recv::RecvStreams;
 use super::recv_payload::RecvPayloads;
@@ -222,8 +223,8 @@ impl<T> Channels<T> {
         match frame {
             StreamFrame::End { channel, length } => self.recv.handle_end(context, channel, length)?,
             StreamFrame::Abort { channel, error } => self.end(context, Recv(channel), error),
-            StreamFrame::Blocked { channel, offset } => {
-                self.recv.handle_blocked(context, channel, offset);
+            StreamFrame::Blocked { channel, offset, expected_length } => {
+                self.recv.handle_blocked(context, channel, offset, expected_length);
                 self.recv_payloads.handle_blocked(channel);
             }
             StreamFrame::Credit { channel, limit, is_progress } => {
@@ -285,11 +286,9 @@ impl<T> Channels<T> {
         if self.send.len() > 0 {
             self.send.advance(context, self.send_payloads.count_stream_bytes(context.link));
         }
-        context.report_in_flight(
-            Outgoing,
-            context.link.count_stream_bytes().unacknowledged + self.send.count_expected_bytes(),
-        );
-        context.report_in_flight(Incoming, self.recv.in_flight_bytes() + self.recv_payloads.in_flight_bytes());
+        context.report_usage(Outgoing, self.send.count_expected_bytes(), context.link.count_stream_bytes());
+        let credited_bytes = self.recv.in_flight_bytes() + self.recv_payloads.in_flight_bytes();
+        context.report_usage(Incoming, credited_bytes, HeldBytes::default());
         let (now, key) = (context.link.now(), context.link.key());
         if self.owners.is_empty()
             && let Some(transfers) = context.link.transfers()
@@ -352,7 +351,6 @@ impl<T> Channels<T> {
     }
 
     fn store_data(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes) -> Result<(), DataError> {
-        context.record_transfer(Incoming, bytes.len());
         let key = Recv(channel);
         if !self.recv_payloads.contains(channel) {
             self.timeouts.record_progress(key, context.link.now());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
 use crate::memory::MemoryAccount;
-use crate::transfer::{Direction, TransferScheduler, Transfers};
+use crate::transfer::{Direction, TransferScheduler, Transfers, Usage};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{Config, LimitError, Time};
 
@@ -35,14 +35,21 @@ impl StreamContext<'_, '_> {
         self.link.config().max_buffered_bytes_per_peer / 2
     }
 
-    /// Returns how many more bytes may be in flight. If none, the session advances again once it has an allowance.
-    pub(super) fn poll_allowance(&mut self, direction: Direction) -> usize {
-        self.update_scheduler(direction, TransferScheduler::poll_allowance).unwrap_or(usize::MAX)
+    /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
+    /// again once it has an allowance.
+    pub(super) fn poll_allowance(&mut self, direction: Direction, remaining_bytes: Option<u64>) -> usize {
+        self.update_scheduler(direction, |scheduler, now, key| scheduler.poll_allowance(now, key, remaining_bytes))
+            .unwrap_or(usize::MAX)
     }
 
     /// Takes up to `demand` bytes of the session's allowance, and returns their number.
-    pub(super) fn take_allowance(&mut self, direction: Direction, demand: usize) -> usize {
-        let byte_count = if demand == 0 { 0 } else { demand.min(self.poll_allowance(direction)) };
+    pub(super) fn take_allowance(
+        &mut self,
+        direction: Direction,
+        demand: usize,
+        remaining_bytes: Option<u64>,
+    ) -> usize {
+        let byte_count = if demand == 0 { 0 } else { demand.min(self.poll_allowance(direction, remaining_bytes)) };
         if byte_count > 0 {
             self.update_scheduler(direction, |scheduler, now, key| scheduler.consume_allowance(now, key, byte_count));
         }
@@ -50,27 +57,27 @@ impl StreamContext<'_, '_> {
     }
 
     pub(super) fn is_contended(&mut self, direction: Direction) -> bool {
-        self.link.transfers().is_some_and(|transfers| transfers[direction].is_contended())
+        self.update_scheduler(direction, |scheduler, now, _| scheduler.is_contended(now)) == Some(true)
     }
 
-    pub(super) fn record_transfer(&mut self, direction: Direction, byte_count: usize) {
-        self.update_scheduler(direction, |scheduler, _, key| {
-            scheduler.record_transfer(key, byte_count);
-            if matches!(direction, Direction::Incoming) {
-                scheduler.record_delivery(byte_count);
-            }
-        });
+    pub(super) fn is_congested(&mut self, direction: Direction) -> bool {
+        self.update_scheduler(direction, |scheduler, now, _| scheduler.is_congested(now)) == Some(true)
     }
 
-    pub(super) fn report_in_flight(&mut self, direction: Direction, byte_count: usize) {
-        let round_trip = self.link.min_round_trip();
-        self.update_scheduler(direction, |scheduler, now, key| {
-            scheduler.report_in_flight(now, key, byte_count, round_trip)
-        });
+    pub(super) fn report_usage(&mut self, direction: Direction, expected_bytes: usize, held: HeldBytes) {
+        let usage = Usage {
+            expected_bytes,
+            unacknowledged_bytes: held.unacknowledged,
+            is_backlogged: held.unsent > 0,
+            round_trip: self.link.min_round_trip(),
+        };
+        self.update_scheduler(direction, |scheduler, now, key| scheduler.report_usage(now, key, usage));
     }
 
     pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
-        self.record_transfer(Direction::Outgoing, bytes.len());
+        self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
+            scheduler.record_transfer(now, key, bytes.len())
+        });
         self.link.write_channel(channel, bytes);
         if self.is_contended(Direction::Outgoing) {
             self.link.request_ack();

@@ -21,6 +21,8 @@ pub(crate) enum StreamFrame {
     Blocked {
         channel: ChannelId,
         offset: u64,
+        /// Only decides the stream's priority.
+        expected_length: Option<u64>,
     },
 
     // From the receiver of a channel to its sender.
@@ -64,7 +66,7 @@ impl StreamFrame {
 wire_enum!(StreamFrame {
     32 => End { channel, length },
     33 => Abort { channel, error },
-    34 => Blocked { channel, offset },
+    34 => Blocked { channel, offset, expected_length },
     35 => Credit { channel, limit, is_progress },
     36 => Stop { channel, error },
     37 => Refuse { first_channel, count, error },

@@ -80,6 +80,11 @@ enum DataError {
     Limit(LimitError),
 }
 
+/// Returns the rest of a stream from `offset` on, unless its length is unknown or was wrong.
+fn find_remainder(expected_length: Option<u64>, offset: u64) -> Option<u64> {
+    expected_length?.checked_sub(offset)
+}
+
 fn compare_counts(name: &str, counted: usize, actual: usize) -> Result<(), String> {
     if counted == actual { Ok(()) } else { Err(format!("{name}: counted {counted} bytes, but found {actual}")) }
 }

@@ -11,7 +11,7 @@ use super::timeout::ReportInterval;
 use super::window::{Window, WindowInputs};
 use super::{
     DataError, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES,
-    StreamContext, StreamFrame, StreamId, compare_counts,
+    StreamContext, StreamFrame, StreamId, compare_counts, find_remainder,
 };
 use crate::config::KIB;
 use crate::time::{Timer, TimerSet};
@@ -65,6 +65,7 @@ struct RecvStream {
     max_limit: u64,
     /// Known once the sender has finished.
     length: Option<u64>,
+    expected_length: Option<u64>,
     /// The offset from which the sender needs credit, once it does.
     initial_end: Option<u64>,
     /// Present from the first read on.
@@ -92,6 +93,7 @@ impl RecvStreams {
             limit: 0,
             max_limit: INITIAL_CREDIT_BYTES as u64,
             length: None,
+            expected_length: None,
             initial_end: None,
             reader: None,
             is_credit_queued: false,
@@ -182,8 +184,17 @@ impl RecvStreams {
         result.unwrap_or(Ok(()))
     }
 
-    pub fn handle_blocked(&mut self, context: &mut StreamContext, channel: ChannelId, offset: u64) {
-        self.update(context, channel, |stream, _| stream.initial_end = Some(offset.min(INITIAL_CREDIT_BYTES as u64)));
+    pub fn handle_blocked(
+        &mut self,
+        context: &mut StreamContext,
+        channel: ChannelId,
+        offset: u64,
+        expected_length: Option<u64>,
+    ) {
+        self.update(context, channel, |stream, _| {
+            (stream.initial_end, stream.expected_length) =
+                (Some(offset.min(INITIAL_CREDIT_BYTES as u64)), expected_length);
+        });
     }
 
     /// Grants the credit that reads have made due. `path_window` is the size that an earlier stream needed.
@@ -200,8 +211,8 @@ impl RecvStreams {
                     return;
                 }
             }
-            if self.streams.get(&channel).is_some_and(|stream| stream.length.is_none())
-                && context.poll_allowance(Incoming) == 0
+            if let Some(stream) = self.streams.get(&channel).filter(|stream| stream.length.is_none())
+                && context.poll_allowance(Incoming, stream.find_remainder()) == 0
             {
                 return;
             }
@@ -348,7 +359,9 @@ impl RecvStream {
     /// A stream that got no window asks again once its reader waits.
     fn needs_credit(&self) -> bool {
         let (Some(reader), Some(_), None) = (&self.reader, self.initial_end, self.length) else { return false };
-        reader.window.needs_credit(self.limit.saturating_sub(self.consumed), reader.is_waiting)
+        // Credit for all of the expected bytes suffices until they have arrived.
+        let is_covered = self.expected_length.is_some_and(|length| (self.received + 1..self.limit).contains(&length));
+        !is_covered && reader.window.needs_credit(self.limit.saturating_sub(self.consumed), reader.is_waiting)
     }
 
     fn compute_report_time(&self, interval: Duration) -> Time {
@@ -361,11 +374,13 @@ impl RecvStream {
     }
 
     /// Returns the limit that the new size allows.
-    fn resize_window(&mut self, context: &StreamContext, budget: &Budget, min_demand: usize) -> u64 {
+    fn resize_window(&mut self, context: &mut StreamContext, budget: &Budget, min_demand: usize) -> u64 {
         let Some(reader) = &mut self.reader else { return self.limit };
+        let is_congested = context.is_congested(Incoming);
         let (now, config) = (context.link.now(), context.link.config());
         let demand = reader.window.compute_demand(&WindowInputs {
             now,
+            is_congested,
             min_round_trip: context.link.min_round_trip(),
             credit_lifetime: context.compute_credit_lifetime(),
             sent_bytes: self.received.max(*self.initial_end.get_or_insert(self.received)),
@@ -384,6 +399,11 @@ impl RecvStream {
         self.consumed + size as u64
     }
 
+    /// Returns the bytes that are expected to need credit.
+    fn find_remainder(&self) -> Option<u64> {
+        find_remainder(self.expected_length, self.compute_admitted_end())
+    }
+
     fn compute_admitted_end(&self) -> u64 {
         self.limit.max(self.received).max(self.initial_end.unwrap_or(0))
     }
@@ -391,7 +411,7 @@ impl RecvStream {
     /// Reduces `limit` to what the session's allowance covers.
     fn admit_limit(&self, context: &mut StreamContext, limit: u64) -> u64 {
         let start = if self.length.is_some() { limit } else { self.compute_admitted_end().min(limit) };
-        start + context.take_allowance(Incoming, (limit - start) as usize) as u64
+        start + context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder()) as u64
     }
 
     fn send_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {

@@ -178,7 +178,7 @@ impl RecvPayloads {
         if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
             context.account.record_served_wait();
         }
-        if context.poll_allowance(Incoming) == 0 {
+        if context.poll_allowance(Incoming, Some(length as u64)) == 0 {
             return None;
         }
         self.blocked.remove(&channel);
@@ -224,7 +224,8 @@ impl RecvPayloads {
     /// Returns `channel` unless the session has no allowance.
     fn extend_credit(&mut self, context: &mut StreamContext, channel: ChannelId) -> Option<ChannelId> {
         let payload = self.payloads.get_mut(&channel)?;
-        let byte_count @ 1.. = context.take_allowance(Incoming, payload.length - payload.limit) else { return None };
+        let demand = payload.length - payload.limit;
+        let byte_count @ 1.. = context.take_allowance(Incoming, demand, Some(demand as u64)) else { return None };
         self.in_flight_bytes -= payload.count_in_flight();
         payload.limit += byte_count;
         self.in_flight_bytes += payload.count_in_flight();

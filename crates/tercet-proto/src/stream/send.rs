@@ -5,9 +5,9 @@ use std::task::{Poll, ready};
 
 use bytes::Bytes;
 
-use super::StreamId;
 use super::context::HeldBytes;
 use super::{MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame};
+use super::{StreamId, find_remainder};
 use crate::config::KIB;
 use crate::transfer::Direction::Outgoing;
 use crate::transport::ChannelId;
@@ -116,7 +116,7 @@ impl SendStreams {
                 {
                     capacity.min(admitted)
                 }
-                _ => context.take_allowance(Outgoing, capacity),
+                _ => context.take_allowance(Outgoing, capacity, stream.find_remainder(context)),
             };
             stream.writer = match (capacity, credit) {
                 (1.., _) => Writer::Claimed { capacity },
@@ -125,7 +125,8 @@ impl SendStreams {
             };
             if credit == 0 && stream.credit == Credit::Initial {
                 stream.credit = Credit::Requested;
-                context.send_frame(StreamFrame::Blocked { channel, offset: stream.offset });
+                let expected_length = context.table.get_expected_length(stream.id);
+                context.send_frame(StreamFrame::Blocked { channel, offset: stream.offset, expected_length });
             }
             (stream.id, previous, stream.writer)
         });
@@ -190,14 +191,14 @@ impl SendStreams {
         }
         while let Some(&channel) = self.waiters.front()
             && let room @ 1.. = self.usage.compute_room(context, held)
-            && context.poll_allowance(Outgoing) > 0
+            && context.poll_allowance(Outgoing, self.find_shortest_remainder(context)) > 0
         {
             self.waiters.pop_front();
             if self.streams.get(&channel).is_some_and(|stream| stream.writer == Writer::Queued) {
                 self.update(channel, |stream, others| {
                     let capacity = room.min(stream.count_credit(context, others));
                     stream.writer = if context.table.wake(stream.id) {
-                        Writer::Claimed { capacity: context.take_allowance(Outgoing, capacity) }
+                        Writer::Claimed { capacity: context.take_allowance(Outgoing, capacity, None) }
                     } else {
                         Writer::Idle
                     };
@@ -210,6 +211,11 @@ impl SendStreams {
         let mut usage = Usage::default();
         self.streams.values().for_each(|stream| usage.replace(Usage::default(), stream.compute_usage()));
         if usage == self.usage { Ok(()) } else { Err(format!("counted {:?}, but found {usage:?}", self.usage)) }
+    }
+
+    /// Considers only the first few waiting streams, since a session can have thousands.
+    fn find_shortest_remainder(&self, context: &StreamContext) -> Option<u64> {
+        self.waiters.iter().take(4).filter_map(|channel| self.streams.get(channel)?.find_remainder(context)).min()
     }
 
     /// Passes an open stream and the usage of the others to `change`, and keeps the total consistent.
@@ -251,6 +257,10 @@ impl SendStream {
             Writer::Reading { reserved, .. } => Usage { initial, claimed: 0, reserved },
             _ => Usage { initial, ..Usage::default() },
         }
+    }
+
+    fn find_remainder(&self, context: &StreamContext) -> Option<u64> {
+        find_remainder(context.table.get_expected_length(self.id), self.offset)
     }
 
     /// A stream takes at most half of the initial credit that the `others` have left.

@@ -48,7 +48,7 @@ impl SendPayloads {
             self.writable.insert(channel);
             self.write_admitted(context);
         } else {
-            context.send_frame(StreamFrame::Blocked { channel, offset: 0 });
+            context.send_frame(StreamFrame::Blocked { channel, offset: 0, expected_length: None });
         }
     }
 
@@ -65,7 +65,7 @@ impl SendPayloads {
     pub fn write_admitted(&mut self, context: &mut StreamContext) {
         while let Some(&channel) = self.writable.first()
             && let Some(payload) = self.payloads.get_mut(&channel)
-            && let length @ 1.. = context.take_allowance(Outgoing, payload.credit)
+            && let length @ 1.. = context.take_allowance(Outgoing, payload.credit, Some(payload.unwritten.len() as u64))
         {
             context.write_channel(channel, payload.unwritten.split_to(length));
             payload.credit -= length;

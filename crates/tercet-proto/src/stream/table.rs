@@ -23,6 +23,8 @@ pub(crate) struct StreamTable {
 struct Handle {
     state: State,
     application: Application,
+    /// What an outgoing stream's source is expected to produce.
+    expected_length: Option<u64>,
 }
 
 enum State {
@@ -50,13 +52,21 @@ impl StreamTable {
     /// Creates the sending end of a stream, to be put into one message.
     pub fn create(&mut self) -> StreamId {
         let state = State::Unsent { is_attached: false, is_finished: false };
-        self.handles.insert(Handle { state, application: Application::Active })
+        self.handles.insert(Handle { state, application: Application::Active, expected_length: None })
     }
 
     pub fn attach(&mut self, id: StreamId) {
         if let Some(Handle { state: State::Unsent { is_attached, .. }, .. }) = self.handles.get_mut(id) {
             *is_attached = true;
         }
+    }
+
+    pub fn set_expected_length(&mut self, id: StreamId, length: u64) {
+        self.handles[id].expected_length = Some(length);
+    }
+
+    pub(super) fn get_expected_length(&self, id: StreamId) -> Option<u64> {
+        self.handles[id].expected_length
     }
 
     pub fn len(&self) -> usize {
@@ -132,7 +142,11 @@ impl StreamTable {
     }
 
     pub(super) fn insert_open(&mut self, session: SessionKey, key: ChannelKey) -> StreamId {
-        self.handles.insert(Handle { state: State::Open(session, key), application: Application::Active })
+        self.handles.insert(Handle {
+            state: State::Open(session, key),
+            application: Application::Active,
+            expected_length: None,
+        })
     }
 
     /// Gives an outgoing stream its channel. Returns whether the stream is already finished, and so empty.

@@ -29,6 +29,8 @@ pub(super) struct Window {
 /// What a window's size depends on, apart from its reader.
 pub(super) struct WindowInputs {
     pub now: Time,
+    /// Other transfers wait, so the window must not exceed what the sender's congestion control lets it use.
+    pub is_congested: bool,
     /// The smoothed one includes the queue that the window itself fills.
     pub min_round_trip: Duration,
     pub credit_lifetime: Duration,
@@ -69,9 +71,9 @@ impl Window {
     pub fn compute_demand(&self, inputs: &WindowInputs) -> usize {
         let elapsed = inputs.now - self.resized_at;
         let is_window_limited = self.was_drained && elapsed < 2 * inputs.min_round_trip;
-        let earned =
-            inputs.sent_bytes.max(MIN_WINDOW_BYTES as u64).saturating_mul(GROWTH_FACTOR).min(BULK_WINDOW_BYTES as u64)
-                as usize;
+        let factor = if inputs.is_congested { 1 } else { GROWTH_FACTOR };
+        let earned = inputs.sent_bytes.max(MIN_WINDOW_BYTES as u64).saturating_mul(factor);
+        let earned = earned.min(BULK_WINDOW_BYTES as u64) as usize;
         let demand = earned.max(self.size.unwrap_or(0) * if is_window_limited { 2 } else { 1 });
         // A reader that has only just started has no rate yet.
         let has_rate = self.read_bytes > 0 || elapsed >= inputs.credit_lifetime;

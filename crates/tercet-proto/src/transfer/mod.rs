@@ -1,11 +1,14 @@
 //! The scheduling of a node's own network link (`journal/transfer-scheduler.md`).
 //!
 //! A sender asks its [`TransferScheduler`] before it writes bytes of a stream or large payload, and a receiver before it
-//! grants credit for them. The limit therefore covers both paths, and a queued transfer has no backlog that needs a
-//! connection. Messages, acknowledgements and handshakes bypass it.
+//! grants credit for them. The rate therefore covers both paths, and a queued transfer has no backlog that needs a
+//! connection. Small messages, acknowledgements and handshakes bypass it.
 
 mod base_delay;
-mod limit;
+mod capacity;
+mod flow;
+mod pacer;
+mod rate;
 mod scheduler;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -16,8 +19,12 @@ use std::time::Duration;
 
 use self::base_delay::BaseDelays;
 pub(crate) use self::scheduler::TransferScheduler;
-use crate::Time;
+use crate::config::KIB;
 use crate::transport::SessionKey;
+use crate::{Address, Time};
+
+/// A session that moves fewer bytes at once does not contend for the link.
+pub(crate) const MIN_BULK_BYTES: usize = KIB;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -25,25 +32,48 @@ pub(crate) enum Direction {
     Incoming,
 }
 
+/// The state of a session's transfers in one direction.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    /// The bytes that sources are about to write, or that have credit and have not arrived.
+    pub expected_bytes: usize,
+    pub unacknowledged_bytes: usize,
+    pub is_backlogged: bool,
+    pub round_trip: Duration,
+}
+
 /// One partition's schedulers, indexed by [`Direction`].
 #[derive(Default)]
 pub(crate) struct Transfers {
     schedulers: [TransferScheduler; 2],
     base_delays: BaseDelays,
+    /// Peers at these addresses, or at a loopback address, do not use the link.
+    own_addresses: Vec<IpAddr>,
 }
 
 impl Transfers {
-    /// Creates the schedulers of another partition, which share the node's limits.
-    pub fn create_partition(&self) -> Self {
-        Self { schedulers: self.schedulers.each_ref().map(TransferScheduler::create_partition), ..Self::default() }
+    pub fn new(addresses: &[Address]) -> Self {
+        let find_ip = |address: &Address| if let Address::Ip(address) = address { Some(address.ip()) } else { None };
+        Self { own_addresses: addresses.iter().filter_map(find_ip).collect(), ..Self::default() }
     }
 
-    /// `is_minimum` tells whether `sample` is the lowest of its session.
+    /// Creates the schedulers of another partition, which share the node's rates.
+    pub fn create_partition(&self, index: u8) -> Self {
+        let schedulers = self.schedulers.each_ref().map(|scheduler| scheduler.create_partition(index));
+        Self { schedulers, base_delays: BaseDelays::default(), own_addresses: self.own_addresses.clone() }
+    }
+
+    /// `is_minimum` tells whether `sample` is the lowest of its session, and `is_bulk` whether that session has transfers.
+    /// Other sessions may use another interface.
     #[inline]
-    pub fn add_round_trip(&mut self, now: Time, key: SessionKey, peer: IpAddr, sample: Duration, is_minimum: bool) {
-        if is_minimum || self.schedulers.iter().any(TransferScheduler::is_contended) {
-            let base = self.base_delays.add_sample(now, peer, sample);
-            self.schedulers.iter_mut().for_each(|scheduler| scheduler.add_round_trip(now, key, sample, base));
+    pub fn add_round_trip(&mut self, now: Time, peer: IpAddr, sample: Duration, is_minimum: bool, is_bulk: bool) {
+        let is_signal = is_bulk && self.schedulers.iter().any(|scheduler| scheduler.is_contended(now));
+        if (is_minimum || is_signal) && !peer.is_loopback() && !self.own_addresses.contains(&peer) {
+            let delay = sample - self.base_delays.add_sample(now, peer, sample);
+            self.schedulers
+                .iter_mut()
+                .filter(|_| is_signal)
+                .for_each(|scheduler| scheduler.add_delay(now, delay, sample));
         }
     }
 
@@ -54,8 +84,8 @@ impl Transfers {
     }
 
     #[inline]
-    pub fn is_grant_due(&self) -> bool {
-        self.schedulers.iter().any(TransferScheduler::is_grant_due)
+    pub fn is_grant_due(&self, now: Time) -> bool {
+        self.schedulers.iter().any(|scheduler| scheduler.find_grant_time().is_some_and(|time| time <= now))
     }
 
     pub fn is_queued(&self, key: SessionKey) -> bool {

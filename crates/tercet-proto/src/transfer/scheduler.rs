@@ -1,186 +1,211 @@
-//! The admission of one partition's sessions to one direction of the node's link.
-//!
-//! Each partition orders its own sessions, and is guaranteed an equal part of the node's limit. It therefore waits only
-//! for its own bytes in flight, and no partition has to wake another.
+//! The order in which one partition's sessions use one direction of the node's link.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::limit::InFlightLimit;
+use super::flow::{Flow, Priority};
+use super::pacer::{MAX_UNSCHEDULED_SESSIONS, Pacer, PacerStatus, Reservation};
+use super::rate::{Losses, Observations};
+use super::{MIN_BULK_BYTES, Usage};
 use crate::Time;
 use crate::config::KIB;
 use crate::time::{Timer, TimerSet};
 use crate::transport::SessionKey;
 
-/// Up to this many active sessions are left to the congestion control of their own paths.
-pub(super) const MAX_UNSCHEDULED_FLOWS: usize = 8;
-/// A flow's priority falls as its transferred bytes pass each of these. Flows of one priority are served in the order of
-/// their start. The values avoid powers of two, where transfers often end.
-pub(super) const PRIORITY_THRESHOLDS: [usize; 4] = [12 * KIB, 160 * KIB, 2560 * KIB, 40_960 * KIB];
 /// The oldest flow gets one byte for this many that are granted by priority.
-const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 6;
-/// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node's link.
+const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
+/// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
 const CHARGE_LIFETIME: Duration = Duration::from_millis(25);
-/// A flow or a limit that was unused for this long starts anew.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
+const MIN_FLOW_LIMIT_BYTES: usize = 32 * KIB;
+/// The longest that a single session's observations stay in its partition.
+const SYNC_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+struct NodeState {
+    pacer: Mutex<Pacer>,
+    charged_bytes: AtomicUsize,
+}
 
 #[derive(Default)]
 pub(crate) struct TransferScheduler {
-    node: Arc<Mutex<NodeState>>,
+    node: Arc<NodeState>,
+    partition_index: u8,
+    status: PacerStatus,
+    /// What the pacer does not have yet.
+    observations: Observations,
+    charge_correction: isize,
+    /// The session whose activity the pacer got last, and until when that suffices.
+    reported_activity: (SessionKey, Time),
+    reservation: Option<Reservation>,
+
     flows: FxHashMap<SessionKey, Flow>,
-    /// The queued flows of each priority, by their start.
-    queues: [BTreeSet<(Time, SessionKey)>; PRIORITY_THRESHOLDS.len() + 1],
+    queue: BTreeSet<(Priority, SessionKey)>,
+    /// The queued flows that are not saturated, by their start.
+    queue_by_age: BTreeSet<(Time, SessionKey)>,
     timers: TimerSet<SessionKey>,
-    load: Load,
-    /// The node had over `MAX_UNSCHEDULED_FLOWS` at this partition's last change.
-    is_contended: bool,
-    /// More bytes would only wait for the congestion window of their path, and leave the link idle.
-    max_flow_bytes: usize,
-    is_grant_due: bool,
+    charged_bytes: usize,
     /// The next grant goes to the oldest flow if this is positive.
     oldest_deficit: isize,
 }
 
-#[derive(Default)]
-struct NodeState {
-    limit: InFlightLimit,
-    load: Load,
-    active_partition_count: usize,
-    contended_at: Option<Time>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Load {
-    byte_count: usize,
-    flow_count: usize,
-}
-
-/// The transfers of one session in one direction.
-#[derive(Default)]
-struct Flow {
-    started_at: Time,
-    active_at: Option<Time>,
-    transferred_bytes: usize,
-    in_flight_bytes: usize,
-    /// The part of `in_flight_bytes` that counts against the limit.
-    charged_bytes: usize,
-    /// What was charged since `timer` was armed.
-    recent_bytes: usize,
-    allowance: usize,
-    is_waiting: bool,
-    /// The index in `queues`, while it waits and is charged less than `max_flow_bytes`.
-    queue_index: Option<usize>,
-    round_trip: Duration,
-    timer: Timer,
-}
-
+/// The operations of sessions.
 impl TransferScheduler {
-    pub(super) fn create_partition(&self) -> Self {
-        Self { node: self.node.clone(), ..Self::default() }
+    /// Whether transfers need grants.
+    #[inline]
+    pub fn is_contended(&self, now: Time) -> bool {
+        now < self.status.contended_until || self.queue.len() > MAX_UNSCHEDULED_SESSIONS
     }
 
-    /// Whether the limit applies.
+    /// Whether transfers wait for each other, so that new ones must not start without credit.
     #[inline]
-    pub fn is_contended(&self) -> bool {
-        self.is_contended
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.status.congested_until
     }
 
     pub fn in_flight_bytes(&self) -> usize {
-        self.load.byte_count
+        self.charged_bytes
     }
 
-    /// Returns how many bytes the session may add to those in flight. If none, it is queued for a grant.
-    pub fn poll_allowance(&mut self, now: Time, key: SessionKey) -> usize {
-        if !self.is_contended {
+    /// Returns how many bytes the session may take. If none, it is queued for a grant. `remaining_bytes` is the rest of
+    /// its shortest transfer.
+    pub fn poll_allowance(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) -> usize {
+        if !self.is_contended(now) {
+            if self.is_queued(key) {
+                self.update_flow(now, key, |flow| flow.request = None);
+            }
             return usize::MAX;
         }
-        self.update_flow(now, key, |flow| {
-            flow.is_waiting = flow.allowance == 0;
+        let allowance = self.update_flow(now, key, |flow| {
+            if flow.allowance == 0 {
+                flow.request_grant(remaining_bytes);
+            }
             flow.allowance
-        })
-    }
-
-    /// Charges `byte_count` bytes that the session is about to write, or has granted credit for.
-    pub fn consume_allowance(&mut self, now: Time, key: SessionKey, byte_count: usize) {
-        self.update_flow(now, key, |flow| {
-            flow.allowance = flow.allowance.saturating_sub(byte_count);
-            flow.set_in_flight(flow.in_flight_bytes + byte_count);
         });
+        let is_granted = allowance == 0 && self.queue.len() == 1 && self.poll_grant(now).is_some();
+        if is_granted { self.flows[&key].allowance } else { allowance }
     }
 
-    /// Corrects the session's bytes in flight, and takes back the allowance that it has not used.
-    pub fn report_in_flight(&mut self, now: Time, key: SessionKey, byte_count: usize, round_trip: Duration) {
-        if self.flows.get(&key).map_or((0, 0), |flow| (flow.in_flight_bytes, flow.allowance)) != (byte_count, 0) {
+    /// Takes `byte_count` bytes that the session is about to write, or grants credit for.
+    pub fn consume_allowance(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        if self.is_contended(now) {
             self.update_flow(now, key, |flow| {
-                (flow.allowance, flow.round_trip) = (0, round_trip);
-                flow.set_in_flight(byte_count);
+                flow.allowance = flow.allowance.saturating_sub(byte_count);
+                flow.prepaid_bytes += byte_count;
+                flow.set_in_flight(flow.in_flight_bytes + byte_count);
             });
         }
+        self.record_activity(now, key, byte_count);
     }
 
-    /// Records `byte_count` bytes that were written or have arrived.
-    pub fn record_transfer(&mut self, key: SessionKey, byte_count: usize) {
-        if let Some(flow) = self.flows.get_mut(&key) {
-            flow.transferred_bytes = flow.transferred_bytes.saturating_add(byte_count);
+    /// Returns whether a message of `byte_count` bytes may be sent at once. If not, it must become a transfer.
+    pub fn admit_message(&mut self, now: Time, key: SessionKey, byte_count: usize) -> bool {
+        self.record_activity(now, key, byte_count);
+        !self.is_contended(now)
+            || (self.queue.is_empty() && self.update_pacer(now, |pacer| pacer.try_admit(now, byte_count)))
+    }
+
+    /// Corrects the session's bytes in flight, and takes back what it was granted and does not use.
+    pub fn report_usage(&mut self, now: Time, key: SessionKey, usage: Usage) {
+        if self.flows.contains_key(&key) {
+            let unused_bytes = self.update_flow(now, key, |flow| {
+                let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
+                (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
+                (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
+                flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
+                unused_bytes
+            });
+            self.charge_correction -= unused_bytes as isize;
         }
     }
 
-    /// Records `byte_count` bytes that were acknowledged or have arrived. Written bytes would overstate the link's rate.
+    /// Records `byte_count` bytes that were written or have arrived, and charges those that had no grant.
+    pub fn record_transfer(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        let unpaid_bytes = self.flows.get_mut(&key).map_or(byte_count, |flow| flow.record_transfer(byte_count));
+        if self.is_contended(now) {
+            self.charge_correction += unpaid_bytes as isize;
+        }
+    }
+
+    /// Records `byte_count` bytes that were acknowledged or have arrived.
     #[inline]
-    pub fn record_delivery(&mut self, byte_count: usize) {
-        if self.is_contended {
-            self.lock_node().limit.record_transfer(byte_count);
+    pub fn record_delivery(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        if self.is_contended(now) {
+            self.observations.delivered_bytes += byte_count;
         }
+        self.record_activity(now, key, byte_count);
     }
 
-    /// Records a gap of `byte_count` bytes in the session's datagrams. A peer cannot report more than it is charged.
-    pub fn record_loss(&mut self, key: SessionKey, byte_count: u64) {
-        if self.is_contended
-            && byte_count > 0
-            && let Some(flow) = self.flows.get(&key)
-        {
-            self.lock_node().limit.record_loss(byte_count.min(flow.charged_bytes as u64) as usize);
+    /// Records a gap of `byte_count` bytes in the session's datagrams.
+    pub fn record_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) {
+        if self.is_contended(now) && byte_count > 0 {
+            let losses = Losses { gap_count: 1, session: Some(key), is_shared: false };
+            self.observations.merge(Observations { losses, ..Observations::default() });
         }
     }
+}
 
-    pub(super) fn add_round_trip(&mut self, now: Time, key: SessionKey, sample: Duration, base: Duration) {
-        // A session without transfers may use another interface.
-        if self.is_contended && self.flows.get(&key).is_some_and(|flow| flow.in_flight_bytes > 0) {
-            self.lock_node().limit.add_round_trip(now, sample, base, self.queue_length() > 0);
+/// The operations of the partition.
+impl TransferScheduler {
+    pub(super) fn create_partition(&self, partition_index: u8) -> Self {
+        Self { node: self.node.clone(), partition_index, ..Self::default() }
+    }
+
+    pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration) {
+        if self.is_contended(now) {
+            self.observations.merge(Observations { minimums: Some((delay, round_trip)), ..Observations::default() });
         }
     }
 
     pub(super) fn is_queued(&self, key: SessionKey) -> bool {
-        self.flows.get(&key).is_some_and(|flow| flow.is_waiting)
+        self.flows.get(&key).is_some_and(|flow| flow.request.is_some())
     }
 
     pub(super) fn queue_length(&self) -> usize {
-        self.queues.iter().map(BTreeSet::len).sum()
+        self.queue.len()
     }
 
+    /// Returns when `poll_grant` has work. A partition at its limit waits for its own bytes in flight, so no partition
+    /// has to wake another.
     #[inline]
-    pub(super) fn is_grant_due(&self) -> bool {
-        self.is_grant_due
+    pub(super) fn find_grant_time(&self) -> Option<Time> {
+        self.queue.first()?;
+        let limit = self.compute_node_limit();
+        let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
+        (!is_at_limit).then(|| self.reservation.map_or(Time::ZERO, |reservation| reservation.start))
     }
 
-    #[inline]
+    /// Returns a queued session that has received an allowance.
     pub(super) fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
-        std::mem::take(&mut self.is_grant_due).then(|| self.grant_next(now))?
+        self.find_grant_time().filter(|&time| time <= now)?;
+        if self.reservation.is_none() {
+            self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
+        }
+        let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
+        let oldest = self.queue_by_age.first().filter(|_| self.oldest_deficit > 0).map(|&(_, key)| key);
+        let key = oldest.or(self.queue.first().map(|&(_, key)| key))?;
+        self.update_flow(now, key, |flow| (flow.allowance, flow.request) = (byte_count, None));
+        let weight = if oldest.is_some() { -PRIORITY_BYTES_PER_OLDEST_BYTE } else { 1 };
+        self.oldest_deficit = (self.oldest_deficit + weight * byte_count as isize).min(byte_count as isize);
+        Some(key)
     }
 
     pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
         if self.flows.contains_key(&key) {
-            self.update_flow(now, key, |flow| (flow.allowance, flow.charged_bytes, flow.is_waiting) = (0, 0, false));
+            self.update_flow(now, key, |flow| flow.request = None);
+            self.report_usage(now, key, Usage::default());
             self.flows.remove(&key);
-            self.flows.shrink_to(4 * self.flows.len().max(MAX_UNSCHEDULED_FLOWS));
+            self.flows.shrink_to(4 * self.flows.len() + 16);
         }
     }
 
     pub(super) fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
+        self.timers.next_deadline().into_iter().chain(self.find_grant_time()).min()
     }
 
     /// Stops charging the bytes that a slow or paused peer has held for a whole `CHARGE_LIFETIME`.
@@ -193,103 +218,60 @@ impl TransferScheduler {
         }
     }
 
-    fn grant_next(&mut self, now: Time) -> Option<SessionKey> {
-        let grant_size = {
-            let node = self.lock_node();
-            let limit = node.limit.byte_count();
-            let share = limit / node.active_partition_count.max(1);
-            if self.is_contended && self.load.byte_count >= share && node.load.byte_count >= limit {
-                return None;
-            }
-            node.limit.compute_grant_size(share)
-        };
-        let is_for_oldest = self.oldest_deficit > 0;
-        let mut heads = self.queues.iter().filter_map(BTreeSet::first);
-        let &(_, key) = if is_for_oldest { heads.min() } else { heads.next() }?;
-        let allowance = self.update_flow(now, key, |flow| {
-            let threshold = PRIORITY_THRESHOLDS.get(flow.compute_priority()).copied().unwrap_or(usize::MAX);
-            (flow.allowance, flow.is_waiting) = (grant_size.min(threshold), false);
-            flow.allowance as isize
-        });
-        self.oldest_deficit += if is_for_oldest { -PRIORITY_BYTES_PER_OLDEST_BYTE * allowance } else { allowance };
-        Some(key)
+    /// The rate alone would let bytes accumulate while a CPU is the bottleneck, and release them as one burst.
+    fn compute_node_limit(&self) -> usize {
+        (self.status.round_trip_bytes * 3 / 2).max(MIN_NODE_LIMIT_BYTES)
+    }
+
+    #[inline]
+    fn record_activity(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        if byte_count >= MIN_BULK_BYTES && (key != self.reported_activity.0 || now >= self.reported_activity.1) {
+            self.reported_activity = (key, now + SYNC_INTERVAL);
+            let name = (self.partition_index, key);
+            self.update_pacer(now, |pacer| pacer.record_activity(now, name));
+        }
+    }
+
+    /// Exchanges state with the node's pacer, and applies `change` to it.
+    fn update_pacer<T>(&mut self, now: Time, change: impl FnOnce(&mut Pacer) -> T) -> T {
+        let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
+        pacer.correct_charge(now, std::mem::take(&mut self.charge_correction));
+        if self.is_contended(now) {
+            self.observations.was_limited |= !self.queue.is_empty();
+            pacer.add_observations(now, std::mem::take(&mut self.observations));
+        }
+        if self.queue.len() > MAX_UNSCHEDULED_SESSIONS {
+            pacer.record_backlog(now);
+        }
+        let output = change(&mut pacer);
+        self.status = pacer.status();
+        output
     }
 
     /// Applies `change` to the session's flow, and keeps the queues, the timers and the totals consistent.
     fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(key).or_default();
-        let (before, previous_index) = (flow.compute_load(), flow.queue_index);
-        if has_been_idle(flow.active_at.replace(now), now) && before.flow_count == 0 {
-            (flow.started_at, flow.transferred_bytes) = (now, 0);
-        }
+        let previous_charge = flow.charged_bytes;
+        flow.record_activity(now);
         let output = change(flow);
-        flow.queue_index =
-            (flow.is_waiting && flow.charged_bytes < self.max_flow_bytes).then(|| flow.compute_priority());
-        if flow.queue_index != previous_index {
-            previous_index.map(|index| self.queues[index].remove(&(flow.started_at, key)));
-            flow.queue_index.map(|index| self.queues[index].insert((flow.started_at, key)));
+        let priority = flow.compute_priority((self.status.round_trip_bytes / 4).max(MIN_FLOW_LIMIT_BYTES));
+        if priority != flow.priority {
+            if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
+                self.queue.remove(&(previous, key));
+                self.queue_by_age.remove(&(previous.started_at, key));
+            }
+            self.queue.extend(priority.zip(Some(key)));
+            self.queue_by_age.extend(priority.filter(|new| !new.is_saturated).map(|new| (new.started_at, key)));
         }
         if flow.charged_bytes > 0 {
             self.timers.arm(&mut flow.timer, key, now + CHARGE_LIFETIME + 2 * flow.round_trip);
         } else {
             self.timers.disarm(&mut flow.timer, key);
         }
-        let after = flow.compute_load();
-        if after != before {
-            self.replace_load(now, before, after);
+        if let difference @ 1.. = flow.charged_bytes.wrapping_sub(previous_charge) {
+            self.charged_bytes = self.charged_bytes.wrapping_add(difference);
+            self.node.charged_bytes.fetch_add(difference, Relaxed);
         }
-        self.is_grant_due = self.queue_length() > 0;
         output
     }
-
-    fn replace_load(&mut self, now: Time, before: Load, after: Load) {
-        let was_active = self.load.flow_count > 0;
-        self.load.replace(before, after);
-        let is_active = self.load.flow_count > 0;
-        let mut node = self.lock_node();
-        node.active_partition_count = node.active_partition_count + usize::from(is_active) - usize::from(was_active);
-        node.load.replace(before, after);
-        let is_contended = node.load.flow_count > MAX_UNSCHEDULED_FLOWS;
-        if is_contended && has_been_idle(node.contended_at.replace(now), now) {
-            node.limit = InFlightLimit::new(now);
-        }
-        let limit = node.limit.byte_count();
-        drop(node);
-        self.max_flow_bytes = limit / MAX_UNSCHEDULED_FLOWS;
-        self.is_contended = is_contended && is_active;
-    }
-
-    fn lock_node(&self) -> MutexGuard<'_, NodeState> {
-        self.node.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Load {
-    /// Updates a total after one of its parts changed from `before` to `after`.
-    fn replace(&mut self, before: Self, after: Self) {
-        self.byte_count = self.byte_count + after.byte_count - before.byte_count;
-        self.flow_count = self.flow_count + after.flow_count - before.flow_count;
-    }
-}
-
-impl Flow {
-    fn compute_load(&self) -> Load {
-        let byte_count = self.charged_bytes + self.allowance;
-        Load { byte_count, flow_count: usize::from(byte_count > 0 || self.is_waiting) }
-    }
-
-    fn compute_priority(&self) -> usize {
-        let byte_count = self.transferred_bytes.max(self.charged_bytes);
-        PRIORITY_THRESHOLDS.partition_point(|&threshold| threshold <= byte_count)
-    }
-
-    fn set_in_flight(&mut self, byte_count: usize) {
-        let previous = std::mem::replace(&mut self.in_flight_bytes, byte_count);
-        self.charged_bytes = (self.charged_bytes + byte_count).saturating_sub(previous);
-        self.recent_bytes = (self.recent_bytes + byte_count.saturating_sub(previous)).min(self.charged_bytes);
-    }
-}
-
-fn has_been_idle(used_at: Option<Time>, now: Time) -> bool {
-    used_at.is_none_or(|time| now - time >= IDLE_TIMEOUT)
 }

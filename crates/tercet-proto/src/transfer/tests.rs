@@ -1,10 +1,12 @@
-//! The order of grants, and the limit's reaction to a model of a bottleneck.
+//! The order of grants, and the rate's reaction to a model of a bottleneck.
+
+use std::collections::VecDeque;
 
 use slotmap::KeyData;
 
 use super::Direction::Outgoing;
-use super::limit::{INITIAL_LIMIT_BYTES, InFlightLimit};
-use super::scheduler::MAX_UNSCHEDULED_FLOWS;
+use super::pacer::MAX_UNSCHEDULED_SESSIONS;
+use super::rate::{Losses, Observations, RateController};
 use super::*;
 use crate::config::MIB;
 
@@ -15,91 +17,182 @@ pub(crate) fn create_keys(count: usize) -> Vec<SessionKey> {
     (0..count as u64).map(|index| KeyData::from_ffi(100 + index).into()).collect()
 }
 
-pub(crate) fn fill_limit(transfers: &mut Transfers, direction: Direction) {
-    for key in create_keys(MAX_UNSCHEDULED_FLOWS + 1) {
-        assert_eq!(transfers[direction].poll_allowance(Time::ZERO, key), usize::MAX);
-        transfers[direction].consume_allowance(Time::ZERO, key, INITIAL_LIMIT_BYTES);
+/// Queues the first few of `create_keys`, which are about to finish, behind bytes that fill the node's limit.
+pub(crate) fn fill_link(transfers: &mut Transfers, direction: Direction) {
+    let (scheduler, keys) = (&mut transfers[direction], create_keys(MAX_UNSCHEDULED_SESSIONS + 1));
+    keys.iter().for_each(|&key| scheduler.record_delivery(Time::ZERO, key, MIN_BULK_BYTES));
+    for key in keys {
+        scheduler.consume_allowance(Time::ZERO, key, MIB);
+        assert_eq!(scheduler.poll_allowance(Time::ZERO, key, Some(1)), 0);
     }
 }
 
-/// Sends the next allowance whole, and queues its session again.
-fn serve_next(transfers: &mut Transfers) -> (SessionKey, usize) {
-    let key = transfers.poll_grant(Time::ZERO).unwrap();
-    let scheduler = &mut transfers[Outgoing];
-    let byte_count = scheduler.poll_allowance(Time::ZERO, key);
-    scheduler.consume_allowance(Time::ZERO, key, byte_count);
-    scheduler.record_transfer(key, byte_count);
-    assert_eq!(scheduler.poll_allowance(Time::ZERO, key), 0);
-    scheduler.report_in_flight(Time::ZERO, key, 0, MILLISECOND);
-    (key, byte_count)
+/// Advances `now` to the next grant.
+pub(crate) fn wait_for_grant(transfers: &mut Transfers, now: &mut Time) -> SessionKey {
+    loop {
+        if let Some(key) = transfers.poll_grant(*now) {
+            return key;
+        }
+        *now = transfers.next_deadline().unwrap().max(*now);
+        transfers.handle_timeout(*now);
+    }
 }
 
-fn create_queue(keys: &[SessionKey]) -> Transfers {
-    let mut transfers = Transfers::default();
-    fill_limit(&mut transfers, Outgoing);
-    transfers[Outgoing].record_transfer(keys[0], 1024 * MIB);
-    for &key in keys {
-        assert_eq!(transfers[Outgoing].poll_allowance(Time::ZERO, key), 0);
-        transfers[Outgoing].report_in_flight(Time::ZERO, key, 0, MILLISECOND);
+/// Transfers of the given lengths that start together, on paths that deliver at once.
+struct Batch {
+    transfers: Transfers,
+    now: Time,
+    keys: Vec<SessionKey>,
+    lengths: Vec<usize>,
+    are_lengths_known: bool,
+    offsets: Vec<usize>,
+}
+
+impl Batch {
+    fn start(lengths: Vec<usize>, are_lengths_known: bool) -> Self {
+        let (mut transfers, keys, offsets) = (Transfers::default(), create_keys(lengths.len()), vec![0; lengths.len()]);
+        fill_link(&mut transfers, Outgoing);
+        keys.iter().for_each(|&key| transfers.remove_session(Time::ZERO, key));
+        let mut batch = Self { transfers, now: Time::ZERO, keys, lengths, are_lengths_known, offsets };
+        (0..batch.keys.len()).for_each(|index| _ = batch.write(index));
+        batch
     }
-    transfers
+
+    /// Writes until the session is queued, or returns that its transfer has ended.
+    fn write(&mut self, index: usize) -> bool {
+        let (scheduler, now, key) = (&mut self.transfers[Outgoing], self.now, self.keys[index]);
+        while let remaining_bytes @ 1.. = self.lengths[index] - self.offsets[index] {
+            let allowance =
+                scheduler.poll_allowance(now, key, self.are_lengths_known.then_some(remaining_bytes as u64));
+            let byte_count @ 1.. = allowance.min(remaining_bytes) else { return false };
+            scheduler.consume_allowance(now, key, byte_count);
+            scheduler.record_transfer(now, key, byte_count);
+            scheduler.report_usage(now, key, Usage::default());
+            self.offsets[index] += byte_count;
+        }
+        self.transfers.remove_session(now, key);
+        true
+    }
+
+    /// Returns the bytes of all transfers once `count` more have ended.
+    fn finish_transfers(&mut self, mut count: usize) -> usize {
+        while count > 0 {
+            let key = wait_for_grant(&mut self.transfers, &mut self.now);
+            count -= usize::from(self.write(self.keys.binary_search(&key).unwrap()));
+        }
+        self.offsets.iter().sum()
+    }
 }
 
 #[test]
-fn finish_short_transfers_in_order_and_keep_a_share_for_the_oldest() {
-    let keys = create_keys(101);
-    let mut transfers = create_queue(&keys);
-    let (mut byte_counts, mut totals_at_end) = ([0; 101], Vec::new());
-    while totals_at_end.len() < 90 {
-        let (key, byte_count) = serve_next(&mut transfers);
-        let index = keys.binary_search(&key).unwrap();
-        byte_counts[index] += byte_count;
-        if index > 0 && byte_counts[index] >= 100_000 {
-            transfers.remove_session(Time::ZERO, key);
-            totals_at_end.push(byte_counts.iter().sum::<usize>());
-        }
+fn finish_equal_transfers_one_after_another() {
+    for (length, is_known) in [(100_000, true), (100_000, false), (8 * MIB, false)] {
+        let median_bytes = Batch::start(vec![length; 100], is_known).finish_transfers(50);
+        assert!(median_bytes < 60 * length, "length={length} is_known={is_known} median_bytes={median_bytes}");
     }
-    let (median, total) = (totals_at_end[44], totals_at_end[89]);
-    assert!(median < total * 6 / 10, "median={median} total={total}");
-    assert!((total / 10..total / 5).contains(&byte_counts[0]), "oldest={} total={total}", byte_counts[0]);
+}
+
+#[test]
+fn finish_the_shortest_transfers_first() {
+    let lengths: Vec<_> = (1..=100).rev().map(|index| index * 10_000).collect();
+    let ideal_bytes: usize = lengths[50..].iter().sum();
+    let median_bytes = Batch::start(lengths, true).finish_transfers(50);
+    assert!(median_bytes < ideal_bytes * 5 / 4, "median_bytes={median_bytes} ideal_bytes={ideal_bytes}");
+}
+
+#[test]
+fn keep_a_share_for_the_oldest_transfer() {
+    let mut batch = Batch::start([vec![1024 * MIB], vec![100_000; 100]].concat(), true);
+    let total = batch.finish_transfers(90);
+    assert!((total / 10..total / 5).contains(&batch.offsets[0]), "oldest={} total={total}", batch.offsets[0]);
 }
 
 #[test]
 fn stop_charging_the_bytes_of_paused_peers() {
-    let (mut transfers, key) = (Transfers::default(), create_keys(100)[99]);
-    fill_limit(&mut transfers, Outgoing);
-    assert_eq!(transfers[Outgoing].poll_allowance(Time::ZERO, key), 0);
-    let mut now = Time::ZERO;
-    while transfers.poll_grant(now).is_none() {
-        now = transfers.next_deadline().unwrap();
-        transfers.handle_timeout(now);
-    }
+    let (mut transfers, mut now) = (Transfers::default(), Time::ZERO);
+    fill_link(&mut transfers, Outgoing);
+    wait_for_grant(&mut transfers, &mut now);
     assert!((20..100).contains(&(now - Time::ZERO).as_millis()), "now={now:?}");
 }
 
-/// Returns the limit after 10 s behind a link of `rate` bytes per second, in multiples of the bandwidth-delay product.
-fn simulate_bottleneck(rate: f64, max_delay: Duration) -> f64 {
-    let (mut limit, mut now) = (InFlightLimit::default(), Time::ZERO);
-    while now < Time::ZERO + Duration::from_secs(10) {
-        let drain_time = Duration::from_secs_f64(limit.byte_count() as f64 / rate);
-        let round_trip = drain_time.clamp(BASE_ROUND_TRIP, BASE_ROUND_TRIP + max_delay);
-        let sent_bytes = limit.byte_count() as f64 * MILLISECOND.div_duration_f64(round_trip);
-        limit.record_transfer(sent_bytes.min(rate / 1000.0) as usize);
-        limit.record_loss((sent_bytes - rate / 1000.0) as usize);
-        now = now + MILLISECOND;
-        limit.add_round_trip(now, round_trip, BASE_ROUND_TRIP, true);
+/// A fluid model of a FIFO queue that holds `max_delay`, before a link of `capacity` bytes per second.
+struct Bottleneck {
+    capacity: f64,
+    max_delay: Duration,
+    controller: RateController,
+    now: Time,
+    queued_bytes: f64,
+    feedback: VecDeque<(Time, Observations)>,
+}
+
+/// The fractions of the capacity that were delivered and lost, and the longest queueing delay.
+#[derive(Debug, Default)]
+struct Outcome {
+    utilization: f64,
+    loss: f64,
+    max_delay: Duration,
+}
+
+impl Bottleneck {
+    fn new(capacity: f64, max_delay: Duration) -> Self {
+        let (controller, now, queued_bytes, feedback) = Default::default();
+        Self { capacity, max_delay, controller, now, queued_bytes, feedback }
     }
-    limit.byte_count() as f64 / rate / BASE_ROUND_TRIP.as_secs_f64()
+
+    /// Runs for a second. `extra_delay` is a delay that the node's transfers do not cause.
+    fn run_second(&mut self, extra_delay: Duration) -> Outcome {
+        let (step, mut outcome, mut paused_until) = (MILLISECOND / 10, Outcome::default(), Time::ZERO);
+        for _ in 0..10_000 {
+            self.now = self.now + step;
+            self.queued_bytes +=
+                if self.now > paused_until { self.controller.rate() * step.as_secs_f64() } else { 0.0 };
+            let delivered_bytes = self.queued_bytes.min(self.capacity * step.as_secs_f64());
+            let lost_bytes =
+                (self.queued_bytes - delivered_bytes - self.capacity * self.max_delay.as_secs_f64()).max(0.0);
+            self.queued_bytes -= delivered_bytes + lost_bytes;
+            let delay = Duration::from_secs_f64(self.queued_bytes.max(0.0) / self.capacity);
+            outcome.utilization += delivered_bytes / self.capacity;
+            outcome.loss += lost_bytes / self.capacity;
+            outcome.max_delay = outcome.max_delay.max(delay);
+            let (delay, is_shared) = (delay + extra_delay, lost_bytes >= 1.0);
+            let observations = Observations {
+                minimums: Some((delay, BASE_ROUND_TRIP + delay)),
+                delivered_bytes: delivered_bytes as usize,
+                losses: Losses { gap_count: is_shared.into(), session: None, is_shared },
+                was_limited: true,
+            };
+            self.feedback.push_back((self.now + BASE_ROUND_TRIP + delay, observations));
+            while let Some((_, observations)) = self.feedback.pop_front_if(|(time, _)| *time <= self.now) {
+                paused_until = paused_until.max(self.now + self.controller.add_observations(self.now, observations));
+            }
+        }
+        outcome
+    }
 }
 
 #[test]
 fn fill_a_bottleneck_with_a_short_queue() {
-    for rate in [12.5e6, 125e6, 1250e6] {
+    for capacity in [12.5e6, 125e6, 1250e6] {
         for max_delay in [MILLISECOND, 100 * MILLISECOND] {
-            let ratio = simulate_bottleneck(rate, max_delay);
-            assert!((1.0..2.5).contains(&ratio), "rate={rate} max_delay={max_delay:?} ratio={ratio}");
+            let mut link = Bottleneck::new(capacity, max_delay);
+            let outcomes = [(); 2].map(|()| link.run_second(Duration::ZERO));
+            let [first, second] = &outcomes;
+            assert!(
+                first.utilization > 0.85
+                    && second.utilization > 0.93
+                    && second.loss < 0.02
+                    && second.max_delay < 4 * MILLISECOND,
+                "capacity={capacity} max_delay={max_delay:?} outcomes={outcomes:?}"
+            );
         }
     }
+}
+
+#[test]
+fn compete_with_a_foreign_queue_and_drain_the_own_one_afterwards() {
+    let mut link = Bottleneck::new(62.5e6, 20 * MILLISECOND);
+    let outcomes = [10, 10, 10, 0, 0, 0].map(|delay_ms| link.run_second(delay_ms * MILLISECOND));
+    assert!(outcomes[2].utilization > 0.7 && outcomes[5].max_delay < 4 * MILLISECOND, "outcomes={outcomes:?}");
 }
 
 #[test]

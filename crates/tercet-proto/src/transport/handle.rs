@@ -9,7 +9,7 @@ use super::table::{SessionTable, State};
 use super::{ChannelId, SessionKey, TransportEvent};
 use crate::handshake::Handshakes;
 use crate::link::{Backlog, Context, Input, Link, Sender, Status, create_connection_limit_error};
-use crate::transfer::Transfers;
+use crate::transfer::{Direction, Transfers};
 use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 
 /// The unacknowledged bytes of a session.
@@ -124,6 +124,15 @@ impl LinkHandle<'_> {
     /// Returns the partition's schedulers, unless the session has no link to schedule.
     pub fn transfers(&mut self) -> Option<&mut Transfers> {
         self.link().is_some().then_some(&mut self.context.transfers)
+    }
+
+    /// Returns whether a message of `byte_count` bytes may bypass the transfer schedulers of both nodes.
+    pub fn admit_message(&mut self, byte_count: usize) -> bool {
+        let (now, key) = (self.now(), self.key);
+        !self.is_peer_congested()
+            && self
+                .transfers()
+                .is_none_or(|transfers| transfers[Direction::Outgoing].admit_message(now, key, byte_count))
     }
 
     /// Whether the peer has withdrawn the initial credit of new transfers.

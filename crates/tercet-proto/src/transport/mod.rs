@@ -38,7 +38,7 @@ use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
 use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
 use crate::prefetch::prefetch_value;
-use crate::transfer::Direction;
+use crate::transfer::{Direction, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
@@ -92,7 +92,9 @@ pub(crate) struct Transport {
 impl Transport {
     pub fn new(key: NodeKey, addresses: Vec<Address>, config: Arc<Config>, entropy: Entropy, now: Time) -> Self {
         let handshakes = Handshakes::new(key.clone(), addresses.clone(), config.clone(), entropy);
-        Self::from_handshakes(key, addresses, handshakes, config, now)
+        let mut transport = Self::from_handshakes(key, addresses, handshakes, config, now);
+        transport.context.transfers = Transfers::new(&transport.addresses);
+        transport
     }
 
     /// Creates another partition of the same incarnation.
@@ -109,7 +111,7 @@ impl Transport {
                 self.now(),
             )
         };
-        partition.context.transfers = self.context.transfers.create_partition();
+        partition.context.transfers = self.context.transfers.create_partition(index);
         partition.context.probe_budget = self.context.probe_budget.clone();
         partition.context.partition_count = self.context.partition_count.clone();
         partition
@@ -200,7 +202,8 @@ impl Transport {
 
     #[inline]
     pub fn has_inputs(&self) -> bool {
-        !(self.context.inputs.is_empty() && self.loopback.is_empty()) || self.context.transfers.is_grant_due()
+        !(self.context.inputs.is_empty() && self.loopback.is_empty())
+            || self.context.transfers.is_grant_due(self.context.now)
     }
 
     #[inline(never)]

@@ -1,6 +1,6 @@
 //! Streams from and to files. System calls that may block run on the blocking pool, with the chunks as their buffers.
 
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -28,6 +28,11 @@ pub(crate) struct FileReader {
 impl FileReader {
     pub(super) fn new(file: File) -> Self {
         Self { file: Arc::new(file), allocator: BufferAllocator::default(), read: None, supports_cached_reads: true }
+    }
+
+    pub(super) fn find_remaining_bytes(&self) -> Option<u64> {
+        let metadata = self.file.metadata().ok().filter(Metadata::is_file)?;
+        metadata.len().checked_sub((&*self.file).stream_position().ok()?)
     }
 
     /// Returns an empty chunk at the end of the file.

@@ -18,6 +18,9 @@ use crate::shared::Shared;
 
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
 pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
+    if let Some(length) = source.find_length() {
+        shared.lock().endpoint.set_expected_stream_length(id, length);
+    }
     let mut sender =
         Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
     // Bytes that are in memory and fit the initial credit need no task.

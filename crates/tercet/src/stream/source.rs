@@ -35,6 +35,15 @@ impl Source {
         matches!(self, Self::Bytes(_) | Self::Stream(_))
     }
 
+    /// Returns how many bytes the source will probably produce.
+    pub(super) fn find_length(&self) -> Option<u64> {
+        match self {
+            Self::Bytes(bytes) => Some(bytes.len() as u64),
+            Self::File(reader) => reader.find_remaining_bytes(),
+            _ => None,
+        }
+    }
+
     /// Whether the end is known without another read.
     pub(super) fn is_exhausted(&self) -> bool {
         matches!(self, Self::Bytes(bytes) if bytes.is_empty())

@@ -123,7 +123,8 @@ impl Dispatcher {
         reply: &mut Reply,
         references: Vec<Descriptor>,
     ) {
-        let message = Message { references, stream_count: reply.streams.len(), payload: Payload::new(&reply.payload) };
+        let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
+        let message = Message { references, stream_count: reply.streams.len(), payload };
         let (has_payload_channel, length) = (matches!(message.payload, Payload::Channel { .. }), reply.payload.len());
         context.send(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
         let terms = create_stream_terms(name.reference, true, call.timeout);

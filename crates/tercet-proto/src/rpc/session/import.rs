@@ -127,9 +127,12 @@ impl Import {
 
         let Transmission { ref content, mut flags, timeout, elapsed, .. } = call;
         flags.set(CallFlags::ACCEPTS, !self.is_unconfirmed());
-        let message =
-            Message { references, stream_count: content.streams.len(), payload: Payload::new(&content.payload) };
-        let has_channels = message.count_channels() > 0;
+        // `request_credit` has let this call pass as one without channels.
+        let is_inline_only = is_recallable || context.peer.info().is_none();
+        let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
+        let message = Message { references, stream_count: content.streams.len(), payload };
+        let (has_channels, has_payload_channel) =
+            (message.count_channels() > 0, matches!(payload, Payload::Channel { .. }));
         self.sent_offset = context.send(&ExportFrame::Call(CallFrame {
             reference: self.number,
             method: &content.method,
@@ -141,7 +144,7 @@ impl Import {
             message,
         }));
         if has_channels {
-            self.open_channels(context, call);
+            self.open_channels(context, call, has_payload_channel);
         }
         promise
             .map(|promise| Self { sent_offset: self.sent_offset, ..Self::new(promise, promise_number, Stage::Promise) })
@@ -243,13 +246,14 @@ impl Import {
         }
     }
 
-    fn open_channels(&self, context: &mut Context<'_>, Transmission { id, content, flags, timeout, .. }: Transmission) {
+    fn open_channels(&self, context: &mut Context<'_>, call: Transmission, has_payload_channel: bool) {
+        let Transmission { id, content, flags, timeout, .. } = call;
         let terms = create_stream_terms(self.number, false, timeout);
         for stream in content.streams {
             context.with_streams(|streams, context| streams.open_send(context, stream, terms, StreamOwner::Call(id)));
             context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, false);
         }
-        if matches!(Payload::new(&content.payload), Payload::Channel { .. }) {
+        if has_payload_channel {
             let terms = create_argument_terms(context.config(), terms, flags);
             let stream = context.with_streams(|streams, context| {
                 streams.send_payload(

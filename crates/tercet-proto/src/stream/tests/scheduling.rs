@@ -3,10 +3,12 @@
 use std::task::Poll::{Pending, Ready};
 
 use super::support::{End, Pair, TIMEOUT};
-use crate::config::MIB;
+use crate::Config;
+use crate::config::{KIB, MIB};
 use crate::transfer::Direction::{self, Incoming, Outgoing};
-use crate::transfer::tests::{create_keys, fill_limit};
-use crate::{Config, Time};
+use crate::transfer::Usage;
+use crate::transfer::tests::{create_keys, fill_link, wait_for_grant};
+use crate::transport::SessionKey;
 
 fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
     match direction {
@@ -19,7 +21,7 @@ fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
 fn create_congested_pair(direction: Direction) -> Pair {
     let mut pair = Pair::new(&Config::default());
     pair.sender.link.is_peer_congested = matches!(direction, Incoming);
-    fill_limit(select_end(&mut pair, direction).link.transfers.insert(Default::default()), direction);
+    fill_link(select_end(&mut pair, direction).link.transfers.insert(Default::default()), direction);
     pair
 }
 
@@ -37,7 +39,7 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
         let link = &mut select_end(&mut pair, direction).link;
         let transfers = link.transfers.as_mut().unwrap();
         create_keys(100).into_iter().for_each(|key| transfers.remove_session(link.now, key));
-        assert!(transfers.poll_grant(link.now).is_some());
+        wait_for_grant(transfers, &mut link.now);
         pair.exchange_frames();
         assert_eq!(pair.sender.write(writer, 1000), 1000);
         pair.exchange_frames();
@@ -51,15 +53,20 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
 fn transfer_a_large_payload_in_many_grants() {
     for direction in [Outgoing, Incoming] {
         let mut pair = create_congested_pair(direction);
-        let transfers = select_end(&mut pair, direction).link.transfers.as_mut().unwrap();
-        for key in create_keys(100) {
-            transfers[direction].report_in_flight(Time::ZERO, key, 1, TIMEOUT);
-        }
         pair.send_result(MIB);
         pair.exchange_frames();
         let mut grant_count = 0;
-        while select_end(&mut pair, direction).link.transfers.as_mut().unwrap().poll_grant(Time::ZERO).is_some() {
-            grant_count += 1;
+        while pair.receiver.payload_lengths.is_empty() {
+            let link = &mut select_end(&mut pair, direction).link;
+            let transfers = link.transfers.as_mut().unwrap();
+            match wait_for_grant(transfers, &mut link.now) {
+                SessionKey::LOOPBACK => grant_count += 1,
+                key => {
+                    transfers[direction].record_delivery(link.now, key, KIB);
+                    transfers[direction].report_usage(link.now, key, Usage::default());
+                    transfers[direction].poll_allowance(link.now, key, Some(u64::MAX));
+                }
+            }
             pair.exchange_frames();
         }
         assert_eq!(pair.receiver.payload_lengths, [MIB]);
