@@ -10,6 +10,7 @@ mod cluster;
 mod content;
 mod fault;
 mod ledger;
+mod lying_giver;
 mod network;
 mod partition;
 mod process;
@@ -44,6 +45,14 @@ pub struct BatchReport {
 /// Runs one seed. The error describes a violated check or a panic.
 pub fn run_seed(seed: u64) -> Result<Coverage, String> {
     let mut simulation = Simulation::new(seed, false);
+    run_simulation(&mut simulation).map(|()| simulation.world.timeline.coverage)
+}
+
+/// Like [`run_seed`], with many gifts of promises, some of which their givers resolve falsely.
+pub fn run_seed_with_lying_givers(seed: u64) -> Result<Coverage, String> {
+    let mut simulation = Simulation::new(seed, false);
+    simulation.has_lying_givers = true;
+    (simulation.world.scenario.program.pipelining, simulation.world.scenario.program.gift) = (0.6, 0.6);
     run_simulation(&mut simulation).map(|()| simulation.world.timeline.coverage)
 }
 

@@ -30,6 +30,9 @@ enum Command {
         /// The number of failures after which to stop.
         #[arg(long, default_value = "10")]
         max_failures: NonZeroUsize,
+        /// Makes givers resolve the gifts of promises falsely.
+        #[arg(long, conflicts_with = "cluster")]
+        lying_givers: bool,
         #[command(flatten)]
         workload: Workload,
     },
@@ -107,11 +110,13 @@ fn main() -> ExitCode {
 /// Returns the trace, if any, and the results.
 fn run_command(command: Command) -> io::Result<(String, BatchReport)> {
     match command {
-        Command::Run { seed_count, first_seed, threads, max_failures, workload } => {
+        Command::Run { seed_count, first_seed, threads, max_failures, lying_givers, workload } => {
+            let run_endpoints =
+                if lying_givers { tercet_sim::run_seed_with_lying_givers } else { tercet_sim::run_seed };
             let thread_count = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
             let seeds = first_seed..first_seed.saturating_add(seed_count.get());
             let run_seed =
-                |seed| workload.generate_plan(seed).map_or_else(|| tercet_sim::run_seed(seed), tercet_sim::run_cluster);
+                |seed| workload.generate_plan(seed).map_or_else(|| run_endpoints(seed), tercet_sim::run_cluster);
             Ok((String::new(), tercet_sim::run_seeds(seeds, thread_count, max_failures.get(), run_seed)))
         }
         Command::Trace { seed, workload } => {

@@ -7,6 +7,7 @@ use tercet_proto::Address;
 
 use crate::application::Application;
 use crate::ledger::Ledger;
+use crate::lying_giver::CHECKS_DESPITE_LIES;
 use crate::network::{Network, PORT};
 use crate::process::Process;
 use crate::random::Random;
@@ -59,6 +60,7 @@ pub struct Simulation {
     /// The current process of each node, or `None` while the node is down.
     pub processes: Vec<Option<Process>>,
     pub fault_period_end: Duration,
+    pub has_lying_givers: bool,
     remaining_faults: usize,
     step_count: usize,
 }
@@ -79,6 +81,7 @@ impl Simulation {
             processes: scenario.nodes.iter().map(|_| None).collect(),
             fault_period_end: Duration::ZERO,
             remaining_faults: scenario.max_faults,
+            has_lying_givers: false,
             step_count: 0,
             world: World { scenario, random, timeline, network, ledger: Ledger::default() },
         }
@@ -89,6 +92,9 @@ impl Simulation {
         // A safety violation often causes a liveness failure, and is the more useful report.
         self.check_histories(liveness.is_ok())?;
         liveness?;
+        if self.has_lying_givers {
+            return Ok(());
+        }
         self.world.ledger.check_failures(self.world.scenario.profile)
     }
 
@@ -166,7 +172,10 @@ impl Simulation {
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);
         self.world.timeline.coverage.insert("order races".to_owned(), report.counts.order_races);
         // A host infers from its own clock that a recipient has not timed out, so that rule needs similar rates.
-        let is_applicable = |kind| kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates();
+        let is_applicable = |kind| match self.has_lying_givers {
+            true => CHECKS_DESPITE_LIES.contains(&kind),
+            false => kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates(),
+        };
         match report.violations.iter().find(|violation| is_applicable(violation.kind)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
             None if is_complete && report.verdict == Verdict::Inconclusive => {
@@ -222,7 +231,10 @@ impl Simulation {
                 let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500]));
                 world.timeline.schedule_event(world.timeline.now + delay, Event::WakeNode(node));
             }
-            Event::WakeNode(node) => self.wake_node(node),
+            Event::WakeNode(node) => {
+                self.wake_node(node);
+                self.has_lying_givers.then(|| self.inject_false_resolution(node));
+            }
             Event::StartNode(node) => {
                 self.processes[node] = Some(Process::start(world, node));
                 self.wake_node(node);

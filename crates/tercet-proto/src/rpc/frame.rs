@@ -144,6 +144,8 @@ pub(super) enum ImportFrame<'a> {
         is_open: bool,
         /// Empty unless the frame answers a lookup.
         interface: String,
+        /// The host has held references to other nodes, so the result of a call may be hosted elsewhere.
+        has_imports: bool,
     },
     /// `first_unstarted` proves that neither that call nor a later one has run. It is absent if a replay of the
     /// session's first message could have run calls, or still could.
@@ -190,7 +192,7 @@ impl ImportFrame<'_> {
 }
 
 wire_enum!(ImportFrame<'a> {
-    16 => Confirm { reference, object_number, is_open, interface },
+    16 => Confirm { reference, object_number, is_open, interface, has_imports },
     17 => Break { reference, error, first_unstarted },
     18 => RequestAccept(reference),
     19 => Reply { call, resolves_promise, message },

@@ -1,6 +1,10 @@
-//! Access to internals for the targets in `fuzz/`. These functions make an endpoint violate the protocol.
+//! Access to internals for the simulator and the targets in `fuzz/`. These functions violate the protocol.
 
 use super::frame::{ExportFrame, Frame, ImportFrame, encode_with_prefix};
+use super::holder::Evidence;
+use super::ids::PlaceholderNumber;
+use super::message::Descriptor;
+use super::partition::Tables;
 use crate::stream::StreamFrame;
 use crate::transport::{SessionInfo, SessionKey};
 use crate::wire::Wire;
@@ -49,6 +53,37 @@ pub fn sign_certificate(giver: &Endpoint, certificate: &mut Certificate) {
     if let Some((_, info)) = list_sessions(giver).find(|(_, info)| info.remote_session == certificate.claims.issuer) {
         certificate.mac = certificate.claims.compute_mac(&info.issuing_key);
     }
+}
+
+/// Acts as if the giver of each promise whose calls went to its callee had resolved it with `certificate`, or with a
+/// second placeholder that carries `certificate`.
+pub fn resolve_promise_gifts(recipient: &mut Endpoint, certificate: &Certificate, is_placeholder: bool) {
+    for (giver, placeholder) in list_promise_gifts(recipient) {
+        let certificate = Box::new(certificate.clone());
+        let descriptor = match is_placeholder {
+            true => Descriptor::Placeholder { number: placeholder, certificate: Some(certificate) },
+            false => Descriptor::Certificate { certificate, is_lazy: false },
+        };
+        let frame = ImportFrame::Resolve { placeholder, descriptor };
+        recipient.0.update_session(giver, |session| session.imports.handle_frame(&mut session.context, frame));
+        recipient.0.run_tasks();
+    }
+}
+
+/// Makes the next gifts of promises carry certificates, wherever their results turn out to be hosted.
+pub fn expect_hosted_results(giver: &mut Endpoint) {
+    giver.0.update_all_sessions(|session| session.imports.expect_hosted_results(true));
+}
+
+/// Whether [`resolve_promise_gifts`] has anything to resolve.
+pub fn has_promise_gifts(recipient: &Endpoint) -> bool {
+    !list_promise_gifts(recipient).is_empty()
+}
+
+fn list_promise_gifts(recipient: &Endpoint) -> Vec<(SessionKey, PlaceholderNumber)> {
+    let Tables { references, calls, .. } = &recipient.0.tables;
+    let ids = references.ids().filter(|&id| references[id].is_speculative() && calls.may_any_run(id, Evidence::None));
+    ids.filter_map(|id| references[id].placeholder()).collect()
 }
 
 fn list_sessions(endpoint: &Endpoint) -> impl Iterator<Item = (SessionKey, &SessionInfo)> {

@@ -54,6 +54,11 @@ impl Application {
         self.release_reference(world, index);
     }
 
+    pub fn choose_confirmed_reference(&self, world: &mut World) -> Option<ReferenceId> {
+        let reference = self.references[world.random.draw_index(self.references.len())?];
+        reference.is_confirmed().then_some(reference.id)
+    }
+
     pub fn connect_node(&mut self, world: &mut World, host: usize) {
         let uri = Uri::new(&world.scenario.nodes[host].key, PUBLISHED_NAME, world.list_addresses(host));
         let reference = tercet_check::ReferenceId(world.ledger.allocate_id());

@@ -67,13 +67,11 @@ enum Target {
 
 /// The state of a gift of a promise, whose calls go to the promise's callee before anyone knows that it is the host.
 pub(in crate::rpc) enum Speculation {
-    Undecided {
-        callee: NodeId,
-    },
+    Undecided,
     /// The callee has proven that it runs no call. The giver's `Resolve` decides.
     Refused(ReferenceError),
-    /// The giver has answered. This applies if the callee refuses.
-    Fallback(Result<Box<Certificate>, ReferenceError>),
+    /// The giver has answered with this reference, whose only handle this is. It applies if the callee refuses.
+    Fallback(ReferenceId),
 }
 
 impl Reference {
@@ -299,6 +297,33 @@ impl References {
         std::mem::replace(&mut self.entries[id].speculation, speculation.map(Box::new)).map(|previous| *previous)
     }
 
+    /// Gives up the giver's answer, so that no call is sent a second time.
+    pub fn end_speculation(&mut self, outbox: &mut Outbox, id: ReferenceId) {
+        if let Some(Speculation::Fallback(fallback)) = self.replace_speculation(id, None) {
+            self.release(outbox, fallback);
+        }
+    }
+
+    /// Moves the target or the error of `fallback` to `id`, unless that has ended, and releases `fallback`. Returns the
+    /// route that has moved.
+    pub fn apply_fallback(&mut self, outbox: &mut Outbox, id: ReferenceId, fallback: ReferenceId) -> Option<Route> {
+        self.release(outbox, fallback);
+        let [reference, fallback] = self.entries.get_disjoint_mut([id, fallback])?;
+        reference.handoff_deadline()?;
+        if let Some(error) = fallback.error().cloned() {
+            self.fail(outbox, id, error, Some(Time::ZERO));
+            return None;
+        }
+        std::mem::swap(&mut reference.target, &mut fallback.target);
+        (reference.peer, reference.object) = (fallback.peer, fallback.object);
+        let route = reference.route();
+        if fallback.poll_ready().is_ready() {
+            self.confirm(outbox, id, String::new());
+        }
+        outbox.schedule_reference(id);
+        route
+    }
+
     pub fn set_object(&mut self, id: ReferenceId, object: Option<ObjectId>) {
         self.entries[id].object = object;
     }
@@ -396,8 +421,8 @@ impl References {
     }
 
     fn stop_handoff(&mut self, outbox: &mut Outbox, id: ReferenceId) {
+        self.end_speculation(outbox, id);
         let reference = &mut self.entries[id];
-        reference.speculation = None;
         if matches!(reference.target, Target::Capability(_)) {
             reference.target = Target::None;
         }

@@ -5,6 +5,8 @@ mod objects;
 mod publications;
 mod rights;
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub(super) use self::issuers::{Issuer, Issuers};
@@ -26,12 +28,33 @@ pub(super) struct NodeState {
     pub publications: Publications,
     /// The root of the tree of gifts.
     pub quota: Quota,
+    has_imports: AtomicBool,
 }
 
 impl NodeState {
     pub fn new(id: NodeId, incarnation: Incarnation, config: &Config) -> Self {
-        let (name, objects, publications) = Default::default();
-        Self { id, name, objects, issuers: Issuers::new(id, incarnation), publications, quota: Quota::new(config) }
+        let (name, objects, publications, has_imports) = Default::default();
+        Self {
+            id,
+            name,
+            objects,
+            issuers: Issuers::new(id, incarnation),
+            publications,
+            quota: Quota::new(config),
+            has_imports,
+        }
+    }
+
+    /// Whether this node has ever held a reference to another node's object.
+    pub fn has_imports(&self) -> bool {
+        self.has_imports.load(Relaxed)
+    }
+
+    pub fn record_import(&self) {
+        // A store would invalidate the cache line on every other partition's core.
+        if !self.has_imports() {
+            self.has_imports.store(true, Relaxed);
+        }
     }
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.

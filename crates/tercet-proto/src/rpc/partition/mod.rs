@@ -309,6 +309,11 @@ impl Partition {
                 self.tables.references.release(&mut self.tables.outbox, id);
             }
             Task::ReleaseReference(id) => self.tables.references.release(&mut self.tables.outbox, id),
+            Task::ApplyFallback { id, fallback } => {
+                if let Some(route) = self.tables.references.apply_fallback(&mut self.tables.outbox, id, fallback) {
+                    self.update_session(route.session, |session| session.imports.reassign(route.number, id));
+                }
+            }
             Task::UpdateCall(id, position, update) => {
                 let Some(route) = self.tables.references.get(id).and_then(|reference| reference.route()) else {
                     return;
@@ -364,7 +369,7 @@ impl Partition {
     }
 
     fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
-        self.tables.references.replace_speculation(id, None);
+        self.tables.references.end_speculation(&mut self.tables.outbox, id);
         match self.tables.references[id].route() {
             Some(Route { session, number }) => {
                 self.update_session(session, |session| {

@@ -34,6 +34,11 @@ pub(in crate::rpc) enum Task {
     /// Also releases the handle of the promise's call.
     BreakPromise(ReferenceId, Evidence),
     ReleaseReference(ReferenceId),
+    /// Continues the gift of a promise with its giver's answer.
+    ApplyFallback {
+        id: ReferenceId,
+        fallback: ReferenceId,
+    },
     UpdateCall(ReferenceId, Position, CallUpdate),
     FailStream(StreamId, Box<StreamError>),
     CloseStream(StreamId),

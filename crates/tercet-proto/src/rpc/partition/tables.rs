@@ -185,7 +185,8 @@ impl Tables {
         let has_callee = reference.route().is_some() || reference.capability().is_some();
         self.references.set_placeholder(id, None);
         if has_callee {
-            self.references.replace_speculation(id, Some(Speculation::Fallback(Err(error.clone()))));
+            let fallback = self.references.create_failed(error.clone());
+            self.references.replace_speculation(id, Some(Speculation::Fallback(fallback)));
         } else {
             self.fail_unrouted(id, error.clone());
         }

@@ -240,7 +240,14 @@ impl Export {
             if context.tables.phase != Phase::Running {
                 context.send(&ImportFrame::Draining);
             }
-            context.send(&ImportFrame::Confirm { reference: self.number, object_number, is_open, interface });
+            let has_imports = context.tables.node.has_imports();
+            context.send(&ImportFrame::Confirm {
+                reference: self.number,
+                object_number,
+                is_open,
+                interface,
+                has_imports,
+            });
         }
     }
 

@@ -49,6 +49,10 @@ impl Import {
         self.reference
     }
 
+    pub fn set_reference(&mut self, reference: ReferenceId) {
+        self.reference = reference;
+    }
+
     pub fn number(&self) -> ReferenceNumber {
         self.number
     }

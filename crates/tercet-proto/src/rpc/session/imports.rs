@@ -15,7 +15,7 @@ use crate::rpc::holder::{Capability, Evidence, FencedGift, Speculation};
 use crate::rpc::ids::{CallName, PlaceholderNumber, ReferenceNumber, Route};
 use crate::rpc::message::{Descriptor, Message, Payload, compute_charge};
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
-use crate::rpc::partition::{SessionMessage, Task};
+use crate::rpc::partition::{SessionMessage, Tables, Task};
 use crate::rpc::small_map::SmallMap;
 use crate::{
     CallError, CallId, Certificate, IncomingMessage, Limit, MAX_NAME_BYTES, NodeId, PeerDescription, ReferenceError,
@@ -40,10 +40,9 @@ pub(in crate::rpc) struct Imports {
     /// What the holders of the references were last told.
     is_suspect: bool,
     is_draining: bool,
-    /// The peer did not host the result of the last promise, so a recipient of the next would contact it in vain.
-    redirects_promises: bool,
-    /// The peer can verify this session's certificates from its first `Confirm` on.
-    has_confirmation: bool,
+    /// Whether the peer is expected to host the result of the next promise. Otherwise the gift of that promise must
+    /// not depend on reaching the peer. Present from the first `Confirm` on, when the peer can verify certificates.
+    hosts_results: Option<bool>,
 }
 
 /// What the holders of references cause.
@@ -138,8 +137,8 @@ impl Imports {
     ) -> Option<Certificate> {
         let import = self.entries.get_mut(&number)?;
         let is_third_node = !context.is_loopback() && recipient != context.peer.node_id();
-        let can_redeem = self.has_confirmation && !context.peer.info()?.addresses.is_empty();
-        if matches!(import.stage(), Stage::Promise) && (self.redirects_promises || !is_third_node || !can_redeem) {
+        let can_redeem = self.hosts_results == Some(true) && !context.peer.info()?.addresses.is_empty();
+        if matches!(import.stage(), Stage::Promise) && !(is_third_node && can_redeem) {
             return None;
         }
         let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
@@ -147,6 +146,10 @@ impl Imports {
             self.issuer.report_certificates(context);
         }
         certificate
+    }
+
+    pub fn expect_hosted_results(&mut self, is_expected: bool) {
+        self.hosts_results = self.hosts_results.and(Some(is_expected));
     }
 
     /// Breaks a reference for good, unless it is the gift of a promise and has another way to its host.
@@ -173,6 +176,11 @@ impl Imports {
             self.issuer.announce_revokers(context);
             import.release(context, &mut self.credit);
         }
+    }
+
+    /// Assigns an import that has carried no call to another reference.
+    pub fn reassign(&mut self, number: ReferenceNumber, id: ReferenceId) {
+        self.entries.get_mut(&number).into_iter().for_each(|import| import.set_reference(id));
     }
 
     pub(super) fn remove_placeholder(&mut self, number: PlaceholderNumber) -> Option<ReferenceId> {
@@ -203,6 +211,9 @@ impl Imports {
         self.unconfirmed_count += usize::from(import.is_unconfirmed());
         self.entries.insert(number, Box::new(import));
         context.link.set_may_give(true);
+        if !context.is_loopback() {
+            context.tables.node.record_import();
+        }
         context.tables.references.set_route(id, Route { session: context.link.key(), number });
         context.tables.outbox.schedule_reference(id);
     }
@@ -211,10 +222,10 @@ impl Imports {
 /// What the peer causes.
 impl Imports {
     #[inline]
-    pub(super) fn handle_frame(&mut self, context: &mut Context<'_>, frame: ImportFrame<'_>) {
+    pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: ImportFrame<'_>) {
         match frame {
-            ImportFrame::Confirm { reference, object_number, is_open, interface } => {
-                self.has_confirmation = true;
+            ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports } => {
+                self.hosts_results.get_or_insert(!has_imports);
                 let Some(import) = self.entries.get_mut(&reference) else { return };
                 let was_unconfirmed = import.is_unconfirmed();
                 import.confirm(context, object_number, is_open, interface);
@@ -367,12 +378,13 @@ impl Imports {
     }
 
     fn resolve_promise(&mut self, context: &mut Context<'_>, id: ReferenceId, descriptor: Descriptor) {
-        self.redirects_promises = !matches!(descriptor, Descriptor::Promise);
+        let is_hosted = matches!(descriptor, Descriptor::Promise);
+        self.expect_hosted_results(is_hosted);
         let reference = &context.tables.references[id];
         let import = reference.route().and_then(|route| self.entries.get_mut(&route.number));
         if !reference.is_promise() {
             refuse_descriptor(context, descriptor);
-        } else if !self.redirects_promises && import.is_some_and(|import| import.resolve()) {
+        } else if is_hosted && import.is_some_and(|import| import.resolve()) {
             context.tables.references.start_handoff(&mut context.tables.outbox, id);
         } else {
             self.recall_calls(context, id);
@@ -388,22 +400,27 @@ impl Imports {
             return refuse_descriptor(context, descriptor);
         };
         references.set_placeholder(id, None);
-        let fallback = match (references.replace_speculation(id, None), descriptor) {
-            (Some(Speculation::Refused(error)), Descriptor::Promise) => return context.tables.fail_unrouted(id, error),
-            (Some(Speculation::Undecided { .. }), Descriptor::Promise) => return,
-            // Only the callee can prove that it has run no call and will run none.
-            (Some(Speculation::Undecided { .. }), Descriptor::Broken(error)) => Err(error),
-            (Some(Speculation::Undecided { callee }), Descriptor::Certificate { certificate, .. })
-                if certificate.object_id().host == callee =>
-            {
-                Ok(certificate)
+        match (references.replace_speculation(id, None), descriptor) {
+            (None, descriptor) => self.apply_descriptor(context, id, descriptor),
+            (Some(Speculation::Refused(error)), Descriptor::Promise) => context.tables.fail_unrouted(id, error),
+            (_, mut descriptor) => {
+                match &mut descriptor {
+                    Descriptor::Certificate { is_lazy, .. } => *is_lazy = true,
+                    // A giver resolves a placeholder only once its own reference is confirmed or broken.
+                    Descriptor::Placeholder { .. } => descriptor = Descriptor::Promise,
+                    _ => {}
+                }
+                let fallback = references.create(context.link.key());
+                references.replace_speculation(id, Some(Speculation::Fallback(fallback)));
+                self.apply_descriptor(context, fallback, descriptor);
+                // Only the callee can prove that it has run no call and will run none.
+                let Tables { references, calls, .. } = &context.tables;
+                let is_pending = references[id].route().is_some() && references[fallback].error().is_some();
+                if !is_pending && !calls.may_any_run(id, Evidence::None) {
+                    self.abandon_speculation(context, id, ReferenceError::PipelineFailed);
+                }
             }
-            (_, descriptor) => {
-                self.recall_calls(context, id);
-                return self.apply_descriptor(context, id, descriptor);
-            }
-        };
-        references.replace_speculation(id, Some(Speculation::Fallback(fallback)));
+        }
     }
 
     /// Starts the handoff of a reference that has no target.
@@ -427,8 +444,7 @@ impl Imports {
                 references.set_placeholder(id, Some((giver, number)));
                 references.start_handoff(outbox, id);
                 if let Some(certificate) = certificate {
-                    let callee = certificate.object_id().host;
-                    references.replace_speculation(id, Some(Speculation::Undecided { callee }));
+                    references.replace_speculation(id, Some(Speculation::Undecided));
                     references.set_certificate(outbox, id, certificate, Some(giver), false);
                 }
             }
@@ -445,11 +461,7 @@ impl Imports {
         self.recall_calls(context, id);
         let tables = &mut *context.tables;
         match tables.references.replace_speculation(id, None) {
-            Some(Speculation::Fallback(Ok(certificate))) => {
-                let giver = tables.references[id].giver();
-                tables.references.set_certificate(&mut tables.outbox, id, certificate, giver, false);
-            }
-            Some(Speculation::Fallback(Err(error))) => tables.fail_unrouted(id, error),
+            Some(Speculation::Fallback(fallback)) => tables.outbox.push(Task::ApplyFallback { id, fallback }),
             _ => {
                 tables.references.replace_speculation(id, Some(Speculation::Refused(error)));
                 if let Some((giver, number)) = tables.references[id].placeholder() {

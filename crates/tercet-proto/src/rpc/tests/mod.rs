@@ -3,6 +3,7 @@
 mod closed_ports;
 mod frames;
 mod liveness;
+mod lying_giver;
 mod order;
 mod replays;
 mod sessions;
@@ -32,6 +33,8 @@ struct Network {
     rejected: Option<usize>,
     /// The time for which each endpoint's clock has been stopped.
     clock_lags: [Duration; 3],
+    /// Two endpoints that lose each other's datagrams.
+    cut: Option<[usize; 2]>,
     now: Time,
     dial_counts: [usize; 3],
 }
@@ -61,6 +64,7 @@ impl Network {
             isolated: None,
             rejected: None,
             clock_lags: Default::default(),
+            cut: None,
             now: Time::ZERO,
             dial_counts: [0; 3],
         }
@@ -110,7 +114,8 @@ impl Network {
         while let Some(transmit) = self.endpoints[index].poll_datagram(&mut datagram, 1) {
             let destination = usize::from(transmit.destination.port() - 1);
             let is_lost = [Some(index), Some(destination)].contains(&self.isolated)
-                || [Some(index), Some(destination)].contains(&self.rejected);
+                || [Some(index), Some(destination)].contains(&self.rejected)
+                || [Some([index, destination]), Some([destination, index])].contains(&self.cut);
             if self.rejected == Some(destination) {
                 self.endpoints[index].handle_datagram_error(transmit.destination, DatagramError::PortClosed);
             }

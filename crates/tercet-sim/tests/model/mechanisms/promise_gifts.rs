@@ -1,4 +1,4 @@
-//! The recipient of a promise sends a call to its callee, which may turn out not to host the result.
+//! The recipient of a promise sends a call to its callee, which may turn out not to host the result. The giver may lie.
 
 use super::{Mechanism, Transition, check_mechanism, set_once};
 use crate::state::{Invariant, require_condition};
@@ -18,9 +18,8 @@ struct PromiseGift {
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 enum Resolution {
-    ThirdHost,
-    /// Any giver can issue a further certificate for the callee, so it proves nothing.
-    SameHost,
+    /// A certificate, a hosted reference or a second placeholder. A giver can produce each at any time.
+    Reference { names_callee: bool },
     /// The giver's call can time out while the callee still runs it.
     Broken,
 }
@@ -29,6 +28,7 @@ enum Resolution {
 enum Defect {
     CalleeRunsUnresolvedCall,
     ResendWithoutRefusal,
+    ResendToThirdHostWithoutRefusal,
     FailWithoutRefusal,
 }
 
@@ -52,19 +52,17 @@ impl Mechanism for PromiseGift {
             let may_run = state.is_resolved_in_place? || defect == Some(Defect::CalleeRunsUnresolvedCall);
             set_once(&mut state.has_run_at_callee, may_run && !state.has_refusal)
         }),
-        ("callee refuses the gift", |state, _| set_once(&mut state.has_refusal, !state.has_run_at_callee)),
-        ("giver names a third host", |state, _| {
-            require_condition(!state.is_resolved_in_place?).and(state.resolve(Resolution::ThirdHost))
+        ("callee refuses the gift", |state, _| {
+            set_once(&mut state.has_refusal, !state.has_run_at_callee || state.is_resolved_in_place == Some(false))
         }),
-        ("giver names the callee again", |state, _| state.resolve(Resolution::SameHost)),
+        ("giver names a third host", |state, _| state.resolve(Resolution::Reference { names_callee: false })),
+        ("giver names the callee again", |state, _| state.resolve(Resolution::Reference { names_callee: true })),
         ("giver reports an error", |state, _| state.resolve(Resolution::Broken)),
         ("recipient sends the call again", |state, defect| {
-            let may_resend = match state.resolution? {
-                Resolution::ThirdHost => true,
-                Resolution::SameHost => state.has_refusal || defect == Some(Defect::ResendWithoutRefusal),
-                Resolution::Broken => false,
-            };
-            set_once(&mut state.is_resent, may_resend)
+            let Resolution::Reference { names_callee } = state.resolution? else { return None };
+            let trust =
+                if names_callee { Defect::ResendWithoutRefusal } else { Defect::ResendToThirdHostWithoutRefusal };
+            set_once(&mut state.is_resent, state.has_refusal || defect == Some(trust))
         }),
         ("recipient reports that the call was not executed", |state, defect| {
             let has_proof = state.has_refusal || defect == Some(Defect::FailWithoutRefusal);
@@ -79,9 +77,9 @@ impl Mechanism for PromiseGift {
         is_repeated.or(self.is_reported_not_executed.then_some(Invariant::HonestOutcome))
     }
 
-    /// The gift works although the recipient never hears from the callee.
+    /// The gift works although the callee does not host the result.
     fn is_goal(&self) -> bool {
-        self.has_resent_call_run && !self.has_refusal
+        self.has_resent_call_run && self.is_resolved_in_place == Some(false)
     }
 }
 
@@ -90,6 +88,7 @@ fn call_through_the_gift_of_a_promise_runs_at_most_once() {
     check_mechanism::<PromiseGift>(&[
         (Defect::CalleeRunsUnresolvedCall, Invariant::AtMostOnce),
         (Defect::ResendWithoutRefusal, Invariant::AtMostOnce),
+        (Defect::ResendToThirdHostWithoutRefusal, Invariant::AtMostOnce),
         (Defect::FailWithoutRefusal, Invariant::HonestOutcome),
     ]);
 }
