@@ -10,7 +10,7 @@ use tercet_proto::{Endpoint, Gift, ReferenceId};
 use crate::context::CallLifetime;
 use crate::revoker::RevokerHandle;
 use crate::summary::InterfaceSummary;
-use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote};
+use crate::{Certificate, Grant, Metadata, Node, NodeId, ReferenceError, Remote};
 
 /// A reference to an object with any interface. Each generated reference type wraps one.
 ///
@@ -155,7 +155,17 @@ impl Reference {
         self.wait_until(Endpoint::poll_capacity).await;
     }
 
-    /// Calls `poll` after each change of this reference until it is ready.
+    /// Computes a certificate for `gift` once this reference is confirmed.
+    pub(crate) async fn issue_gift(&self, gift: &Gift, recipient: NodeId) -> Result<Certificate, ReferenceError> {
+        self.ready().await?;
+        match self.node().shared().update(|state| state.endpoint.issue_certificate(gift, recipient)) {
+            Poll::Ready(result) => result,
+            Poll::Pending => unreachable!("a confirmed reference does not become pending"),
+        }
+    }
+
+    /// Calls `poll` after each change of this reference until it is ready. The driver is not woken, so `poll` must leave
+    /// it no work.
     pub(crate) async fn wait_until<T>(&self, mut poll: impl FnMut(&mut Endpoint, ReferenceId) -> Poll<T>) -> T {
         loop {
             let changed = {

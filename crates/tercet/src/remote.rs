@@ -170,8 +170,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
         let gift = reference.to_gift();
         async move {
             reference.check_grant()?;
-            reference.activate();
-            reference.wait_until(|endpoint, _| endpoint.issue_certificate(&gift, recipient)).await
+            reference.issue_gift(&gift, recipient).await
         }
     }
 

@@ -98,6 +98,11 @@ impl MemoryAccount {
         self.check_with_reserve(byte_count, 0)
     }
 
+    /// Checks that the session is within its guaranteed share, or the node within its limit.
+    pub fn check_overdraft(&self) -> Result<(), LimitError> {
+        if self.total() <= self.compute_guarantee() { Ok(()) } else { self.quota.check_node(Resource::Bytes) }
+    }
+
     /// Tells the node's other waiters that memory is being freed.
     pub fn record_served_wait(&self) {
         self.quota.served_wait_count().fetch_add(1, Relaxed);

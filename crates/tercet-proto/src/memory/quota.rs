@@ -103,6 +103,11 @@ impl Quota {
         limit.check(self.count_unavailable(resource).saturating_add(amount), maximum)
     }
 
+    /// Checks that the whole node is within its limit.
+    pub(super) fn check_node(&self, resource: Resource) -> Result<(), LimitError> {
+        self.find_root().0.check(resource, 0)
+    }
+
     /// Returns what the whole node holds, plus what this branch must leave free.
     fn count_unavailable(&self, resource: Resource) -> usize {
         let headrooms = self.iterate_ancestors().map(|quota| match quota.0.position {

@@ -3,8 +3,8 @@
 //! A task cannot do that: while one worker thread is blocked and the others are parked, tokio polls no timer or socket.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(5);
 /// The interval between checks while every driver is idle. Drivers never wake the watchdog, which would cost each
 /// sparse call a system call.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
+/// Each blocked driver keeps a thread. While a partition has this many replaced drivers, its current one stays.
+const MAX_REPLACED_DRIVERS: usize = 32;
 /// The progress count between the replacement of a driver and the start of the next.
 const VACANT: u64 = u64::MAX;
 /// Each driver counts in a range of its own.
@@ -32,6 +34,8 @@ static REGISTRY: Mutex<Option<(u32, Vec<Entry>)>> = Mutex::new(None);
 pub(super) struct Monitor {
     shared: Arc<Shared>,
     progress_count: AtomicU64,
+    /// The drivers that have not ended.
+    driver_count: AtomicUsize,
     replaced: Notify,
 }
 
@@ -50,7 +54,12 @@ impl Monitor {
         if shared.runtime.thread_count() == 1 || shared.runtime.is_simulated() {
             return None;
         }
-        let monitor = Arc::new(Self { shared, progress_count: AtomicU64::new(VACANT), replaced: Notify::new() });
+        let monitor = Arc::new(Self {
+            shared,
+            progress_count: AtomicU64::new(VACANT),
+            driver_count: AtomicUsize::new(0),
+            replaced: Notify::new(),
+        });
         let mut registry = REGISTRY.lock();
         registry.take_if(|(process_id, _)| *process_id != std::process::id());
         if registry.is_none()
@@ -66,6 +75,7 @@ impl Monitor {
 
     pub fn create_heartbeat(self: &Arc<Self>, generation: u64) -> Heartbeat {
         self.progress_count.store(generation << GENERATION_SHIFT, Relaxed);
+        self.driver_count.fetch_add(1, Relaxed);
         Heartbeat(Some((self.clone(), generation << GENERATION_SHIFT)))
     }
 
@@ -93,6 +103,14 @@ impl Heartbeat {
         let is_current = monitor.progress_count.compare_exchange(*count, *count + 1, Relaxed, Relaxed).is_ok();
         *count += u64::from(is_current);
         is_current
+    }
+}
+
+impl Drop for Heartbeat {
+    fn drop(&mut self) {
+        if let Some((monitor, _)) = &self.0 {
+            monitor.driver_count.fetch_sub(1, Relaxed);
+        }
     }
 }
 
@@ -126,7 +144,8 @@ impl Entry {
         let is_busy = count != VACANT && !monitor.shared.mailbox.is_idle();
         let is_stalled = is_busy && self.busy_count == Some(count);
         self.busy_count = is_busy.then_some(count);
-        if is_stalled && monitor.progress_count.compare_exchange(count, VACANT, Relaxed, Relaxed).is_ok() {
+        let has_room = monitor.driver_count.load(Relaxed) <= MAX_REPLACED_DRIVERS;
+        if is_stalled && has_room && monitor.progress_count.compare_exchange(count, VACANT, Relaxed, Relaxed).is_ok() {
             monitor.replaced.notify_one();
         }
     }

@@ -82,6 +82,24 @@ async fn drain_is_visible_and_waits_for_gifts() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn certificate_for_a_draining_host_wakes_the_givers_idle_driver() -> Result<()> {
+    let (giver, host, recipient) = start_triple().await;
+    let _gift = recipient.receive_gift(&host.service).await;
+    let mut drained = std::pin::pin!(host.node.drain());
+    assert_eq!(drained.as_mut().now_or_never(), None);
+    wait_until(|| host.service.state() == ReferenceState::Draining).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    let byte_count = giver.statistics().counters.bytes_sent;
+    host.service.issue_certificate(recipient.node.id()).await?;
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+    assert!(giver.statistics().counters.bytes_sent > byte_count, "the host was not told of the certificate");
+    Ok(())
+}
+
 async fn shutdown_drains_calls_and_notifies_peers() -> Result<()> {
     let (_client, host) = start_pair().await;
     let running = host.service.append_then_wait(1);

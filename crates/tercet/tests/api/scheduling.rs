@@ -170,6 +170,37 @@ fn blocked_handler_or_destructor_stops_no_other_call() -> Result<()> {
     })
 }
 
+/// Each call blocks until the test ends, and lets the runtime start another worker thread.
+struct UnlimitedBlocker(Arc<AtomicUsize>, Arc<std::sync::RwLock<()>>);
+
+impl Blocker for UnlimitedBlocker {
+    async fn block_thread(&self, _: bool) {
+        self.0.fetch_add(1, SeqCst);
+        block_in_place(|| drop(self.1.read()));
+    }
+}
+
+#[test]
+fn blocked_handlers_take_a_limited_number_of_threads() -> Result<()> {
+    run_with_threaded_host(async |host| {
+        let (client, block_count, lock) = (start_node().await, Arc::default(), Arc::<std::sync::RwLock<()>>::default());
+        let object = BlockerRef::new(&host, UnlimitedBlocker(Arc::clone(&block_count), lock.clone()));
+        let mut blockers = Vec::new();
+        for _ in 0..100 {
+            blockers.push(connect(&client, &host, &object).await);
+        }
+        let guard = lock.write();
+        let calls: Vec<_> = blockers.iter().map(|blocker| blocker.block_thread(false)).collect();
+        wait_until(|| block_count.load(SeqCst) >= 33).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let thread_count = block_count.load(SeqCst);
+        drop(guard);
+        assert_eq!(thread_count, 33);
+        try_join_all(calls).await?;
+        Ok(())
+    })
+}
+
 #[test]
 fn blocked_handler_delays_neither_a_revocation_nor_a_shutdown() -> Result<()> {
     run_with_threaded_host(async |host| {

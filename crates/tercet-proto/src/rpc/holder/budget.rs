@@ -82,9 +82,11 @@ impl CallBudgets {
         }
     }
 
-    /// Returns the next references that may have capacity.
-    pub fn take_waiters(&mut self, config: &Config, peer: SessionKey) -> Vec<ReferenceId> {
-        let Some(budget) = self.0.get_mut(peer).filter(|budget| !budget.waiters.is_empty()) else { return Vec::new() };
+    /// Returns the next references that may have capacity, and whether more of them may.
+    pub fn take_waiters(&mut self, config: &Config, peer: SessionKey) -> (Vec<ReferenceId>, bool) {
+        let Some(budget) = self.0.get_mut(peer).filter(|budget| !budget.waiters.is_empty()) else {
+            return Default::default();
+        };
         let count = match budget.usage.total_bytes {
             0 => budget.waiters.len(),
             byte_count if byte_count <= config.max_buffered_bytes_per_peer => budget.waiters.len().min(WAKE_BATCH),
@@ -92,6 +94,6 @@ impl CallBudgets {
         };
         let waiters = budget.waiters.drain(..count).collect();
         budget.waiters.free_if_empty();
-        waiters
+        (waiters, count > 0 && !budget.waiters.is_empty())
     }
 }

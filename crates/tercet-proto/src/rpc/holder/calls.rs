@@ -512,13 +512,16 @@ impl Calls {
         }
     }
 
-    /// Wakes the holders of idle references that wait for the calls on other references of `peer`.
-    pub fn wake_peer_waiters(&mut self, outbox: &mut Outbox, peer: SessionKey) {
-        for reference in self.budgets.take_waiters(outbox.config(), peer) {
+    /// Wakes the holders of idle references that wait for the calls on other references of `peer`. Returns whether
+    /// others may have capacity too, which must be woken later even if these make no call.
+    pub fn wake_peer_waiters(&mut self, outbox: &mut Outbox, peer: SessionKey) -> bool {
+        let (references, has_more) = self.budgets.take_waiters(outbox.config(), peer);
+        for reference in references {
             if self.capacity_waiters.remove(reference).is_some() {
                 outbox.emit(Event::ReferenceChanged(reference));
             }
         }
+        has_more
     }
 
     pub fn remove_reference(&mut self, reference: ReferenceId) {

@@ -5,7 +5,6 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::{ExportMessage, HolderMessage, Outbox, SessionMessage};
-use crate::memory::Resource;
 use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
@@ -13,9 +12,7 @@ use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
 use crate::time::TimerSet;
 use crate::transport::SessionKey;
-use crate::{
-    CallId, Event, Gift, Limit, LimitError, OutgoingMessage, ReferenceError, ReferenceId, RevokerId, SessionError, Time,
-};
+use crate::{CallId, Event, Gift, Limit, OutgoingMessage, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
 
 pub(in crate::rpc) struct Tables {
     pub references: References,
@@ -197,10 +194,6 @@ impl Tables {
         if self.references.get(id).is_some_and(|reference| reference.peer() == session) {
             self.calls.abandon_all(&mut self.outbox, id, timeout);
         }
-    }
-
-    pub fn check_node_memory(&self) -> Result<(), LimitError> {
-        Limit::BufferedBytes.check(self.node.quota.usage(Resource::Bytes), self.outbox.config().max_buffered_bytes)
     }
 
     pub fn report_dropped_call(&mut self, payload: &[u8]) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
 use crate::lazy_box::LazyBox;
-use crate::memory::Category;
+use crate::memory::{Category, RETRY_INTERVAL};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{ExportFrame, Frame, Violation};
 use crate::rpc::holder::FencedGift;
@@ -18,14 +18,16 @@ use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::transport::{ChannelId, SessionInfo};
 use crate::{
-    CallError, IncomingMessage, NodeId, ReferenceError, ReferenceId, SessionError, StreamError, Time, UnknownReason,
-    log_limited,
+    CallError, IncomingMessage, Limit, NodeId, ReferenceError, ReferenceId, SessionError, StreamError, Time,
+    UnknownReason, log_limited,
 };
 
 /// A session that holds less in frames is never closed to free memory.
 const MIN_CLOSABLE_BYTES: usize = 256 * crate::config::KIB;
-/// A giver hears of one host's failure at most this often.
+/// A giver hears of one host's failure at most this often, and acts on one report of a peer as often on average.
 const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// How many reports of a peer can take effect at once.
+const FAILURE_REPORT_BURST: u32 = 32;
 
 pub(in crate::rpc) struct ActiveSession<'a> {
     pub imports: &'a mut Imports,
@@ -189,7 +191,10 @@ impl<'a> ActiveSession<'a> {
         let Context { link, tables, peer, streams } = &mut self.context;
         link.set_awaiting(self.imports.is_awaiting_peer() || streams.len() > 0 || self.exports.is_delaying_gifts());
         link.set_may_give(self.imports.len() > 0);
-        tables.calls.wake_peer_waiters(&mut tables.outbox, link.key());
+        let wake_at = tables
+            .calls
+            .wake_peer_waiters(&mut tables.outbox, link.key())
+            .then(|| tables.outbox.now() + RETRY_INTERVAL);
         let key = TimerKey::Session(link.key());
         let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
         if peer.is_ended() && entry_count == 0 {
@@ -197,8 +202,10 @@ impl<'a> ActiveSession<'a> {
             tables.timers.disarm(&mut self.control.timer, key);
             return self.context.tables.node.issuers.remove(self.context.issuer_id());
         }
-        let deadline =
-            [self.imports.next_deadline(), streams.next_deadline()].into_iter().flatten().fold(deadline, Time::min);
+        let deadline = [self.imports.next_deadline(), streams.next_deadline(), wake_at]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Time::min);
         if deadline < Time::MAX {
             tables.timers.arm(&mut self.control.timer, key, deadline);
         }
@@ -236,6 +243,7 @@ impl<'a> ActiveSession<'a> {
         }
         while let Some(frame) = Frame::decode_with_prefix(&mut input)? {
             match frame {
+                Frame::Export(ExportFrame::HostFailed(_)) if !self.admit_failure_report() => {}
                 Frame::Export(frame) => self.exports.handle_frame(&mut self.context, self.imports, frame)?,
                 Frame::Import(frame) => self.imports.handle_frame(&mut self.context, frame),
                 Frame::Stream(frame) => {
@@ -318,21 +326,42 @@ impl<'a> ActiveSession<'a> {
         }
     }
 
+    /// Each report makes every partition probe a host.
+    fn admit_failure_report(&mut self) -> bool {
+        let (now, paid_until) = (self.context.now(), &mut self.control.failure_reports_paid_until);
+        let is_admitted = *paid_until < now + FAILURE_REPORT_BURST * FAILURE_REPORT_INTERVAL;
+        if is_admitted {
+            *paid_until = now.max(*paid_until) + FAILURE_REPORT_INTERVAL;
+        }
+        is_admitted
+    }
+
     fn count_frame_bytes(&self) -> usize {
         let message_bytes =
             if self.context.peer.is_ended() { 0 } else { self.context.link.buffer_usage().message_bytes };
         message_bytes + self.control.partial_frame.capacity() + self.exports.count_ledger_bytes()
     }
 
-    /// Control frames cannot be refused, so a session that accumulates them beyond the node's limit is closed.
+    /// Frames cannot be refused. So a session is closed if its control frames exceed its limit, or if it grows beyond
+    /// its share while the node exceeds its limit.
     fn update_account(&mut self) {
         self.charge_outgoing_calls();
         let (frame_bytes, usage) = (self.count_frame_bytes(), self.exports.usage());
-        let account = &mut self.context.peer.account;
-        let has_grown = frame_bytes > account.get(Category::Frames).max(MIN_CLOSABLE_BYTES);
-        account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes);
-        account.set(Category::Frames, frame_bytes);
-        if has_grown && let Err(error) = self.context.tables.check_node_memory() {
+        let Context { link, tables, peer, .. } = &mut self.context;
+        let message_bytes = link.buffer_usage().message_bytes;
+        peer.data_bytes = peer.data_bytes.min(message_bytes);
+        let has_grown = frame_bytes > peer.account.get(Category::Frames).max(MIN_CLOSABLE_BYTES);
+        peer.account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes);
+        peer.account.set(Category::Frames, frame_bytes);
+        if !has_grown {
+            return;
+        }
+        let control_bytes = (message_bytes - peer.data_bytes).saturating_sub(self.imports.count_call_bytes());
+        let maximum = tables.outbox.config().max_buffered_bytes_per_peer.max(MIN_CLOSABLE_BYTES);
+        let result =
+            Limit::BufferedBytesPerPeer.check(control_bytes, maximum).and_then(|()| peer.account.check_overdraft());
+        if let Err(error) = result {
+            log_limited!(WARN, peer = %peer.node_id(), %error, "closed a session that does not acknowledge its frames");
             self.close(SessionError::Limit(error));
         }
     }

@@ -86,6 +86,16 @@ impl Context<'_> {
         self.link.write_message(|output| encode_with_prefix(frame, output))
     }
 
+    /// Like [`Self::send`], for a frame that is no control frame, because another limit bounds its memory.
+    #[inline]
+    pub fn send_data<'f>(&mut self, frame: &impl Wire<'f>) {
+        self.link.write_message(|output| {
+            let start = output.len();
+            encode_with_prefix(frame, output);
+            self.peer.data_bytes += output.len() - start;
+        });
+    }
+
     pub fn emit(&mut self, event: Event) {
         self.tables.outbox.emit(event);
     }

@@ -126,7 +126,7 @@ impl Dispatcher {
         let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
         let message = Message { references, stream_count: reply.streams.len(), payload };
         let (has_payload_channel, length) = (matches!(message.payload, Payload::Channel { .. }), reply.payload.len());
-        context.send(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
+        context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
         let terms = create_stream_terms(name.reference, true, call.timeout);
         for &stream in &reply.streams {
             let owner = StreamOwner::Export(name.reference);

@@ -73,7 +73,7 @@ impl Imports {
         match capability {
             Capability::Uri(uri) => {
                 let proof = compute_lookup_proof(&uri.secret, context.tables.node.id);
-                context.send(&ExportFrame::Lookup {
+                context.send_data(&ExportFrame::Lookup {
                     reference,
                     publication: compute_publication_id(&uri.secret),
                     proof,
@@ -82,7 +82,7 @@ impl Imports {
             Capability::Certificate(certificate) => {
                 let Certificate { claims, mac, wormhole, .. } = *certificate;
                 let (serial, claims) = (claims.serial, Box::new(claims));
-                context.send(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, start_window }));
+                context.send_data(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, start_window }));
                 self.wormholes.push(context, reference, serial, wormhole);
             }
         }
@@ -500,6 +500,11 @@ impl Imports {
             (false, true) => ReferenceState::Draining,
             (false, false) => ReferenceState::Healthy,
         }
+    }
+
+    /// Returns an upper bound on the unacknowledged bytes of calls.
+    pub(super) fn count_call_bytes(&self) -> usize {
+        self.credit.used_bytes()
     }
 
     pub(super) fn is_idle(&self) -> bool {

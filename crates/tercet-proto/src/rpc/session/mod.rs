@@ -61,6 +61,8 @@ struct Control {
     partial_frame: LazyBox<Vec<u8>>,
     /// The host of the latest `HostFailed` frame, and when that was sent.
     last_failure_report: Option<Box<(NodeId, Time)>>,
+    /// The state of the rate limit on the peer's `HostFailed` frames.
+    failure_reports_paid_until: Time,
     idle_since: Option<Time>,
     is_finished: bool,
     timer: Timer,

@@ -12,6 +12,8 @@ pub(in crate::rpc) struct Peer {
     /// Present once the session has a place in the tree of gifts.
     permit: Option<Permit>,
     pub(super) account: MemoryAccount,
+    /// An upper bound on the unacknowledged bytes of replies and presentations.
+    pub(super) data_bytes: usize,
     is_ended: bool,
     is_issuer: bool,
     has_redeemed: bool,
@@ -28,6 +30,7 @@ impl Peer {
             info: None,
             permit: None,
             account: MemoryAccount::new(root),
+            data_bytes: 0,
             is_ended: false,
             is_issuer: false,
             has_redeemed: false,

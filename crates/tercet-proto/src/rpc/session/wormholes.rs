@@ -56,6 +56,10 @@ impl Wormholes {
 
 impl Wormhole {
     fn send(&self, context: &mut Context<'_>) {
-        context.send(&ExportFrame::Wormhole { reference: self.reference, serial: self.serial, bytes: &self.bytes });
+        context.send_data(&ExportFrame::Wormhole {
+            reference: self.reference,
+            serial: self.serial,
+            bytes: &self.bytes,
+        });
     }
 }

@@ -1,0 +1,93 @@
+//! What one peer can make a node keep or do, and the wake-ups of those who wait for a limit.
+
+use super::*;
+use crate::config::{KIB, MIB};
+use crate::rpc::frame::encode_with_prefix;
+use crate::rpc::ids::PlaceholderNumber;
+
+/// Makes `HOST` answer `sender` with `count` control frames of 6 bytes or more, which are never acknowledged.
+fn request_control_frames(network: &mut Network, sender: usize, count: u64) {
+    let host = &mut network.endpoints[HOST];
+    let (key, _) = host.0.sessions.find_live(NodeKey::from_bytes([sender as u8; 32]).id()).next().unwrap();
+    let mut bytes = Vec::new();
+    (0..count).for_each(|_| encode_with_prefix(&ExportFrame::RequestResolve(PlaceholderNumber(0)), &mut bytes));
+    host.0.update_session(key, |session| session.handle_data(ChannelId::MESSAGES, bytes.into()));
+    while host.poll_event().is_some() {}
+}
+
+fn has_session(network: &Network, peer: usize) -> bool {
+    let node_id = network.endpoints[peer].0.tables.node.id;
+    network.endpoints[HOST].0.sessions.find_live(node_id).next().is_some()
+}
+
+#[test]
+fn close_a_session_whose_control_frames_exceed_its_limit() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() });
+    network.obtain_reference(CALLER, HOST);
+    request_control_frames(&mut network, CALLER, 170_000);
+    assert!(has_session(&network, CALLER));
+    request_control_frames(&mut network, CALLER, 10_000);
+    assert!(!has_session(&network, CALLER));
+}
+
+/// Makes `HOST` answer `count` calls of `CALLEE` with 60 KiB each, before it sends any.
+fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut Network)) {
+    let references: Vec<_> = (0..count).map(|_| network.obtain_reference(CALLEE, HOST)).collect();
+    for reference in references {
+        network.endpoints[CALLEE].start_call(reference, OutgoingCall::default()).unwrap();
+    }
+    network.run_for(Duration::from_millis(100));
+    prepare(network);
+    for request in std::mem::take(&mut network.requests[HOST]) {
+        let result = OutgoingMessage { payload: vec![0; 60 * KIB], ..OutgoingMessage::default() };
+        network.endpoints[HOST].finish_request(request.id, Ok(result));
+    }
+    let is_result = |event: &&Event| matches!(event, Event::CallEnded { result: Ok(_), .. });
+    assert_eq!(network.take_events(CALLEE).iter().filter(is_result).count(), count);
+}
+
+#[test]
+fn keep_a_session_whose_replies_exceed_its_limit() {
+    buffer_replies(&mut Network::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() }), 25, |_| {});
+}
+
+#[test]
+fn keep_a_session_within_its_share_while_another_fills_the_node() {
+    let mut network = Network::new(&Config { max_buffered_bytes: 64 * MIB, ..Config::default() });
+    let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    buffer_replies(&mut network, 6, |_| other_session.set(crate::memory::Category::Frames, 64 * MIB));
+}
+
+#[test]
+fn limit_the_probes_that_reports_of_failed_hosts_cause() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, CALLEE);
+    network.obtain_reference(CALLEE, HOST);
+    let (session, host) = (network.find_route(reference).session, network.endpoints[HOST].0.tables.node.id);
+    let count_bytes = |network: &Network| network.endpoints[HOST].statistics().counters.bytes_received;
+    let initial_count = count_bytes(&network);
+    for _ in 0..1000 {
+        network.send_frame(CALLER, session, &ExportFrame::HostFailed(host));
+        network.run_for(Duration::from_millis(1));
+    }
+    let byte_count = count_bytes(&network) - initial_count;
+    assert!((1..5000).contains(&byte_count), "1,000 reports caused {byte_count} bytes of probes");
+}
+
+#[test]
+fn wake_every_reference_that_has_capacity_although_the_first_make_no_call() {
+    let config = Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([config, Config::default(), Config::default()]);
+    let [long, first, second, waiters @ ..] = [(); 203].map(|()| network.obtain_reference(CALLER, HOST));
+    for (reference, length) in [(long, 0), (first, 60 * KIB), (second, 10 * KIB)] {
+        network.endpoints[CALLER].start_call(reference, create_call(vec![0; length])).unwrap();
+    }
+    assert!(waiters.iter().all(|&waiter| network.endpoints[CALLER].poll_capacity(waiter).is_pending()));
+    network.take_request(HOST).unwrap();
+    while let Some(request) = network.take_request(HOST) {
+        network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+    }
+    network.run_for(Duration::from_secs(2));
+    let events = network.take_events(CALLER);
+    assert_eq!(events.iter().filter(|event| matches!(event, Event::ReferenceChanged(_))).count(), waiters.len());
+}
