@@ -1,7 +1,7 @@
 //! Old and new versions of an interface, in both directions.
 
 use anyhow::Result;
-use tercet::{RejectReason, Remote};
+use tercet::{RejectReason, Remote, Value};
 
 use crate::support::*;
 
@@ -81,5 +81,108 @@ async fn new_caller_works_with_old_host() -> Result<()> {
     assert_eq!(expect_not_executed(queue.clear().await), RejectReason::UnknownMethod { method: "clear".into() });
     // The host releases the reference in the argument that it does not know.
     wait_until(|| client.statistics().object_count == 0).await;
+    Ok(())
+}
+
+/// The steps of "Adding an enum variant" in `docs/operations.md`.
+mod variants {
+    use serde::{Deserialize, Serialize};
+    use tercet::Value;
+
+    #[derive(Debug, Serialize, Deserialize)]
+    pub enum ClosedInput {
+        File(String),
+    }
+
+    #[derive(Debug, Serialize, Deserialize)]
+    pub enum OpenInput {
+        File(String),
+        #[serde(untagged)]
+        Unknown(Value),
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    pub enum OtherInput {
+        #[serde(other)]
+        Other,
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    pub enum NewInput {
+        Empty,
+        Link { target: String },
+        File(String),
+    }
+
+    #[tercet::interface]
+    pub trait Echo {
+        async fn echo_closed(&self, input: ClosedInput) -> ClosedInput {
+            input
+        }
+
+        async fn echo_open(&self, input: OpenInput) -> (bool, OpenInput) {
+            (matches!(input, OpenInput::Unknown(_)), input)
+        }
+
+        async fn accept_other(&self, _input: OtherInput) {}
+    }
+
+    impl Echo for () {}
+
+    pub mod new {
+        use super::NewInput;
+
+        #[tercet::interface]
+        pub trait Echo {
+            async fn echo_closed(&self, _input: NewInput) -> NewInput {
+                NewInput::Empty
+            }
+
+            async fn echo_open(&self, _input: NewInput) -> (bool, NewInput) {
+                (false, NewInput::Link { target: "a".into() })
+            }
+
+            async fn accept_other(&self, _input: NewInput) {}
+        }
+
+        impl Echo for () {}
+    }
+}
+
+#[tokio::test]
+async fn unknown_variant_fails_an_enum_without_a_fallback() -> Result<()> {
+    use variants::*;
+    let (_old_host, old_echo) = host_remotely(|node| EchoRef::new(node, ())).await;
+    let echo: new::EchoRef = old_echo.as_reference().cast();
+    assert_contains(expect_not_executed(echo.echo_closed(NewInput::Empty).await), "unknown variant `Empty`");
+    assert_eq!(echo.echo_closed(NewInput::File("a".into())).await?, NewInput::File("a".into()));
+    echo.accept_other(NewInput::Empty).await?;
+    assert_contains(expect_not_executed(echo.accept_other(NewInput::File("a".into())).await), "expected unit");
+
+    let (_new_host, new_echo) = host_remotely(|node| new::EchoRef::new(node, ())).await;
+    let echo: EchoRef = new_echo.as_reference().cast();
+    assert_contains(expect_unknown(echo.echo_closed(ClosedInput::File("a".into())).await), "unknown variant `Empty`");
+    Ok(())
+}
+
+#[tokio::test]
+async fn untagged_fallback_accepts_and_preserves_an_unknown_variant() -> Result<()> {
+    use variants::*;
+    let (_old_host, old_echo) = host_remotely(|node| EchoRef::new(node, ())).await;
+    let echo: new::EchoRef = old_echo.as_reference().cast();
+    assert_eq!(echo.echo_open(NewInput::File("a".into())).await?, (false, NewInput::File("a".into())));
+    assert_eq!(echo.echo_open(NewInput::Empty).await?, (true, NewInput::Empty));
+    let create_link = || NewInput::Link { target: "b".into() };
+    assert_eq!(echo.echo_open(create_link()).await?, (true, create_link()));
+    let mistyped = Value::from_fields([("input", Value::from_fields([("File", 7.into())]))]);
+    let result = old_echo.as_reference().call_dynamic("echo_open", mistyped).await?;
+    assert!(matches!(&result, Value::Array(fields) if fields[0] == true.into()), "{result:?}");
+    let types = old_echo.as_reference().describe().await?.types;
+    assert!(types.iter().all(|description| description.name != "OpenInput"), "{types:?}");
+
+    let (_new_host, new_echo) = host_remotely(|node| new::EchoRef::new(node, ())).await;
+    let echo: EchoRef = new_echo.as_reference().cast();
+    let (_, input) = echo.echo_open(OpenInput::File("a".into())).await?;
+    assert!(matches!(&input, OpenInput::Unknown(value) if value.get("Link").is_some()), "{input:?}");
     Ok(())
 }
