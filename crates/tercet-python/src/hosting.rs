@@ -213,7 +213,8 @@ impl Context {
         Ok(self.0.get()?.metadata().iter().collect())
     }
 
-    /// The seconds until the caller stops waiting, or None if that is unknown. The handler is not aborted then.
+    /// The seconds until the caller stops waiting, or None for a call with streams or without a timeout. A late
+    /// `timeout` changes it. The handler is not aborted when it reaches zero.
     #[getter]
     fn time_remaining(&self) -> Result<Option<f64>, Error> {
         Ok(self.0.get()?.deadline().map(|deadline| (deadline - Instant::now()).as_secs_f64()))

@@ -91,10 +91,22 @@ async def test_deadline_passes_to_a_nested_call(inspector: tercet.Reference) -> 
     assert await inspector.with_options(timeout=math.inf).forward_call(**arguments) is None
 
 
-async def test_handler_never_sees_the_timeout_that_a_caller_replaces(inspector: tercet.Reference) -> None:
-    call = inspector.get_time_remaining()
-    await asyncio.sleep(0.05)
-    assert (await call.timeout(600) or math.inf) > 540
+async def test_late_timeout_moves_the_deadline_of_the_handler(host: tercet.Node, client: tercet.Node) -> None:
+    contexts, may_return = [], asyncio.Event()
+
+    class Waiter:
+        @tercet.method
+        async def wait(self, context: tercet.Context) -> None:
+            contexts.append(context)
+            await may_return.wait()
+
+    call = (await client.connect(host.publish("waiter", host.host(Waiter()))))["wait"]()
+    await wait_until(lambda: contexts)
+    assert 0 < contexts[0].time_remaining <= 30
+    call.timeout(600)
+    await wait_until(lambda: 540 < contexts[0].time_remaining <= 600)
+    may_return.set()
+    await call
 
 
 async def test_cancellation_passes_to_a_nested_call(
