@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncBufRead;
 
 use crate::ByteStream;
-use crate::payload::{Encoded, decode_payload};
+use crate::payload::{append_data, decode_buffer};
 
 const ITEM_KIND: u8 = 0;
 const ERROR_KIND: u8 = 1;
 const HEADER_BYTES: usize = 5;
 /// Bounds what a sender can make a reader hold outside the node's memory limits.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The largest buffer that a reader keeps between messages.
+const MAX_KEPT_BYTES: usize = 4 << 10;
 /// Messages that are ready together share a chunk of about this size.
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -57,7 +59,7 @@ const BATCH_BYTES: usize = 64 << 10;
 pub struct MessageStream<T, E = String> {
     #[serde(rename = "$messages")]
     bytes: ByteStream,
-    /// The part of the next frame that has arrived, if it spans chunks.
+    /// The part of the next frame that has arrived. Its buffer is reused.
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "refuse_partial_frame")]
     partial_frame: Vec<u8>,
     #[serde(skip)]
@@ -91,7 +93,20 @@ impl<T, E> MessageStream<T, E> {
         T: Serialize,
         E: Serialize,
     {
-        Self::from_frames(ByteStream::from_stream(FrameEncoder { source: Some(Box::pin(source)), failure: None }))
+        let mut source = Box::pin(source);
+        Self::from_frames(encode_frames(move |context| {
+            source.as_mut().poll_next(context).map_err(MessageError::Application)
+        }))
+    }
+
+    /// Returns the byte stream for the key `$messages` of a [`Value`](crate::Value). `source` can also fail the stream.
+    pub fn create_frames(source: impl Stream<Item = Result<T, MessageError<E>>> + Send + 'static) -> ByteStream
+    where
+        T: Serialize,
+        E: Serialize,
+    {
+        let mut source = Box::pin(source);
+        encode_frames(move |context| source.as_mut().poll_next(context))
     }
 
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
@@ -106,19 +121,26 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
         std::future::poll_fn(|context| Pin::new(&mut *self).poll_next(context)).await.transpose()
     }
 
+    #[inline]
     fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>, MessageError<E>>> {
-        let Some(mut frame) = ready!(self.poll_frame(context))? else { return Poll::Ready(Ok(None)) };
-        let kind = frame[0];
-        frame.drain(..HEADER_BYTES);
-        let describe_error = |cause| create_data_error(format!("cannot decode a message: {cause}"));
+        let Some(kind) = ready!(self.poll_frame(context))? else { return Poll::Ready(Ok(None)) };
         Poll::Ready(match kind {
-            ITEM_KIND => Ok(Some(decode_payload(frame).map_err(describe_error)?)),
-            ERROR_KIND => Err(MessageError::Application(decode_payload(frame).map_err(describe_error)?)),
+            ITEM_KIND => Ok(Some(self.decode_frame()?)),
+            ERROR_KIND => Err(MessageError::Application(self.decode_frame()?)),
             _ => Err(create_data_error(format!("a message has the unknown kind {kind}")).into()),
         })
     }
 
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Vec<u8>>>> {
+    #[inline]
+    fn decode_frame<V: DeserializeOwned>(&mut self) -> io::Result<V> {
+        let result = decode_buffer(&mut self.partial_frame, HEADER_BYTES);
+        self.partial_frame.shrink_to(MAX_KEPT_BYTES);
+        result.map_err(|cause| create_data_error(format!("cannot decode a message: {cause}")))
+    }
+
+    /// Completes `partial_frame`, and returns its kind.
+    #[inline]
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
         let Self { bytes, partial_frame, .. } = self;
         while partial_frame.len() < compute_frame_length(partial_frame)? {
             let available = ready!(Pin::new(&mut *bytes).poll_fill_buf(context))?;
@@ -131,7 +153,7 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
             partial_frame.extend_from_slice(&available[..length]);
             Pin::new(&mut *bytes).consume(length);
         }
-        Poll::Ready(Ok(Some(std::mem::take(partial_frame))))
+        Poll::Ready(Ok(Some(partial_frame[0])))
     }
 }
 
@@ -160,29 +182,40 @@ impl<T, E> fmt::Debug for MessageStream<T, E> {
     }
 }
 
+fn encode_frames<T: Serialize, E: Serialize>(
+    poll_source: impl FnMut(&mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> + Send + Unpin + 'static,
+) -> ByteStream {
+    ByteStream::from_stream(FrameEncoder { source: Some(poll_source), failure: None })
+}
+
 /// Converts messages to chunks of frames.
-struct FrameEncoder<S> {
+struct FrameEncoder<F> {
     /// `None` after its last item.
-    source: Option<Pin<Box<S>>>,
+    source: Option<F>,
     /// Reported after the messages that preceded it.
     failure: Option<io::Error>,
 }
 
-impl<T: Serialize, E: Serialize, S: Stream<Item = Result<T, E>>> Stream for FrameEncoder<S> {
+impl<T: Serialize, E: Serialize, F> Stream for FrameEncoder<F>
+where
+    F: FnMut(&mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> + Unpin,
+{
     type Item = io::Result<Bytes>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let mut chunk = Vec::new();
         while chunk.len() < BATCH_BYTES
-            && let Some(source) = &mut self.source
-            && let Poll::Ready(item) = source.as_mut().poll_next(context)
+            && let Some(poll_source) = &mut self.source
+            && let Poll::Ready(item) = poll_source(context)
         {
-            self.failure = match &item {
-                Some(Ok(message)) => append_frame(&mut chunk, ITEM_KIND, message).err(),
-                Some(Err(error)) => append_frame(&mut chunk, ERROR_KIND, error).err(),
+            let is_last = !matches!(item, Some(Ok(_)));
+            self.failure = match item {
+                Some(Ok(message)) => append_frame(&mut chunk, ITEM_KIND, &message).err(),
+                Some(Err(MessageError::Application(error))) => append_frame(&mut chunk, ERROR_KIND, &error).err(),
+                Some(Err(MessageError::Stream(error))) => Some(error),
                 None => None,
             };
-            if self.failure.is_some() || !matches!(item, Some(Ok(_))) {
+            if is_last || self.failure.is_some() {
                 self.source = None;
             }
         }
@@ -194,15 +227,14 @@ impl<T: Serialize, E: Serialize, S: Stream<Item = Result<T, E>>> Stream for Fram
     }
 }
 
+#[inline]
 fn append_frame(chunk: &mut Vec<u8>, kind: u8, message: &impl Serialize) -> io::Result<()> {
-    let Encoded { payload, attachments: None } = Encoded::new(message).map_err(create_data_error)? else {
-        return Err(create_data_error("a message cannot contain a reference or a stream; pass it in a call".into()));
-    };
-    check_message_length(payload.len())?;
-    chunk.push(kind);
-    chunk.extend_from_slice(&(payload.len() as u32).to_be_bytes());
-    chunk.extend_from_slice(&payload);
-    Ok(())
+    let start = chunk.len();
+    chunk.extend_from_slice(&[kind; HEADER_BYTES]);
+    let result = append_data(chunk, message).map_err(create_data_error);
+    let length = chunk.len() - start - HEADER_BYTES;
+    chunk[start + 1..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
+    result.and_then(|()| check_message_length(length)).inspect_err(|_| chunk.truncate(start))
 }
 
 /// Returns the length of the frame that starts with `prefix`, or that of a header if `prefix` is shorter.

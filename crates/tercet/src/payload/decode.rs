@@ -24,13 +24,23 @@ const MIN_KEPT_BYTES: usize = 4096;
 type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[inline]
-pub(crate) fn decode_payload<T: DeserializeOwned>(payload: Vec<u8>) -> Result<T, String> {
-    let mut decoder = Decoder { payload, ..Decoder::default() };
+pub(crate) fn decode_payload<T: DeserializeOwned>(mut payload: Vec<u8>) -> Result<T, String> {
+    decode_buffer(&mut payload, 0)
+}
+
+/// Decodes the payload from `offset` to the end of `buffer`. It leaves `buffer` empty, and usually keeps its capacity.
+#[inline]
+pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: &mut Vec<u8>, offset: usize) -> Result<T, String> {
+    let mut decoder = Decoder { payload: std::mem::take(buffer), offset, ..Decoder::default() };
     match T::deserialize(&mut decoder) {
-        Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
+        Ok(value) if decoder.offset == decoder.payload.len() => {
+            decoder.payload.clear();
+            *buffer = decoder.payload;
+            Ok(value)
+        }
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
         Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
-        Err(error) => Err(explain_error::<T>(decoder.payload, error)),
+        Err(error) => Err(explain_error::<T>(decoder.payload.split_off(offset), error)),
     }
 }
 

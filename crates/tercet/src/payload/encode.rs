@@ -19,11 +19,19 @@ type Result<T = ()> = std::result::Result<T, Error>;
 
 #[inline]
 pub(super) fn encode_payload(value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut encoder = Encoder { output: Vec::with_capacity(INITIAL_CAPACITY), ..Encoder::default() };
-    value.serialize(&mut encoder)?;
+    let mut output = Vec::with_capacity(INITIAL_CAPACITY);
+    append_payload(&mut output, value).map(|()| output)
+}
+
+#[inline]
+pub(super) fn append_payload(output: &mut Vec<u8>, value: &impl Serialize) -> Result {
+    let mut encoder = Encoder { output: std::mem::take(output), ..Encoder::default() };
+    let result = value.serialize(&mut encoder);
+    *output = encoder.output;
+    result?;
     // Each element takes a byte, so no length prefix was truncated if the total fits in one.
-    match u32::try_from(encoder.output.len()) {
-        Ok(_) => Ok(encoder.output),
+    match u32::try_from(output.len()) {
+        Ok(_) => Ok(()),
         Err(_) => Err(Error::new("the payload exceeds 4 GiB; use a `ByteStream`")),
     }
 }

@@ -29,6 +29,8 @@ use crate::{Node, StreamError};
 
 /// How often a reader that is slow to use a chunk reports its progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+/// After this many partial reads in an interval, a timer replaces the clock, which costs more than a small message.
+const MAX_CLOCK_READS: u32 = 256;
 
 /// A sequence of bytes of any length, as an argument or result of a call.
 ///
@@ -71,8 +73,15 @@ struct Inner {
     origin: Mutex<Origin>,
     /// The rest of a chunk that was read partially.
     unread: Bytes,
-    /// When the use of `unread` was last reported as progress.
-    progress_at: Time,
+    progress: Progress,
+}
+
+/// When the use of a partially read chunk was last reported as progress.
+#[derive(Default)]
+struct Progress {
+    reported_at: Time,
+    clock_read_count: u32,
+    timer: Option<tokio::task::JoinHandle<()>>,
 }
 
 enum Origin {
@@ -177,7 +186,7 @@ impl ByteStream {
     }
 
     fn new(origin: Origin) -> Self {
-        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new(), progress_at: Time::ZERO }))
+        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new(), progress: Progress::default() }))
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
@@ -213,17 +222,23 @@ impl Stream for ByteStream {
 }
 
 impl AsyncBufRead for ByteStream {
+    #[inline]
     fn poll_fill_buf(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
         let stream = self.get_mut();
-        stream.0.unread = ready!(stream.poll_chunk(context))?.unwrap_or_default();
+        if stream.0.unread.is_empty() {
+            stream.0.unread = ready!(stream.poll_chunk(context))?.unwrap_or_default();
+        }
         Poll::Ready(Ok(&stream.0.unread))
     }
 
+    #[inline]
     fn consume(mut self: Pin<&mut Self>, length: usize) {
-        let Inner { origin, unread, progress_at } = &mut *self.0;
+        let Inner { origin, unread, progress } = &mut *self.0;
         unread.advance(length);
-        if let (Origin::Remote(receiver), 1.., 1..) = (origin.get_mut(), length, unread.len()) {
-            receiver.record_progress(progress_at);
+        if let (Origin::Remote(receiver), 1.., 1..) = (origin.get_mut(), length, unread.len())
+            && progress.timer.as_ref().is_none_or(|timer| timer.is_finished())
+        {
+            receiver.record_progress(progress);
         }
     }
 }
@@ -263,11 +278,14 @@ impl Receiver {
         Poll::Ready(result.map_err(convert_error))
     }
 
-    fn record_progress(&self, progress_at: &mut Time) {
+    fn record_progress(&self, progress: &mut Progress) {
         let shared = self.node.shared();
-        if shared.now() >= *progress_at + PROGRESS_INTERVAL {
-            *progress_at = shared.now();
+        progress.clock_read_count += 1;
+        if shared.now() >= progress.reported_at + PROGRESS_INTERVAL {
+            *progress = Progress { reported_at: shared.now(), ..Progress::default() };
             shared.update(|state| state.endpoint.record_stream_progress(self.id));
+        } else if progress.clock_read_count == MAX_CLOCK_READS {
+            progress.timer = Some(shared.spawn(async { tokio::time::sleep(PROGRESS_INTERVAL).await }));
         }
     }
 }

@@ -26,6 +26,15 @@ trait Log {
     async fn sum(&self, numbers: MessageStream<u64>) -> u64;
 }
 
+#[tercet::interface]
+trait Sequence {
+    async fn count(&self) -> MessageStream<u64> {
+        MessageStream::from_stream(stream::iter((0..).map(Ok)))
+    }
+}
+
+impl Sequence for () {}
+
 /// Counts the lines that it has produced.
 struct Server(Arc<AtomicU64>);
 
@@ -83,6 +92,21 @@ async fn stalled_reader_stops_the_source_and_dropping_it_releases_the_source() {
         }
     };
     tokio::time::timeout(Duration::from_secs(10), wait_for_release).await.unwrap();
+}
+
+#[tokio::test]
+async fn reader_that_slows_down_inside_a_chunk_does_not_time_out() {
+    let host = crate::support::start_node().await;
+    let sequence = SequenceRef::new(&host, ());
+    let sequence = crate::support::connect(&crate::support::start_node().await, &host, &sequence).await;
+    let mut numbers = sequence.count().timeout(Duration::from_secs(2)).await.unwrap();
+    // A chunk has about 8,000 messages.
+    for index in 0..200_000 {
+        assert_eq!(numbers.next_message().await.unwrap(), Some(index));
+        if (2000..2050).contains(&index) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
 }
 
 #[tokio::test]
