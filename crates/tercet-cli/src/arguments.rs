@@ -18,7 +18,14 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
         bail!(r#"the arguments must be a JSON object by parameter name, such as '{{"job_id": 7}}'"#);
     }
     let mut references = Vec::new();
-    expand_tags(&mut arguments, transfers, &mut references)?;
+    expand_tags(&mut arguments, &mut |value, tag, source| {
+        match tag {
+            json::FILE => *value = transfers.open_upload(&source)?.into(),
+            json::MESSAGES => *value = Value::from_fields([(tag, transfers.open_messages(source)?.into())]),
+            _ => references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?)),
+        }
+        Ok(())
+    })?;
     for (value, target) in references {
         *value = target.acquire_reference(node).await?.into();
     }
@@ -47,11 +54,15 @@ pub async fn check_argument_names(target: &Reference, method: &str, arguments: &
     Ok(())
 }
 
-/// Replaces tagged values in place, except references, which it appends to `references`.
+/// Replaces the tagged values of a message in place.
+pub fn expand_data_tags(value: &mut Value) -> Result<()> {
+    expand_tags(value, &mut |_, tag, _| bail!("a message cannot contain {tag}; pass it in a call"))
+}
+
+/// Replaces tagged data in place, and passes each stream or reference, its tag and its source to `expand_attachment`.
 fn expand_tags<'a>(
     value: &'a mut Value,
-    transfers: &mut Transfers,
-    references: &mut Vec<(&'a mut Value, Target)>,
+    expand_attachment: &mut impl FnMut(&'a mut Value, &str, String) -> Result<()>,
 ) -> Result<()> {
     if let Some((tag, content)) = take_tag(value) {
         *value = match (tag.as_str(), content) {
@@ -59,16 +70,16 @@ fn expand_tags<'a>(
                 BASE64.decode(text.as_bytes()).context("$bytes is not base64")?.into()
             }
             (json::FLOAT, Value::String(text)) => Value::Float(text.parse().context("$float is not a number")?),
-            (json::FILE, Value::String(path)) => transfers.open_upload(&path)?.into(),
             (json::MAP, Value::Array(pairs)) => Value::Map(pairs.into_iter().map(split_pair).collect::<Result<_>>()?),
-            (json::REFERENCE, Value::String(source)) => {
-                references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?));
-                return Ok(());
+            (json::FILE | json::MESSAGES | json::REFERENCE, Value::String(source)) => {
+                return expand_attachment(value, &tag, source);
             }
-            _ => bail!("invalid {tag:?} object: expected $file, $reference, $bytes or $float with a string, or $map"),
+            _ => bail!(
+                "invalid {tag:?} object: expected $file, $messages, $reference, $bytes or $float with a string, or $map"
+            ),
         };
     }
-    let mut expand = |value| expand_tags(value, transfers, references);
+    let mut expand = |value| expand_tags(value, expand_attachment);
     match value {
         Value::Array(elements) => elements.iter_mut().try_for_each(expand),
         Value::Map(entries) => entries.iter_mut().try_for_each(|(key, value)| expand(key).and_then(|()| expand(value))),

@@ -15,6 +15,7 @@ use crate::transfer::{Destination, Transfers};
 
 const HELP: &str = r#"Values that JSON lacks:
   {"$file": "PATH"}         A stream of a file's bytes; - is standard input
+  {"$messages": "PATH"}     A message stream of a file's JSON Lines; - is standard input
   {"$reference": "TARGET"}  A reference, from a URI, a certificate, @FILE or env:NAME
   {"$bytes": "BASE64"}      Binary data
   {"$map": [[KEY, VALUE]]}  A map whose keys are not strings
@@ -34,7 +35,8 @@ pub struct Options {
     method: String,
     /// JSON object by parameter name, or @FILE, or @- for standard input [default: {}]
     arguments: Option<String>,
-    /// File for a stream in the result, or - for standard output. Repeat it for several streams
+    /// File for a stream in the result, or - for standard output. Repeat it for several streams. A message stream
+    /// is written as JSON Lines, by default to standard output
     #[arg(short, long, value_name = "FILE")]
     output: Vec<PathBuf>,
     /// Call this method on the reference that the first one returns, and print its result instead
@@ -77,13 +79,14 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let mut result = run_until_interrupted(call, Failure::OutcomeUnknown).await?;
 
     let deliver = async {
-        export_result(&mut result, destinations, options.recipient, &transfers).await?;
-        transfers.wait_for_uploads().await;
-        print_result(&result, format, standard_output_count > 0)
+        let delivery = export_result(&mut result, destinations, options.recipient, &transfers).await?;
+        let uploads = transfers.wait_for_uploads().await;
+        print_result(&result, format, delivery.uses_standard_output)?;
+        uploads.map(|()| delivery.has_final_error)
     };
     let deliver = async { deliver.await.context(Failure::IncompleteResult) };
-    run_until_interrupted(deliver, Failure::IncompleteResult).await?;
-    if is_application_error(&result) { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
+    let has_final_error = run_until_interrupted(deliver, Failure::IncompleteResult).await?;
+    if has_final_error || is_application_error(&result) { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
 }
 
 /// Returns the result of the `second` call, or that of the `first` if it is an `Err`.

@@ -10,6 +10,8 @@ pub const MAP: &str = "$map";
 pub const FILE: &str = "$file";
 /// A stream in a result.
 pub const STREAM: &str = "$stream";
+/// A message stream: JSON Lines from or to a file. It is also the key under which a value holds the stream.
+pub const MESSAGES: &str = "$messages";
 /// A reference from a URI or a certificate; in a result, its object ID.
 pub const REFERENCE: &str = "$reference";
 

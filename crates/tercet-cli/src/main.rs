@@ -7,6 +7,7 @@ mod describe;
 mod exit;
 mod health;
 mod json;
+mod messages;
 mod offline;
 mod ping;
 mod result;

@@ -1,47 +1,88 @@
 //! Conversion of a call's result to JSON.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use data_encoding::BASE64;
 use futures_util::future::try_join_all;
 use tercet::{NodeId, Reference, Remote, Value};
 
 use crate::json;
-use crate::transfer::{Destination, Transfers};
+use crate::messages::write_lines;
+use crate::transfer::{Destination, STANDARD_STREAM, Transfers};
+
+/// What happened to the streams of a result.
+pub struct Delivery {
+    pub uses_standard_output: bool,
+    /// The sender of a message stream ended it with an error.
+    pub has_final_error: bool,
+}
 
 /// Rewrites `result` to a value that JSON can represent. Its streams go to `destinations`, in order, and its references
-/// become certificates for `recipient` or else object IDs.
+/// become certificates for `recipient` or else object IDs. Without `destinations`, a message stream goes to standard
+/// output.
 pub async fn export_result(
     result: &mut Value,
-    destinations: Vec<Destination>,
+    mut destinations: Vec<Destination>,
     recipient: Option<NodeId>,
     transfers: &Transfers,
-) -> Result<()> {
+) -> Result<Delivery> {
     let mut attachments = Vec::new();
     add_tags(result, &mut attachments);
+    if destinations.is_empty() && attachments.iter().any(|value| is_message_stream(value)) {
+        destinations.push(Destination::open(STANDARD_STREAM.as_ref())?);
+    }
+    let stream_count = attachments.iter().filter(|value| !matches!(value, Value::Reference(_))).count();
+    ensure!(stream_count <= destinations.len(), "pass --output FILE for each stream in the result");
+    let uses_standard_output = destinations.iter().any(Destination::is_standard_output);
     let mut destinations = destinations.into_iter();
     // Streams are read concurrently, because a sender may not finish one before another makes progress.
-    try_join_all(attachments.into_iter().map(|value| {
-        let destination = if matches!(value, Value::Stream(_)) { destinations.next() } else { None };
-        async move {
-            *value = match (std::mem::take(value), destination) {
-                (Value::Reference(reference), _) => {
-                    tag_value(json::REFERENCE, export_reference(&reference, recipient).await?)
-                }
-                (Value::Stream(stream), Some(destination)) => {
-                    let path = destination.name.clone();
-                    let byte_count = transfers.download_stream(stream, destination).await?;
-                    tag_value(json::STREAM, Value::from_fields([("path", path.into()), ("bytes", byte_count.into())]))
-                }
-                _ => anyhow::bail!("pass --output FILE for each stream in the result"),
-            };
-            Ok(())
-        }
-    }))
-    .await?;
+    let exports = attachments.into_iter().map(|value| {
+        let destination = if matches!(value, Value::Reference(_)) { None } else { destinations.next() };
+        export_attachment(value, destination, recipient, transfers)
+    });
+    let has_final_error = try_join_all(exports).await?.contains(&true);
     match destinations.next() {
-        Some(unused) if !is_application_error(result) => anyhow::bail!("it has no stream for --output {}", unused.name),
-        _ => Ok(()),
+        Some(unused) if !is_application_error(result) => bail!("it has no stream for --output {}", unused.name),
+        _ => Ok(Delivery { uses_standard_output, has_final_error }),
     }
+}
+
+/// Returns whether `value` was a message stream with a final error.
+async fn export_attachment(
+    value: &mut Value,
+    destination: Option<Destination>,
+    recipient: Option<NodeId>,
+    transfers: &Transfers,
+) -> Result<bool> {
+    let path = ("path", destination.as_ref().map_or(Value::Null, |destination| destination.name.clone().into()));
+    let (content, is_message_stream) = match std::mem::take(value) {
+        Value::Map(mut entries) => (entries.remove(0).1, true),
+        content => (content, false),
+    };
+    *value = match (content, destination) {
+        (Value::Stream(frames), Some(destination)) if is_message_stream => {
+            let (count, error) = write_lines(frames, destination).await?;
+            let fields = [path, ("count", count.into())].into_iter().chain(error.map(|error| ("error", error)));
+            tag_value(json::MESSAGES, Value::from_fields(fields))
+        }
+        (Value::Stream(stream), Some(destination)) => {
+            let byte_count = transfers.download_stream(stream, destination).await?;
+            tag_value(json::STREAM, Value::from_fields([path, ("bytes", byte_count.into())]))
+        }
+        (Value::Reference(reference), _) => tag_value(json::REFERENCE, export_reference(&reference, recipient).await?),
+        _ => unreachable!("an attachment is a reference, or a stream with a destination"),
+    };
+    Ok(value.get(json::MESSAGES).is_some_and(|summary| summary.get("error").is_some()))
+}
+
+/// Tags a value that has no references or streams.
+pub fn add_data_tags(mut value: Value) -> Value {
+    add_tags(&mut value, &mut Vec::new());
+    value
+}
+
+fn is_message_stream(value: &Value) -> bool {
+    matches!(value, Value::Map(entries) if entries.len() == 1)
+        && matches!(value.get(json::MESSAGES), Some(Value::Stream(_)))
 }
 
 pub fn is_application_error(result: &Value) -> bool {
@@ -58,6 +99,9 @@ async fn export_reference(reference: &Reference, recipient: Option<NodeId>) -> R
 
 /// Tags data in place, and appends references and streams to `attachments`.
 fn add_tags<'a>(value: &'a mut Value, attachments: &mut Vec<&'a mut Value>) {
+    if is_message_stream(value) {
+        return attachments.push(value);
+    }
     match value {
         Value::Bytes(data) => *value = tag_value(json::BYTES, BASE64.encode(data)),
         Value::Float(number) if !number.is_finite() => *value = tag_value(json::FLOAT, number.to_string()),

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
@@ -14,7 +15,7 @@ use tercet::ByteStream;
 use tokio::sync::watch;
 
 /// The path that stands for standard input or output.
-const STANDARD_STREAM: &str = "-";
+pub const STANDARD_STREAM: &str = "-";
 
 /// The uploads and downloads of one command.
 #[derive(Default)]
@@ -24,12 +25,14 @@ pub struct Transfers {
     /// Each upload holds a receiver.
     uploads: watch::Sender<()>,
     uses_standard_input: bool,
+    /// The first line of a `$messages` file that was invalid.
+    message_error: Arc<OnceLock<String>>,
 }
 
 impl Transfers {
     pub fn open_upload(&mut self, path: &str) -> Result<ByteStream> {
         let file = if path == STANDARD_STREAM {
-            ensure!(!self.uses_standard_input, "only one $file can be standard input");
+            ensure!(!self.uses_standard_input, "only one $file or $messages can be standard input");
             self.uses_standard_input = true;
             io::stdin().as_fd().try_clone_to_owned()?.into()
         } else {
@@ -47,9 +50,15 @@ impl Transfers {
         Ok(ByteStream::from_stream(chunks))
     }
 
+    /// Returns the frames of the messages in a file of JSON Lines.
+    pub fn open_messages(&mut self, path: String) -> Result<ByteStream> {
+        Ok(crate::messages::encode_lines(self.open_upload(&path)?, path, self.message_error.clone()))
+    }
+
     /// Waits until each upload has been sent or stopped. A method can return before it has read its streams.
-    pub async fn wait_for_uploads(&self) {
+    pub async fn wait_for_uploads(&self) -> Result<()> {
         self.uploads.closed().await;
+        self.message_error.get().map_or(Ok(()), |error| Err(anyhow::anyhow!("{error}")))
     }
 
     /// Returns the number of bytes written.
@@ -77,7 +86,7 @@ impl Transfers {
 /// An `--output` file. A regular file is replaced atomically, and only by a complete stream.
 pub struct Destination {
     pub name: String,
-    file: File,
+    pub file: File,
     /// The temporary and the final path of a regular file.
     rename: Option<(TempPath, PathBuf)>,
 }
@@ -103,7 +112,7 @@ impl Destination {
         self.name == STANDARD_STREAM
     }
 
-    fn commit(self) -> io::Result<()> {
+    pub fn commit(self) -> io::Result<()> {
         let Some((temporary_path, path)) = self.rename else { return Ok(()) };
         self.file.sync_all()?;
         temporary_path.persist(&path)?;

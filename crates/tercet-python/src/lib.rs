@@ -8,6 +8,7 @@ mod error;
 mod fork;
 mod hosting;
 mod logging;
+mod messages;
 mod node;
 mod operation;
 mod reconnecting;
@@ -29,6 +30,7 @@ mod _native {
         fork::{finish_fork_in_child, finish_fork_in_parent, prepare_fork},
         hosting::{Context, Description, Request, RequestQueue},
         logging::open_log_socket,
+        messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},
         operation::{Notifier, Operation, Waiter},
         reconnecting::Reconnecting,

@@ -19,7 +19,7 @@ use crate::fork::Slot;
 use crate::operation::{NONE, Operation};
 use crate::runtime::ensure_runtime;
 
-const CONSUMED: Error = Error::Usage("the ByteStream was already sent, saved or passed to read_all");
+const CONSUMED: Error = Error::Usage("the stream was already sent, saved, closed or passed to a reader");
 
 /// A sequence of bytes of any length, as an argument or result of a call. It can be sent or read once.
 ///
@@ -37,7 +37,7 @@ impl ByteStream {
 
     pub fn check_sendable(&self) -> Result<(), Error> {
         if self.is_received {
-            return Err(Error::Usage("a received ByteStream cannot be passed on; pass a reference to its source"));
+            return Err(Error::Usage("a received stream cannot be passed on; pass a reference to its source"));
         }
         self.inner.lock()?.as_ref().map(drop).ok_or(CONSUMED)
     }
@@ -46,7 +46,7 @@ impl ByteStream {
         self.inner.lock()?.take().ok_or(CONSUMED)
     }
 
-    fn from_local(stream: tercet::ByteStream) -> Self {
+    pub fn from_local(stream: tercet::ByteStream) -> Self {
         Self { inner: Slot::new(stream), is_received: false }
     }
 

@@ -2,12 +2,14 @@
 
 use pyo3::exceptions::{PyOverflowError, PyTypeError};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
 use serde::Serialize;
 use tercet::Value;
 
 use crate::error::to_value_error;
+use crate::messages::MESSAGES_KEY;
 use crate::reference::Reference;
 use crate::stream::ByteStream;
 
@@ -75,10 +77,12 @@ impl Converter {
                 Ok((name.to_str()?.into(), self.convert(&object.getattr(&name)?, depth)?))
             });
             entries.collect::<PyResult<_>>().map(Value::Map)
+        } else if object.is_instance(get_message_stream_class(py)?)? {
+            Ok(Value::from_fields([(MESSAGES_KEY, self.convert(&object.getattr("_frames")?, depth)?)]))
         } else {
             Err(PyTypeError::new_err(format!(
                 "cannot send a value of type {}; expected None, bool, int, float, str, bytes, list, tuple, dict, \
-                 a dataclass, ByteStream or Reference (see Node.host)",
+                 a dataclass, ByteStream, MessageStream or Reference (see Node.host)",
                 object.get_type().qualname()?
             )))
         }
@@ -112,6 +116,9 @@ impl<'py> IntoPyObject<'py> for ReceivedValue {
             Value::String(text) => text.into_bound_py_any(py),
             Value::Bytes(data) => data.into_bound_py_any(py),
             Value::Array(elements) => PyList::new(py, elements.into_iter().map(Self)).map(Bound::into_any),
+            Value::Map(mut entries) if matches!(&entries[..], [(Value::String(key), Value::Stream(_))] if key == MESSAGES_KEY) => {
+                get_message_stream_class(py)?.call_method1("_from_frames", (Self(entries.remove(0).1),))
+            }
             Value::Map(entries) => {
                 let map = PyDict::new(py);
                 for (key, value) in entries {
@@ -123,6 +130,11 @@ impl<'py> IntoPyObject<'py> for ReceivedValue {
             Value::Stream(stream) => ByteStream::from_received(stream).into_bound_py_any(py),
         }
     }
+}
+
+fn get_message_stream_class(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static CLASS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    CLASS.import(py, "tercet._messages", "MessageStream")
 }
 
 /// Keys must be hashable, so a sequence becomes a tuple, and a map a tuple of pairs.

@@ -3,6 +3,7 @@
 mod call;
 mod fixture;
 mod fleet;
+mod messages;
 mod monitor;
 mod offline;
 mod stream;

@@ -23,6 +23,7 @@ from tercet._errors import (
 from tercet._fork import register_fork_hooks as _register_fork_hooks
 from tercet._interceptors import Interceptor, set_interceptors
 from tercet._interface import method
+from tercet._messages import MessageStream
 from tercet._native import (
     ByteStream,
     ByteWriter,
@@ -49,6 +50,7 @@ __all__ = [
     "Context",
     "ForkedProcessError",
     "Interceptor",
+    "MessageStream",
     "Node",
     "NodeKey",
     "NotExecutedError",

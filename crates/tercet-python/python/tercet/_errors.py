@@ -24,7 +24,7 @@ class BrokenReferenceError(TercetError):
 
 
 class StreamError(TercetError, OSError):
-    """A byte stream failed before its end."""
+    """A byte stream or message stream failed before its end."""
 
 
 class ForkedProcessError(TercetError, RuntimeError):
@@ -32,7 +32,7 @@ class ForkedProcessError(TercetError, RuntimeError):
 
 
 class ApplicationError(TercetError):
-    """A method ran exactly once and returned `Err(value)`. Raised by `unwrap_result`."""
+    """The `Err(value)` of a method that ran (see `unwrap_result`), or the final error of a `MessageStream`."""
 
     def __init__(self, value: Any) -> None:
         super().__init__(value)

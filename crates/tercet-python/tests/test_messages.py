@@ -1,0 +1,156 @@
+"""Message streams."""
+
+import asyncio
+import itertools
+import threading
+
+import pytest
+
+import tercet
+
+
+class Relay:
+    """Returns the stream that a test has set, and collects those that it receives."""
+
+    @tercet.method
+    async def get_stream(self) -> tercet.MessageStream[int]:
+        return self.stream
+
+    @tercet.method
+    async def collect(self, messages):
+        return [message async for message in messages]
+
+    @tercet.method
+    def double(self, messages):
+        return {"Ok": tercet.MessageStream(2 * message for message in messages)}
+
+
+@pytest.fixture
+def relay_object():
+    return Relay()
+
+
+@pytest.fixture
+async def relay(host, client, relay_object):
+    return await client.connect(host.publish("relay", host.host(relay_object)))
+
+
+@pytest.fixture
+def receive(relay, relay_object):
+    """Returns the receiving end of a stream with a given source."""
+
+    def receive_stream(source):
+        relay_object.stream = tercet.MessageStream(source)
+        return relay.get_stream()
+
+    return receive_stream
+
+
+async def generate_messages(messages, error=None):
+    for message in messages:
+        yield message
+    if error:
+        raise error
+
+
+async def test_messages_are_arguments_and_results(relay, receive):
+    expected = [None, b"\x00", {"$messages": 1}, "x" * 200_000, *range(3000)]
+    assert await relay.collect(messages=tercet.MessageStream(generate_messages(expected))) == expected
+    assert [message async for message in await receive(expected)] == expected
+    assert await relay.collect(messages=tercet.MessageStream([])) == []
+    doubled = tercet.unwrap_result(await relay.double(messages=tercet.MessageStream(range(1000))))
+    assert await asyncio.to_thread(list, doubled) == list(range(0, 2000, 2))
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize(
+    ("error", "expected_type", "expected_text"),
+    [
+        (tercet.ApplicationError({"Rotated": 3}), tercet.ApplicationError, "{'Rotated': 3}"),
+        (tercet.ApplicationError(object()), tercet.StreamError, "cannot send a value of type object"),
+        (KeyError("log"), tercet.StreamError, "KeyError: 'log'"),
+    ],
+)
+async def test_error_of_the_source_ends_the_stream(receive, is_async, error, expected_type, expected_text):
+    def generate_blocking():
+        yield 7
+        raise error
+
+    stream, messages = await receive(generate_messages([7], error) if is_async else generate_blocking()), []
+    with pytest.raises(expected_type, match=expected_text):
+        async for message in stream:
+            messages.append(message)
+    # A failed byte stream discards what its receiver has not read.
+    assert messages == [7] or (messages == [] and expected_type is tercet.StreamError)
+    assert await anext(stream, "end") == "end"
+
+
+async def test_cancelled_source_does_not_look_complete(receive):
+    stream = await receive(generate_messages([], asyncio.CancelledError()))
+    with pytest.raises(tercet.StreamError, match="interrupted"):
+        await asyncio.wait_for(anext(stream), 10)
+
+
+async def test_reference_in_a_message_is_an_error(host, receive):
+    with pytest.raises(tercet.StreamError, match="cannot contain a reference"):
+        await anext(await receive([host.host(Relay())]))
+
+
+async def test_stalled_reader_stops_the_source_and_closing_it_closes_the_source(receive):
+    counter, is_closed = itertools.count(), threading.Event()
+    produced_count = 0
+
+    def generate_lines():
+        nonlocal produced_count
+        try:
+            for produced_count in counter:  # noqa: B007
+                yield "x" * 1000
+        finally:
+            is_closed.set()
+
+    stream = await receive(generate_lines())
+    await anext(stream)
+    previous_count = None
+    while previous_count != produced_count:
+        previous_count = produced_count
+        assert previous_count < 20_000
+        await asyncio.sleep(0.3)
+    assert not is_closed.is_set()
+    stream.close()
+    assert await asyncio.to_thread(is_closed.wait, 10)
+
+
+async def test_cancelled_read_loses_nothing_and_closing_the_stream_cancels_a_quiet_source(receive):
+    lines, is_closed = asyncio.Queue(), asyncio.Event()
+
+    async def generate_lines():
+        try:
+            while True:
+                yield await lines.get()
+        finally:
+            is_closed.set()
+
+    stream = await receive(generate_lines())
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(stream), 0.05)
+    lines.put_nowait("first")
+    assert await anext(stream) == "first"
+    waiting_read = asyncio.ensure_future(anext(stream, "end"))
+    await asyncio.sleep(0.05)
+    stream.close()
+    assert await asyncio.wait_for(waiting_read, 10) == "end"
+    await asyncio.wait_for(is_closed.wait(), 10)
+
+
+async def test_stream_is_sent_once(relay, receive):
+    stream = tercet.MessageStream([1])
+    await relay.collect(messages=stream)
+    with pytest.raises(ValueError, match="already sent"):
+        relay.collect(messages=stream)
+    with pytest.raises(ValueError, match="cannot be passed on"):
+        relay.collect(messages=await receive([1]))
+
+
+async def test_description_names_the_stream_type(relay):
+    return_types = {method["name"]: method["return_type"] for method in (await relay.describe())["methods"]}
+    assert return_types["get_stream"] == "tercet.MessageStream[int]"
