@@ -85,7 +85,8 @@ pub struct OutgoingCall {
     pub method: MethodName,
     /// The arguments.
     pub message: OutgoingMessage,
-    /// The time without progress after which the call fails; `None` means `call_timeout`.
+    /// The time after which the call fails, which restarts with the progress of its streams. `None` means `call_timeout`,
+    /// which also restarts with the progress of a large payload.
     pub timeout: Option<Duration>,
     /// Whether to create a pipelined reference for the first reference of the result.
     pub returns_reference: bool,

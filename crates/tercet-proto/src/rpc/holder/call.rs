@@ -28,7 +28,10 @@ pub(in crate::rpc) struct Call {
     pub(super) flags: CallFlags,
     /// It has streams or a large payload.
     pub(super) has_channels: bool,
+    pub(super) has_streams: bool,
     pub(super) timeout: Duration,
+    /// The program has chosen the timeout.
+    pub(super) has_own_timeout: bool,
     /// The timeout changed after the call was sent, so the host may have answered with the earlier one.
     pub(super) has_late_timeout: bool,
     pub(super) progress_at: Time,
@@ -146,6 +149,11 @@ impl Call {
             Evidence::OnlyFirstMessage => is_replayable,
             Evidence::FirstUnstarted(position) => self.position < position,
         }
+    }
+
+    /// Whether progress leaves the deadline where it is, because the program waits for no longer than it has chosen.
+    pub(super) fn has_fixed_deadline(&self) -> bool {
+        self.has_own_timeout && !self.has_streams && !self.is_ignored && self.outcome == Outcome::Pending
     }
 
     pub(super) fn deadline(&self) -> Time {

@@ -127,11 +127,13 @@ impl Calls {
             outcome: Outcome::Pending,
             tracks_error,
             is_ignored: false,
+            has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
             promise,
             flags: CallFlags::default(),
             timeout: timeout.unwrap_or(outbox.config().call_timeout),
+            has_own_timeout: timeout.is_some(),
             has_late_timeout: false,
             progress_at: outbox.now(),
             timer: Timer::default(),
@@ -158,7 +160,7 @@ impl Calls {
         // Another thread can complete a call before its caller has set the timeout, which its streams still need.
         self.set_channel_timeouts(outbox, id, timeout);
         let Some(call) = self.find_pending(id) else { return };
-        call.timeout = timeout;
+        (call.timeout, call.has_own_timeout) = (timeout, true);
         call.has_late_timeout = !call.is_unsent();
         self.update_host(outbox, id, CallUpdate::SetTimeout(timeout));
         if self.unarmed.last() != Some(&id) {
@@ -441,7 +443,7 @@ impl Calls {
         }
     }
 
-    /// While a channel is open, its timeout replaces the call's.
+    /// While a channel is open, its timeout replaces the call's, unless that has a fixed deadline.
     pub fn add_channel(&mut self, outbox: &mut Outbox, id: CallId, stream: StreamId, is_payload: bool) {
         self.channels.insert((id, stream.data().as_ffi()), (stream, is_payload));
         let call = &mut self.entries[id];
@@ -461,7 +463,9 @@ impl Calls {
     ) {
         self.channels.remove(&(id, stream.data().as_ffi()));
         let Some(call) = self.entries.get_mut(id) else { return };
-        call.progress_at = call.progress_at.max(progress_at);
+        if !call.has_fixed_deadline() {
+            call.progress_at = call.progress_at.max(progress_at);
+        }
         self.unarmed.push(id);
         if let StreamError::Queued(cause) = error {
             self.abandon(outbox, id, UnknownReason::Queued(*cause), error);
@@ -581,13 +585,14 @@ impl Calls {
     /// Ends the call if its time is up. Returns when to check again.
     fn check_deadline(&mut self, outbox: &mut Outbox, id: CallId) -> Option<Time> {
         let (now, call) = (outbox.now(), &self.entries[id]);
-        let Call { reference, position, timeout, has_channels, .. } = *call;
-        if has_channels && self.list_channels(id).next().is_some() {
+        let Call { reference, position, timeout, .. } = *call;
+        let counts_progress = call.has_channels && !call.has_fixed_deadline();
+        if counts_progress && self.list_channels(id).next().is_some() {
             return None;
         }
         let (is_unsent, list) = (call.is_unsent(), self.lists.get(reference)?);
         // A transfer that waits for credit makes progress with the transfers before it.
-        if is_unsent && has_channels {
+        if is_unsent && counts_progress {
             let is_transferring = list.sent().rev().any(|(_, id)| self.list_channels(id).next().is_some());
             self.entries[id].progress_at = if is_transferring { now } else { call.progress_at.max(list.answered_at()) };
         }
@@ -629,7 +634,10 @@ impl Calls {
         let Some(call) = self.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
         let unsent_streams = self.entries[id].content.iter().flat_map(|content| content.streams.iter().copied());
-        let open_streams = self.list_channels(id).filter(|&(_, is_payload)| !is_payload).map(|(stream, _)| stream);
+        // Arguments must arrive, since the call keeps its position. A result is of no use any more.
+        let is_answered = self.entries[id].delivery == Delivery::Answered;
+        let open_streams =
+            self.list_channels(id).filter(|&(_, is_payload)| !is_payload || is_answered).map(|(stream, _)| stream);
         unsent_streams.chain(open_streams).for_each(|stream| outbox.fail_stream(stream, stream_error.clone()));
         self.report(outbox, id, Err(CallError::OutcomeUnknown(reason)));
     }

@@ -8,6 +8,7 @@ mod lying_giver;
 mod order;
 mod replays;
 mod sessions;
+mod timeouts;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -1,0 +1,35 @@
+//! A timeout that the program has set is not extended by the progress of a large payload.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const PAYLOAD_BYTES: usize = 250_000;
+
+/// Lets the caller and the host exchange one round of packets every 250 ms. Returns when and how the call ends.
+fn run_slow_call(timeout: Option<Duration>, argument_bytes: usize, result_bytes: usize) -> (Duration, bool) {
+    let mut network = Network::new(&Config { call_timeout: SECOND, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (start, call) = (network.now, OutgoingCall { timeout, ..create_call(vec![0; argument_bytes]) });
+    network.endpoints[CALLER].start_call(reference, call).unwrap();
+    loop {
+        network.poll_endpoint(CALLER);
+        if let Some(Event::CallEnded { result, .. }) = network.events[CALLER].pop() {
+            return (network.now - start, result.is_ok());
+        }
+        network.poll_endpoint(HOST);
+        if let Some(request) = network.requests[HOST].pop_front() {
+            let result = OutgoingMessage { payload: vec![0; result_bytes], ..OutgoingMessage::default() };
+            network.endpoints[HOST].finish_request(request.id, Ok(result));
+        }
+        network.set_time(network.now + SECOND / 4);
+    }
+}
+
+#[test]
+fn end_a_call_with_a_large_payload_at_its_own_timeout() {
+    for (argument_bytes, result_bytes) in [(PAYLOAD_BYTES, 0), (0, PAYLOAD_BYTES)] {
+        assert_eq!(run_slow_call(Some(SECOND), argument_bytes, result_bytes), (SECOND, false));
+        let (duration, is_ok) = run_slow_call(None, argument_bytes, result_bytes);
+        assert!(is_ok && duration > SECOND, "with `call_timeout`, the call took {duration:?}; is_ok = {is_ok}");
+    }
+}
