@@ -67,6 +67,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [python-bindings](python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
 | [python-threads](python-threads.md) | The package's runtime has one thread. |
 | [real-build](real-build.md) | Bazel drives the main job, as a check on generated load. |
+| [blob-placement](blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
 
 ## Testing and measuring
 
