@@ -293,13 +293,18 @@ impl References {
         self.entries[id].placeholder = placeholder;
     }
 
-    pub fn replace_speculation(&mut self, id: ReferenceId, speculation: Option<Speculation>) -> Option<Speculation> {
-        std::mem::replace(&mut self.entries[id].speculation, speculation.map(Box::new)).map(|previous| *previous)
+    pub fn set_speculation(&mut self, id: ReferenceId, speculation: Speculation) {
+        self.entries[id].speculation = Some(Box::new(speculation));
+    }
+
+    #[must_use = "a fallback must be applied or released"]
+    pub fn take_speculation(&mut self, id: ReferenceId) -> Option<Speculation> {
+        self.entries[id].speculation.take().map(|speculation| *speculation)
     }
 
     /// Gives up the giver's answer, so that no call is sent a second time.
     pub fn end_speculation(&mut self, outbox: &mut Outbox, id: ReferenceId) {
-        if let Some(Speculation::Fallback(fallback)) = self.replace_speculation(id, None) {
+        if let Some(Speculation::Fallback(fallback)) = self.take_speculation(id) {
             self.release(outbox, fallback);
         }
     }

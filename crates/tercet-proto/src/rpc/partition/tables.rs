@@ -183,7 +183,7 @@ impl Tables {
         self.references.set_placeholder(id, None);
         if has_callee {
             let fallback = self.references.create_failed(error.clone());
-            self.references.replace_speculation(id, Some(Speculation::Fallback(fallback)));
+            self.references.set_speculation(id, Speculation::Fallback(fallback));
         } else {
             self.fail_unrouted(id, error.clone());
         }

@@ -369,7 +369,7 @@ impl Imports {
             context.send(&ExportFrame::Decide { call, is_skipped: !must_break });
         }
         if must_break {
-            context.tables.references.replace_speculation(reference, None);
+            context.tables.references.end_speculation(&mut context.tables.outbox, reference);
             // Earlier calls can still start, so a handoff must not fail before its start window ends.
             let is_proven = stops_queue && context.tables.references[reference].poll_ready().is_ready();
             let evidence = if is_proven { Evidence::FirstUnstarted(call.position) } else { Evidence::None };
@@ -400,7 +400,7 @@ impl Imports {
             return refuse_descriptor(context, descriptor);
         };
         references.set_placeholder(id, None);
-        match (references.replace_speculation(id, None), descriptor) {
+        match (references.take_speculation(id), descriptor) {
             (None, descriptor) => self.apply_descriptor(context, id, descriptor),
             (Some(Speculation::Refused(error)), Descriptor::Promise) => context.tables.fail_unrouted(id, error),
             (_, mut descriptor) => {
@@ -411,7 +411,7 @@ impl Imports {
                     _ => {}
                 }
                 let fallback = references.create(context.link.key());
-                references.replace_speculation(id, Some(Speculation::Fallback(fallback)));
+                references.set_speculation(id, Speculation::Fallback(fallback));
                 self.apply_descriptor(context, fallback, descriptor);
                 // Only the callee can prove that it has run no call and will run none.
                 let Tables { references, calls, .. } = &context.tables;
@@ -444,7 +444,7 @@ impl Imports {
                 references.set_placeholder(id, Some((giver, number)));
                 references.start_handoff(outbox, id);
                 if let Some(certificate) = certificate {
-                    references.replace_speculation(id, Some(Speculation::Undecided));
+                    references.set_speculation(id, Speculation::Undecided);
                     references.set_certificate(outbox, id, certificate, Some(giver), false);
                 }
             }
@@ -460,10 +460,10 @@ impl Imports {
     fn abandon_speculation(&mut self, context: &mut Context<'_>, id: ReferenceId, error: ReferenceError) {
         self.recall_calls(context, id);
         let tables = &mut *context.tables;
-        match tables.references.replace_speculation(id, None) {
+        match tables.references.take_speculation(id) {
             Some(Speculation::Fallback(fallback)) => tables.outbox.push(Task::ApplyFallback { id, fallback }),
             _ => {
-                tables.references.replace_speculation(id, Some(Speculation::Refused(error)));
+                tables.references.set_speculation(id, Speculation::Refused(error));
                 if let Some((giver, number)) = tables.references[id].placeholder() {
                     tables.outbox.post_local(giver, SessionMessage::RequestResolve(number));
                 }
