@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Error, Result, bail};
-use tercet::{Bytes, Node, Uri};
+use tercet::{Bytes, Config, Node, Uri};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -55,8 +55,20 @@ impl Probe for Server {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> Result<()> {
+/// A listening node has a partition for each of the `PROBE_THREADS`.
+fn main() -> Result<()> {
+    let mut builder = match std::env::var("PROBE_THREADS").map_or(Ok(1), |count| count.parse())? {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        count => {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(count);
+            builder
+        }
+    };
+    builder.enable_all().build()?.block_on(run_role())
+}
+
+async fn run_role() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let duration = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["serve", uri_path, address, ref advertised @ ..] => return serve(uri_path, address, advertised).await,
@@ -66,7 +78,8 @@ async fn main() -> Result<()> {
         }
         ["jobs", host, worker, job_count] => time_jobs(host, worker, job_count.parse()?).await?,
         ["callback", host, delay_s] => time_callback(host, Duration::from_secs(delay_s.parse()?)).await?,
-        ["onward-gift", giver, recipient] => time_onward_gift(giver, recipient).await?,
+        ["onward-gifts", giver, recipient] => time_onward_gifts(giver, recipient).await?,
+        ["busy-peer", host, peer_count] => time_calls_beside_silent_peers(host, peer_count.parse()?).await?,
         _ => bail!("unknown role or wrong argument count: {arguments:?}"),
     };
     println!("{}", duration.as_millis());
@@ -139,11 +152,35 @@ async fn time_callback(host: &str, delay: Duration) -> Result<Duration> {
     host.take_scheduled_result().await?.map_err(Error::msg)
 }
 
-/// `giver` passes an object of this node, which does not listen, to `recipient`. Returns the time of its first call.
-async fn time_onward_gift(giver: &str, recipient: &str) -> Result<Duration> {
-    let node = Node::builder().start().await?;
-    let (giver, recipient) = (connect(&node, giver).await?, connect(&node, recipient).await?);
-    giver.pass_on(ProbeRef::new(&node, Server::default()), recipient.clone()).await?.map_err(Error::msg)
+/// `giver` passes an object of a new node to `recipient`, for nodes that listen and for others. The nodes' IDs select the
+/// partitions of their sessions. Returns the longest time of a first call.
+async fn time_onward_gifts(giver: &str, recipient: &str) -> Result<Duration> {
+    let mut longest = Duration::ZERO;
+    for index in 0..16 {
+        let builder = if index % 2 == 0 { Node::builder() } else { Node::builder().listen("0.0.0.0:0".parse()?) };
+        let node = builder.start().await?;
+        let (giver, recipient) = (connect(&node, giver).await?, connect(&node, recipient).await?);
+        let timing = giver.pass_on(ProbeRef::new(&node, Server::default()), recipient.clone()).await?;
+        longest = longest.max(timing.map_err(Error::msg)?);
+    }
+    Ok(longest)
+}
+
+/// Connects to `peer_count` addresses of this machine's subnet at which no machine exists, and keeps calling `host`. Returns
+/// the longest time of a call.
+async fn time_calls_beside_silent_peers(host: &str, peer_count: u8) -> Result<Duration> {
+    // Linux's default `wmem_max` allows no more.
+    let config = Config { socket_buffer_bytes: 212_992, ..Config::default() };
+    let (node, uri) = (Node::builder().config(config).start().await?, std::fs::read_to_string(host)?);
+    let (host, mut lookups, mut longest) = (connect(&node, host).await?, JoinSet::new(), Duration::ZERO);
+    for index in 0..500 {
+        let address = format!("10.0.2.{}", 10 + index % u32::from(peer_count));
+        let (node, uri) = (node.clone(), uri.replace("10.0.1.2", &address).parse::<Uri>()?);
+        lookups.spawn(async move { node.connect::<ProbeRef>(&uri).await.is_ok() });
+        longest = longest.max(time_call(&host).await?);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Ok(longest)
 }
 
 fn compute_p99(mut durations: Vec<Duration>) -> Duration {

@@ -10,12 +10,12 @@ use super::Context;
 use super::liveness::{CONTROL_RETRY_INTERVAL, PROBE_INTERVAL};
 use crate::lazy_box::{Empty, LazyBox};
 use crate::transport::SessionKey;
-use crate::transport::packet::ConnectionSignal;
+use crate::transport::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
 use crate::transport::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
 use crate::{ConnectionId, Time};
 
 const DIAL_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_STALL_DOUBLINGS: u8 = 4;
+const MAX_STALL_DOUBLINGS: u8 = 3;
 
 /// What a link requires of its connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,8 +94,8 @@ struct Activity {
     /// When the connection is abandoned unless it makes progress.
     stall_at: Option<Time>,
     stall_count: u8,
-    /// Since when the bytes of an incomplete packet have been arriving, or since the last report of them.
-    partial_packet_since: Option<Time>,
+    /// The time and the received length of an incomplete packet, at its start or at the last report of its progress.
+    partial_packet: Option<(Time, usize)>,
 }
 
 impl Activity {
@@ -115,7 +115,7 @@ impl Activity {
         ack_request: AckRequest::Sent,
         stall_at: None,
         stall_count: 0,
-        partial_packet_since: None,
+        partial_packet: None,
     };
 }
 
@@ -328,8 +328,7 @@ impl ConnectionPath {
         self.release_slot(pool);
         (self.activity.state, self.activity.dial_failure_count, self.activity.next_dial_at) =
             (State::Validated(id), 0, Time::ZERO);
-        (self.activity.peer_signal, self.activity.has_dial_failed, self.activity.partial_packet_since) =
-            (None, false, None);
+        (self.activity.peer_signal, self.activity.has_dial_failed, self.activity.partial_packet) = (None, false, None);
         if self.activity.ping == Ping::Unanswered {
             self.activity.ping = Ping::None;
         }
@@ -349,7 +348,7 @@ impl ConnectionPath {
         }
         (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
             (State::Absent, None, false, Ping::None);
-        self.activity.partial_packet_since = None;
+        self.activity.partial_packet = None;
     }
 
     /// Leaves the queue, or returns a granted slot.
@@ -413,8 +412,9 @@ impl ConnectionPath {
     /// The timeout doubles with each stall, so that a slow path still makes progress.
     pub fn update_stall_timer(&mut self, context: &Context, bytes_in_flight: usize, round_trip: Duration) {
         if self.carries_bulk() && (bytes_in_flight > 0 || self.activity.ping == Ping::Unanswered) {
-            let timeout = CONNECTION_TIMEOUT.min(context.config.lease_duration / 8) + 2 * round_trip;
-            let deadline = context.now + timeout * (1 << self.activity.stall_count);
+            let timeout = CONNECTION_TIMEOUT * (1 << self.activity.stall_count);
+            let max_timeout = context.config.lease_duration / if self.activity.stall_count == 0 { 8 } else { 4 };
+            let deadline = context.now + timeout.min(max_timeout) + 2 * round_trip;
             self.activity.stall_at.get_or_insert(deadline);
         } else {
             self.activity.stall_at = None;
@@ -433,11 +433,13 @@ impl ConnectionPath {
         (self.activity.stall_at, self.activity.stall_count) = (None, MAX_STALL_DOUBLINGS);
     }
 
-    /// Records a read that ended inside a packet. Returns whether to tell the peer that its bytes arrive.
-    pub fn record_partial_packet(&mut self, now: Time) -> bool {
-        let is_slow = now - *self.activity.partial_packet_since.get_or_insert(now) >= CONTROL_RETRY_INTERVAL;
+    /// Records that `length` bytes of an incomplete packet have arrived. Returns whether to tell the peer. A few bytes are
+    /// no progress, since they may be the pings that follow a corrupt length prefix.
+    pub fn record_partial_packet(&mut self, now: Time, length: usize) -> bool {
+        let (reported_at, reported_length) = *self.activity.partial_packet.get_or_insert((now, length));
+        let is_slow = now - reported_at >= CONTROL_RETRY_INTERVAL && length >= reported_length + BASE_DATAGRAM_BYTES;
         if is_slow {
-            self.activity.partial_packet_since = Some(now);
+            self.activity.partial_packet = Some((now, length));
             self.record_slow_progress();
         }
         is_slow

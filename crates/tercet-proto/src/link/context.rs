@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 
 use super::acks::MAX_ACK_DELAY;
 use super::fallback::ProbeBudget;
+use super::mapped_addresses::MappedAddresses;
 use super::round_trip::RoundTripEstimator;
 use crate::transfer::Transfers;
 use crate::transport::packet::{BASE_DATAGRAM_BYTES, Segment};
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub probe_budget: ProbeBudget,
     /// Shared by the node's partitions.
     pub partition_count: Arc<AtomicUsize>,
+    pub mapped_addresses: MappedAddresses,
     pub inputs: VecDeque<Input>,
     pub(super) link_count: u32,
     /// The size of all out-of-order segments.
@@ -71,6 +73,7 @@ impl Context {
             transfers: Transfers::default(),
             probe_budget: ProbeBudget::default(),
             partition_count: Arc::new(1.into()),
+            mapped_addresses: MappedAddresses::default(),
             link_count: 0,
             reassembly_bytes: 0,
             rng,

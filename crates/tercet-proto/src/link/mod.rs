@@ -11,6 +11,7 @@ mod context;
 mod datagram_path;
 mod fallback;
 mod liveness;
+mod mapped_addresses;
 mod mtu;
 mod path_set;
 mod receiver;
@@ -119,12 +120,17 @@ impl Link {
             Address::Ip(address) => address == source.address,
             Address::Name { port, .. } => port == source.address.port(),
         });
+        let is_mapping_dialled = || {
+            !is_source_advertised
+                && context.mapped_addresses.extend_addresses(node_id, &[]).contains(&source.address.into())
+        };
+        let is_directly_reachable = if is_initiator { !is_mapping_dialled() } else { is_source_advertised };
         let datagram_address = dial_address.filter(|_| is_initiator && context.config.paths == Paths::Auto);
         let mut link = Self {
             key,
             node_id,
             is_initiator,
-            is_directly_reachable: is_initiator || is_source_advertised,
+            is_directly_reachable,
             response: Box::default(),
             cipher: PacketCipher::new(agreement.remote_id, agreement.send_keys, agreement.receive_keys),
             clock: PeerClock::new(context.now, agreement.remote_clock),
@@ -173,6 +179,7 @@ impl Link {
                 if source.connection.is_none() {
                     self.paths.datagram.record_arrival(context, source, packet_length);
                     self.acks.mark_urgent();
+                    self.share_address(context);
                 }
                 self.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset: 0, bytes: early_bytes });
             }
@@ -185,6 +192,9 @@ impl Link {
         self.paths.connection.id().inspect(|&id| context.pool.close(context.now, id));
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
         context.link_count -= 1;
+        if self.has_mapped_address() {
+            context.mapped_addresses.remove_address(self.node_id, self.key);
+        }
         context.transfers.remove_session(context.now, self.key);
     }
 
@@ -444,14 +454,15 @@ impl Link {
             self.liveness.set_keep_alive_interval(None);
             (self.is_peer_congested, self.paths.datagram.peer_link_count_log2) = (false, 0);
         }
-        match (source.connection, self.paths.datagram.address()) {
+        let previous_address = self.paths.datagram.address();
+        match (source.connection, previous_address) {
             (Some(id), _) => {
                 self.attach_connection(context, id, source.address);
                 if self.paths.connection.is_validated() && self.paths.silence.is_some() {
                     self.paths.compare_paths(context, self.min_round_trip(), self.is_port_closed(context));
                 }
             }
-            _ if self.is_initiator => {}
+            _ if self.is_initiator && self.is_directly_reachable => {}
             // The initiator can seal a packet only if the response reached this address.
             (_, Some(address)) if address == source.address && is_first => self.paths.datagram.validate_address(),
             (_, previous) => {
@@ -463,6 +474,19 @@ impl Link {
                 self.paths.datagram.record_arrival(context, source, length);
             }
         }
+        if self.paths.datagram.address() != previous_address {
+            self.share_address(context);
+        }
+    }
+
+    fn share_address(&self, context: &Context) {
+        if let Some(address) = self.paths.datagram.address().filter(|_| self.has_mapped_address()) {
+            context.mapped_addresses.insert_address(self.node_id, self.key, address);
+        }
+    }
+
+    fn has_mapped_address(&self) -> bool {
+        !self.is_initiator && !self.is_directly_reachable
     }
 
     fn record_timestamp(&mut self, context: &mut Context, timestamp: &Timestamp, length: usize) {
@@ -579,8 +603,8 @@ impl Link {
     }
 
     /// Records a read on connection `id` that ended inside a packet. Returns whether a packet is due.
-    pub fn record_partial_packet(&mut self, now: Time, id: ConnectionId) -> bool {
-        let is_slow = self.connection_id() == Some(id) && self.paths.connection.record_partial_packet(now);
+    pub fn record_partial_packet(&mut self, now: Time, id: ConnectionId, length: usize) -> bool {
+        let is_slow = self.connection_id() == Some(id) && self.paths.connection.record_partial_packet(now, length);
         if is_slow {
             self.acks.report_progress();
         }

@@ -52,7 +52,7 @@ pub struct Transmit {
     pub length: usize,
     /// The size of each datagram; the last one may be shorter.
     pub segment_size: usize,
-    /// The receiver has stopped answering. The kernel may hold datagrams that cannot leave, so the driver should drop
+    /// The receiver does not answer yet, or no longer. The kernel may hold datagrams that cannot leave, so the driver should drop
     /// these before they fill the socket's send buffer.
     pub is_peer_silent: bool,
 }
@@ -61,6 +61,11 @@ impl Transmit {
     /// Describes one datagram of `length` bytes.
     pub fn new(destination: SocketAddr, length: usize) -> Self {
         Self { destination, source_ip: None, length, segment_size: length, is_peer_silent: false }
+    }
+
+    /// Describes a first message, whose receiver may not exist.
+    pub fn unanswered(destination: SocketAddr, length: usize) -> Self {
+        Self { is_peer_silent: true, ..Self::new(destination, length) }
     }
 }
 

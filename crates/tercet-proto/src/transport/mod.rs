@@ -114,6 +114,7 @@ impl Transport {
         partition.context.transfers = self.context.transfers.create_partition(index);
         partition.context.probe_budget = self.context.probe_budget.clone();
         partition.context.partition_count = self.context.partition_count.clone();
+        partition.context.mapped_addresses = self.context.mapped_addresses.clone();
         partition
     }
 
@@ -254,10 +255,7 @@ impl Transport {
                 self.end_session(key, error);
             }
         }
-        let queued_count = self.datagrams.len();
         self.update_handshakes(Handshakes::handle_timeout);
-        // A handshake's timer sends a datagram only if an earlier one had no answer.
-        self.datagrams.range_mut(queued_count..).for_each(|(transmit, _)| transmit.is_peer_silent = true);
         self.context.pool.handle_timeout(self.context.now);
         self.context.transfers.handle_timeout(self.context.now);
         self.handle_pool_events();
@@ -295,6 +293,7 @@ impl Transport {
         let (id, timeout) = (self.handshakes.generate_session_id(), self.context.compute_initial_timeout());
         let key = self.sessions.reserve(id);
         self.sessions.replace(key, State::Connecting(Box::default()));
+        let addresses = &self.context.mapped_addresses.extend_addresses(host, addresses);
         self.update_handshakes(|handshakes, now| handshakes.connect(now, id, host, addresses, credential, timeout));
         key
     }
@@ -369,7 +368,7 @@ impl Transport {
                 self.resolutions.push_back(IoEvent::Resolve { session, host, port })
             }
             HandshakeAction::Datagram { destination, packet } => {
-                self.datagrams.push_back((Transmit::new(destination, packet.len()), packet))
+                self.datagrams.push_back((Transmit::unanswered(destination, packet.len()), packet))
             }
             HandshakeAction::Dial { session, address } => {
                 let key = self.sessions.find(session)?;
@@ -616,9 +615,12 @@ impl Transport {
         }
         let Some(packet) = reader.pop_packet().transpose() else {
             self.context.pool.mark_answered(self.context.now, id);
-            if reader.has_partial_packet()
+            if let length @ 1.. = reader.count_partial_bytes()
                 && let Some(key) = self.context.pool.find_session(id)
-                && self.sessions.link_mut(key).is_some_and(|link| link.record_partial_packet(self.context.now, id))
+                && self
+                    .sessions
+                    .link_mut(key)
+                    .is_some_and(|link| link.record_partial_packet(self.context.now, id, length))
             {
                 self.sessions.schedule(key);
             }

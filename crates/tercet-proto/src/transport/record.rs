@@ -143,8 +143,8 @@ impl RecordReader {
         }
     }
 
-    pub(super) fn has_partial_packet(&self) -> bool {
-        !self.buffer.is_empty()
+    pub(super) fn count_partial_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     pub(super) fn set_key(&mut self, key: &Arc<PacketKey>) {

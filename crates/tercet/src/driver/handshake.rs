@@ -81,7 +81,7 @@ impl HandshakeRunner {
         let mut outputs: Vec<_> = jobs.into_iter().map(HandshakeJob::run).collect();
         let (mut transmits, mut contents) = (Vec::new(), Vec::new());
         for (packet, destinations) in outputs.iter_mut().filter_map(HandshakeOutput::take_datagram) {
-            transmits.extend(destinations.iter().map(|&destination| Transmit::new(destination, packet.len())));
+            transmits.extend(destinations.iter().map(|&destination| Transmit::unanswered(destination, packet.len())));
             contents.extend(packet.repeat(destinations.len()));
         }
         // The endpoint must have the outputs before the answers to their datagrams can arrive.

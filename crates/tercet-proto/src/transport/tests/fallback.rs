@@ -122,5 +122,5 @@ fn mark_only_datagrams_to_silent_peers_as_droppable() {
     (network.datagram_count, network.silent_datagram_count) = (0, 0);
     network.connect(client, HOST);
     network.run_for(1000);
-    assert_eq!(network.silent_datagram_count, network.datagram_count - 1);
+    assert_eq!(network.silent_datagram_count, network.datagram_count);
 }

@@ -101,7 +101,7 @@ impl Network {
         network.run_for(3);
         (1..=client_count).for_each(|client| network.link(client, HOST).probe());
         network.run_for(3);
-        (network.datagram_count, network.datagram_bytes) = (0, 0);
+        (network.datagram_count, network.datagram_bytes, network.silent_datagram_count) = (0, 0, 0);
         network
     }
 
@@ -138,9 +138,13 @@ impl Network {
     }
 
     pub fn connect(&mut self, client: usize, host: usize) {
+        self.connect_at(client, host, &[self.nodes[host].address.into()]);
+    }
+
+    pub fn connect_at(&mut self, client: usize, host: usize, addresses: &[crate::Address]) {
         let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
-        let (addresses, node) = ([self.nodes[host].address.into()], &mut self.nodes[client]);
-        node.keys.insert(host, node.transport.start_session(self.ids[host], &addresses, credential));
+        let node = &mut self.nodes[client];
+        node.keys.insert(host, node.transport.start_session(self.ids[host], addresses, credential));
     }
 
     pub fn link(&mut self, index: usize, peer: usize) -> LinkHandle<'_> {

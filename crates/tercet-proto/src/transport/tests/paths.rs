@@ -1,8 +1,8 @@
 //! The choice of a path, and changes of addresses.
 
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::Config;
 use crate::config::{KIB, MIB};
+use crate::{Config, SessionError};
 
 #[test]
 fn send_slow_and_short_streams_without_a_connection() {
@@ -80,4 +80,30 @@ fn call_back_within_about_a_second_after_a_nat_rebinding() {
         assert!(elapsed_ms < 1050, "elapsed_ms={elapsed_ms}");
         network.run_for(1300);
     }
+}
+
+#[test]
+fn start_a_session_through_the_nat_mapping_of_another_and_follow_its_changes() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config::default(), false);
+    network.nodes[CLIENT].tcp = Firewall::Drop;
+    network.connect(CLIENT, HOST);
+    network.run_for(5);
+    let first_session = network.nodes[CLIENT].keys[&HOST];
+    network.connect_at(HOST, CLIENT, &[]);
+    network.run_for(5);
+    network.link(HOST, CLIENT).set_may_give(true);
+    for index in 1..4 {
+        network.send_message(HOST, CLIENT, 500);
+        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == 500 * usize::from(index));
+        assert!(elapsed_ms < 1050, "elapsed_ms={elapsed_ms}");
+        network.run_for(1300);
+        network.nodes[CLIENT].address.set_port(index);
+    }
+
+    network.nodes[CLIENT].transport.link(first_session).close(SessionError::Idle);
+    network.run_for(5);
+    network.connect_at(HOST, CLIENT, &[]);
+    network.run_for(5);
+    assert_eq!(network.nodes[HOST].errors, [SessionError::Idle, SessionError::NoUsableAddress]);
 }
