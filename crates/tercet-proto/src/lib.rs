@@ -16,11 +16,15 @@ mod dial_policy;
 mod error;
 mod handshake;
 mod identity;
+mod io;
 mod lazy_box;
 mod link;
 mod log;
 mod memory;
+mod packet;
+mod pool;
 mod prefetch;
+mod record;
 mod rpc;
 mod statistics;
 mod stream;
@@ -37,15 +41,15 @@ pub use crypto::Entropy;
 pub use error::*;
 pub use handshake::{HandshakeJob, HandshakeOutput, PeerFilter};
 pub use identity::{NodeId, NodeKey, ObjectId};
+pub use io::*;
 pub use log::*;
+pub use record::{Record, RecordReader};
 #[cfg(feature = "fuzzing")]
 pub use rpc::fuzzing;
 pub use rpc::public::*;
 pub use statistics::{Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
 pub use text::ParseError;
 pub use time::Time;
-pub use transport::io::*;
-pub use transport::record::{Record, RecordReader};
 pub use uri::Uri;
 
 /// The protocol version of this release. A handshake with a node that lacks it fails with `VersionMismatch`.

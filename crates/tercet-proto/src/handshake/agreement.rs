@@ -15,7 +15,7 @@ use crate::address::{self, Observation};
 use crate::crypto::keys::KeySchedule;
 use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::{Address, NodeId, SessionId, Time};
 
 const MIN_LEASE: Duration = Duration::from_millis(100);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::HandshakeAction;
 use super::context::Context;
 use crate::address::{self, MAX_ADDRESSES};
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::{Address, Paths, SessionId, Time};
 
 /// The silence after which the other addresses are tried too.

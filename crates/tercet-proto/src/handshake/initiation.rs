@@ -14,7 +14,7 @@ use super::packet::{Credential, FirstMessage, Header};
 use super::parameters::Answer;
 use super::tickets::Ticket;
 use crate::crypto::{KeyPair, Secret};
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{NodeId, SessionId, Time};
 

@@ -20,7 +20,7 @@ use super::noise::Mode;
 use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST_MESSAGE_BYTES, Retry};
 use super::parameters::{Answer, Refusal};
 use crate::config::MAX_DATAGRAM_BYTES;
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time};
 

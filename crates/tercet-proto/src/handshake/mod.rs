@@ -46,8 +46,8 @@ use self::parameters::HostLimits;
 use self::responder::Responder;
 use crate::crypto::{self, Entropy, Secret, Tag};
 use crate::identity::Incarnation;
+use crate::packet::Source;
 use crate::time::{Timer, TimerSet};
-use crate::transport::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{Address, Config, ConnectionId, Counters, NodeId, NodeKey, SessionError, SessionId, Time};
 

@@ -15,7 +15,7 @@ use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
 use super::parameters::Refusal;
 use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
 use crate::crypto::{self, Secret};
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
 

@@ -12,7 +12,7 @@ use super::noise::{self, Ephemeral, Noise, SessionSecrets};
 use super::packet::{Fingerprint, FirstMessage, Header};
 use super::parameters::{Answer, Parameters, Refusal};
 use crate::crypto::{self, Secret, Tag};
-use crate::transport::Source;
+use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{NodeId, SessionId, Time};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::receiver::Receiver;
 use crate::Time;
-use crate::transport::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
+use crate::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::wire::Wire;
 
 /// The longest that a receiver waits for data to carry an acknowledgement.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::{KeySchedule, PacketKey};
-use crate::transport::packet::{Header, PathKind, SealedHeader};
-use crate::transport::record::RecordPacket;
+use crate::packet::{Header, PathKind, SealedHeader};
+use crate::record::RecordPacket;
 use crate::wire::Wire;
 use crate::{SessionId, Time};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::transport::packet::Timestamp;
+use crate::packet::Timestamp;
 
 /// An echo that was held longer would measure the difference of the clock rates.
 const MAX_ECHO_AGE: Duration = Duration::from_millis(50);

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use super::Context;
 use super::liveness::{CONTROL_RETRY_INTERVAL, PROBE_INTERVAL};
+use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
-use crate::transport::SessionKey;
-use crate::transport::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
-use crate::transport::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
+use crate::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
+use crate::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
 use crate::{ConnectionId, Time};
 
 const DIAL_BACKOFF: Duration = Duration::from_millis(50);

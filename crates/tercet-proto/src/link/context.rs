@@ -11,14 +11,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::acks::MAX_ACK_DELAY;
+use super::event::{Input, TransportEvent};
 use super::fallback::ProbeBudget;
 use super::mapped_addresses::MappedAddresses;
 use super::round_trip::RoundTripEstimator;
+use crate::packet::BASE_DATAGRAM_BYTES;
+use crate::pool::Pool;
 use crate::transfer::Transfers;
-use crate::transport::packet::{BASE_DATAGRAM_BYTES, Segment};
-use crate::transport::pool::Pool;
-use crate::transport::{SessionKey, TransportEvent};
-use crate::{Config, Counters, DatagramError, SessionError, Time};
+use crate::{Config, Counters, DatagramError, Time};
 
 /// The probe timeout of a node that has measured no round trip.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -29,14 +29,6 @@ const LOSSY_PERIOD: Duration = Duration::from_secs(30);
 /// New links stop probing for jumbo frames after this many probes without a success.
 const MAX_JUMBO_PROBES: u8 = 32;
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
-
-/// Work for `Transport::poll_event`, in order of arrival.
-pub(crate) enum Input {
-    Event(TransportEvent),
-    /// Bytes of a stream, whose channel an earlier event may still have to open.
-    Segment(SessionKey, Segment),
-    Close(SessionKey, SessionError),
-}
 
 pub(crate) struct Context {
     pub now: Time,

@@ -7,7 +7,7 @@ use super::liveness::CONTROL_RETRY_INTERVAL;
 use super::mtu::MtuDiscovery;
 use super::recovery::INITIAL_WINDOW_BYTES;
 use crate::Time;
-use crate::transport::packet::Source;
+use crate::packet::Source;
 
 /// An unvalidated address receives at most this multiple of the bytes that came from it.
 const AMPLIFICATION_FACTOR: u32 = 3;

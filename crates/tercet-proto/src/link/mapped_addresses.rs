@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use slotmap::KeyData;
 
 use crate::address::MAX_ADDRESSES;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 use crate::{Address, NodeId};
 
 /// Shared by the node's partitions. One partition accepts all sessions of a peer, so their keys are distinct.

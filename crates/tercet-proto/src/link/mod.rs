@@ -9,6 +9,7 @@ mod clock;
 mod connection_path;
 mod context;
 mod datagram_path;
+mod event;
 mod fallback;
 mod liveness;
 mod mapped_addresses;
@@ -27,7 +28,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::context::{Context, Input};
+pub(crate) use self::context::Context;
+pub(crate) use self::event::{Input, TransportEvent};
 pub(crate) use self::liveness::PROBE_INTERVAL;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
@@ -48,15 +50,15 @@ use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
-use crate::prefetch::prefetch_value;
-use crate::transfer::{Direction, MIN_BULK_BYTES};
-use crate::transport::packet::{
+use crate::io::SessionKey;
+use crate::packet::{
     Ack, ChannelId, Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind, SealedHeader, Segment,
     SegmentHeader, Source, Timestamp,
 };
-use crate::transport::pool::Slot;
-use crate::transport::record::{MAX_CONTROL_BYTES, MAX_RECORD_DATA_BYTES, Record, RecordPacket};
-use crate::transport::{SessionKey, TransportEvent};
+use crate::pool::Slot;
+use crate::prefetch::prefetch_value;
+use crate::record::{MAX_CONTROL_BYTES, MAX_RECORD_DATA_BYTES, Record, RecordPacket};
+use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, ConnectionId, DatagramError, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics,

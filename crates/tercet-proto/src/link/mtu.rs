@@ -3,7 +3,7 @@
 //! Jumbo frames save most datagrams of a short session, so a host probes for them before its first large reply. Smaller
 //! gains repay their probes only in a long session, which searches the sizes in ascending order.
 
-use crate::transport::packet::BASE_DATAGRAM_BYTES;
+use crate::packet::BASE_DATAGRAM_BYTES;
 
 /// The IPv6 payloads of WireGuard's and Ethernet's MTU. The last probe has `max_datagram_bytes`.
 const PROBE_SIZES: [usize; 2] = [1372, 1452];

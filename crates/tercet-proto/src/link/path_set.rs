@@ -11,7 +11,7 @@ use super::fallback::Silence;
 use super::sender::BULK_BYTES;
 use super::token_bucket::TokenBucket;
 use crate::Time;
-use crate::transport::packet::{ChannelId, PathKind, SegmentHeader};
+use crate::packet::{ChannelId, PathKind, SegmentHeader};
 
 pub(super) struct PathSet {
     pub datagram: DatagramPath,

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 
 use super::recovery::MAX_WINDOW_BYTES;
 use crate::lazy_box::LazyBox;
-use crate::transport::packet::{Ack, ChannelId, Segment};
+use crate::packet::{Ack, ChannelId, Segment};
 
 /// Only datagrams arrive out of order, so a small multiple of their window suffices.
 const MAX_REASSEMBLY_BYTES: usize = 2 * MAX_WINDOW_BYTES;
@@ -152,7 +152,7 @@ mod tests {
 
     use super::*;
     use crate::link::Sender;
-    use crate::transport::packet::PathKind;
+    use crate::packet::PathKind;
 
     #[test]
     fn deliver_each_byte_once_under_loss_duplication_and_reordering() {

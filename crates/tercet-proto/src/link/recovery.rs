@@ -9,8 +9,8 @@ use super::Context;
 use super::RoundTripEstimator;
 use crate::Time;
 use crate::config::KIB;
+use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::statistics::LossRate;
-use crate::transport::packet::BASE_DATAGRAM_BYTES;
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;

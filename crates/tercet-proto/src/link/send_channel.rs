@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
+use crate::packet::PathKind;
 use crate::prefetch::prefetch_bytes;
-use crate::transport::packet::PathKind;
 
 /// Fewer bytes are copied; more are kept by reference.
 pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;

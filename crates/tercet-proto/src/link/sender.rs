@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::send_channel::{Backlog, SendChannel};
 use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
-use crate::transport::packet::{Ack, ChannelId, PathKind, SegmentHeader};
+use crate::packet::{Ack, ChannelId, PathKind, SegmentHeader};
 
 /// A message backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
 pub(super) const BULK_BYTES: usize = 64 * KIB;

@@ -20,7 +20,7 @@ use std::time::Duration;
 use self::base_delay::BaseDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 use crate::{Address, Time};
 
 /// A session that moves fewer bytes at once does not contend for the link.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::rate::{Observations, RateController};
 use crate::Time;
 use crate::config::{KIB, MIB};
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 
 /// Up to this many sessions are left to the congestion control of their own paths.
 pub(super) const MAX_UNSCHEDULED_SESSIONS: usize = 2;

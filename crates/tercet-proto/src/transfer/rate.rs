@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::capacity::CapacityEstimator;
 use crate::Time;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 
 /// In bytes per second, as are all rates here.
 pub(super) const INITIAL_RATE: f64 = 25e6;

@@ -14,8 +14,8 @@ use super::rate::{Losses, Observations};
 use super::{MIN_BULK_BYTES, Usage};
 use crate::Time;
 use crate::config::KIB;
+use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
-use crate::transport::SessionKey;
 
 /// The oldest flow gets one byte for this many that are granted by priority.
 const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;

@@ -5,12 +5,8 @@
 //! receiver discards bytes that it already has, so a session can move between paths at any time without affecting order.
 
 mod handle;
-pub(crate) mod io;
 mod loopback;
-pub(crate) mod packet;
 mod pending;
-pub(crate) mod pool;
-pub(crate) mod record;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -23,58 +19,30 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 
 pub(crate) use self::handle::LinkHandle;
-pub(crate) use self::packet::{ChannelId, Source};
-pub(crate) use self::table::SessionKey;
 pub(crate) use crate::handshake::{Authorization, Credential, SessionInfo};
-pub(crate) use crate::link::PROBE_INTERVAL;
+pub(crate) use crate::io::SessionKey;
+pub(crate) use crate::link::{PROBE_INTERVAL, TransportEvent};
+pub(crate) use crate::packet::ChannelId;
 
 use self::loopback::Loopback;
-use self::packet::{Header, SealedHeader, peek_session};
-use self::pool::PoolEvent;
-use self::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
 use self::table::{EstablishedLink, SessionTable, State};
 use crate::address::canonicalize;
 use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
 use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
+use crate::packet::{Header, SealedHeader, Source, peek_session};
+use crate::pool::PoolEvent;
 use crate::prefetch::prefetch_value;
+use crate::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
 use crate::transfer::{Direction, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
-    NodeKey, Paths, PeerDescription, PeerFilter, PeerStatistics, SessionError, SessionId, Statistics, Time, Transmit,
+    NodeKey, Paths, PeerFilter, PeerStatistics, SessionError, SessionId, Statistics, Time, Transmit,
 };
 
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
-
-pub(crate) enum TransportEvent {
-    /// A first message whose credential the RPC layer must look up for `admit_initiation`.
-    Initiation(Box<Initiation>),
-    Established(SessionKey, NodeId, Box<SessionInfo>),
-    /// The initiator's first sealed packet has arrived, so its first message was not a replay.
-    Confirmed(SessionKey),
-    /// The host, in this incarnation and at this time, did not accept the credential. The session has ended.
-    Refused(SessionKey, Incarnation, Time),
-    /// The next bytes of a channel.
-    Data {
-        session: SessionKey,
-        channel: ChannelId,
-        bytes: Bytes,
-    },
-    /// Bytes were sent or acknowledged.
-    BacklogReduced(SessionKey),
-    /// `is_suspect` or `slot_wait_start` changed, or a transfer scheduler has granted an allowance.
-    StatusChanged(SessionKey),
-    /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
-    PortClosed(SessionKey, Box<PeerDescription>),
-    /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
-    Ended {
-        session: SessionKey,
-        error: SessionError,
-        last_arrival: Time,
-    },
-}
 
 pub(crate) struct Transport {
     node_key: NodeKey,
@@ -454,7 +422,7 @@ impl Transport {
     /// Queues an authentic datagram of session `id` with any packet `number` and `plaintext`, as no correct node does.
     #[cfg(feature = "fuzzing")]
     pub fn inject_packet(&mut self, id: SessionId, remote_id: SessionId, number: u64, plaintext: &[u8]) {
-        let header = SealedHeader { session: remote_id, path: packet::PathKind::Datagram, number };
+        let header = SealedHeader { session: remote_id, path: crate::packet::PathKind::Datagram, number };
         if let Some(link) = self.sessions.find(id).and_then(|key| self.sessions.link_mut(key))
             && let Address::Ip(address) = link.statistics().address
         {
@@ -515,7 +483,7 @@ impl Transport {
 
     /// Another partition may have the session that `packet` names, or may have answered a copy of it.
     fn check_partition(&self, packet: &[u8]) -> Result<(), Malformed> {
-        let index = io::select_partition(packet, self.context.partition_count.load(Relaxed));
+        let index = crate::select_partition(packet, self.context.partition_count.load(Relaxed));
         if index == Some(self.partition_index) { Ok(()) } else { Err(Malformed) }
     }
 

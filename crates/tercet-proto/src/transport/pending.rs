@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::SessionKey;
-use super::pool::{Pool, Slot, SlotKind, Ticket};
 use crate::ConnectionId;
 use crate::link::{Context, Sender};
+use crate::pool::{Pool, Slot, SlotKind, Ticket};
 
 #[derive(Default)]
 pub(super) struct PendingLink {

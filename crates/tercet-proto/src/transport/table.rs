@@ -4,27 +4,18 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use slotmap::{KeyData, SlotMap, new_key_type};
+use slotmap::SlotMap;
 
 use super::pending::PendingLink;
 use crate::crypto::Tag;
 use crate::handshake::Fingerprint;
+use crate::io::SessionKey;
 use crate::link::Link;
 use crate::time::{Timer, TimerSet};
 use crate::{SessionId, Time};
 
 /// A timer that is earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
 const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
-
-new_key_type! {
-    /// The dense, local index of a session. It stays reserved until `release_session`.
-    pub(crate) struct SessionKey;
-}
-
-impl SessionKey {
-    /// The first key of a slot map.
-    pub const LOOPBACK: Self = Self(KeyData::from_ffi(1 << 32 | 1));
-}
 
 pub(super) enum State {
     Loopback,

@@ -1,9 +1,9 @@
 //! Tests that need a session's keys or its exact packets.
 
 use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::packet::{Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
+use crate::record::RecordPacket;
 use crate::transport::ChannelId;
-use crate::transport::packet::{Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
-use crate::transport::record::RecordPacket;
 use crate::wire::Wire;
 use crate::{Config, ConnectionId, IoEvent, Record, RecordReader, SessionError, SessionId, Time};
 

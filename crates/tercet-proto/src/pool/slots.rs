@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::TIME_SLICE;
 use crate::Time;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 
 /// Each kind of slot is guaranteed this fraction of the limit, and at least one, so that no kind blocks another.
 const GUARANTEED_SHARE_DIVISOR: usize = 16;

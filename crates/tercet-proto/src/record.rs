@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use super::packet::{Header, SealedHeader};
 use crate::config::KIB;
 use crate::crypto::TAG_BYTES;
 use crate::crypto::keys::PacketKey;
+use crate::packet::{Header, SealedHeader};
 use crate::wire::{Malformed, Wire};
 
 /// The most channel bytes in one [`Record`].
@@ -96,7 +96,7 @@ pub struct RecordReader {
     packets: VecDeque<Result<ReceivedPacket, Malformed>>,
 }
 
-pub(super) enum ReceivedPacket {
+pub(crate) enum ReceivedPacket {
     Encoded(BytesMut),
     Plaintext(SealedHeader, Bytes),
 }
@@ -143,15 +143,15 @@ impl RecordReader {
         }
     }
 
-    pub(super) fn count_partial_bytes(&self) -> usize {
+    pub(crate) fn count_partial_bytes(&self) -> usize {
         self.buffer.len()
     }
 
-    pub(super) fn set_key(&mut self, key: &Arc<PacketKey>) {
+    pub(crate) fn set_key(&mut self, key: &Arc<PacketKey>) {
         self.key = Some(key.clone());
     }
 
-    pub(super) fn pop_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {
+    pub(crate) fn pop_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {
         self.packets.pop_front().map_or_else(|| self.split_packet(), |packet| packet.map(Some))
     }
 

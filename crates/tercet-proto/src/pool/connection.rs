@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::SlotKind;
+use crate::io::SessionKey;
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{Config, Time};
 
 /// The time, beyond two round trips, that a peer has for each step: to use a grant, to answer a dial, to authenticate,

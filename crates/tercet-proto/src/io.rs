@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use slotmap::{KeyData, new_key_type};
+
 use crate::wire::{Malformed, Wire};
 
 /// One node's random name for a session. Each packet carries the name that its receiver chose.
@@ -21,6 +23,16 @@ impl Wire<'_> for SessionId {
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
         Wire::decode(input).map(u64::from_be_bytes).map(Self)
     }
+}
+
+new_key_type! {
+    /// The dense, local index of a session. It stays reserved until `release_session`.
+    pub(crate) struct SessionKey;
+}
+
+impl SessionKey {
+    /// The first key of a slot map.
+    pub const LOOPBACK: Self = Self(KeyData::from_ffi(1 << 32 | 1));
 }
 
 /// Returns the partition that must handle `packet`, of which the first 11 bytes suffice, or `None` if each one must.

@@ -20,7 +20,7 @@ pub(crate) use self::slots::{Slot, SlotKind, Ticket};
 
 use self::connection::{Connection, EVICTION_INTERVAL, Stage, TIME_SLICE};
 use self::slots::SlotAllocator;
-use super::SessionKey;
+use crate::io::SessionKey;
 use crate::time::TimerSet;
 use crate::{Config, ConnectionId, IoEvent, Time};
 
