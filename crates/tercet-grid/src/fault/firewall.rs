@@ -7,7 +7,7 @@ use std::{collections::HashSet, net::IpAddr};
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use super::{forwarder::FORWARDER_MARK, namespace::run_program, network::Link};
+use super::{forwarder::FORWARDER_MARK, namespace::run_program, network::Paths};
 use crate::workload::{Fault, FaultKind};
 
 const OUTBOUND: &str = "ip saddr @targets ip daddr @peers";
@@ -22,7 +22,7 @@ const INBOUND_FLOW: &str = "meta l4proto . ip daddr . th dport . ip saddr . th s
 pub(super) struct FaultTable<'a> {
     pub name: String,
     pub spec: &'a Fault,
-    pub link: Link,
+    pub paths: Paths,
 }
 
 impl FaultTable<'_> {
@@ -61,7 +61,7 @@ impl FaultTable<'_> {
 
     fn format_table(&self) -> String {
         let format_ips = |ips: &HashSet<IpAddr>| ips.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(", ");
-        let directions: &[&str] = if self.link.one_way { &[OUTBOUND] } else { &[OUTBOUND, INBOUND] };
+        let directions: &[&str] = if self.paths.one_way { &[OUTBOUND] } else { &[OUTBOUND, INBOUND] };
         let chain = match (self.spec.kind, self.spec.idle_s) {
             (FaultKind::DropIdleFlows, Some(idle_s)) => format_flow_tracking(idle_s),
             (FaultKind::PowerLoss, _) => {
@@ -78,8 +78,8 @@ impl FaultTable<'_> {
                 {chain}
             }}\n",
             self.name,
-            format_ips(&self.link.targets),
-            format_ips(&self.link.peers),
+            format_ips(&self.paths.targets),
+            format_ips(&self.paths.peers),
         )
     }
 

@@ -1,26 +1,35 @@
-//! Delays, drops, duplicates and reorders packets in user space, which also works on kernels without `netem`.
+//! Queues, delays, drops, duplicates and reorders packets in user space, which also works on kernels without `netem`.
 //!
-//! The firewall marks a fault's packets, and a routing rule sends marked packets to a TUN device. One thread reads
-//! them and decides when each copy is due; another writes them back, unmarked, so that the kernel delivers them.
+//! The firewall marks a fault's packets, and routing rules send marked packets, and those of nodes with a `[[link]]`,
+//! to a TUN device. One thread reads them and applies the faults. Another passes each copy through the links, and
+//! writes it back, unmarked, so that the kernel delivers it.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
     fs,
     net::IpAddr,
-    sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
+use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 
-use super::{namespace::run_ip_commands, network::Link};
-use crate::workload::Fault;
+use super::{
+    bottleneck::{Bottlenecks, Port},
+    namespace::run_ip_commands,
+    network::Paths,
+};
+use crate::{plan::Plan, workload::Fault};
 
 /// The packet mark, and the routing table, that lead to the forwarder.
 pub(super) const FORWARDER_MARK: u32 = 1;
+/// The routing table of the first distinct `mtu` of the links.
+const FIRST_LINK_TABLE: usize = 1000;
 const DEVICE_NAME: &str = "forwarder";
 const MAX_PACKET_BYTES: u16 = u16::MAX;
 /// A reordered packet is held for up to this long, so that later ones pass it.
@@ -28,44 +37,63 @@ const MAX_REORDER_DELAY: Duration = Duration::from_millis(10);
 /// Beyond this many waiting bytes, packets are dropped as in a full router queue.
 const MAX_QUEUED_BYTES: usize = 1 << 30;
 
-/// The faults that the forwarder applies now, by their index in the plan.
 #[derive(Clone, Default)]
-pub(super) struct Forwarder(Arc<Mutex<BTreeMap<usize, (Link, Fault)>>>);
+pub(super) struct Forwarder {
+    /// The faults that apply now, by their index in the plan.
+    faults: Arc<Mutex<BTreeMap<usize, (Paths, Fault)>>>,
+    pub bottlenecks: Arc<Mutex<Bottlenecks>>,
+}
+
+/// The order of packets is the order in which they are due, and then that of their arrival.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Packet {
+    due: Instant,
+    sequence_number: u64,
+    passed_port_count: usize,
+    bytes: Vec<u8>,
+}
 
 impl Forwarder {
     /// Creates the device and its routes, and forwards packets until the process ends.
-    pub fn start_threads(&self, mut rng: StdRng) -> Result<()> {
-        let device =
-            Arc::new(create_device().context("the faults \"delay\" and \"lossy\" need a TUN device (/dev/net/tun)")?);
-        let (sender, receiver) = mpsc::channel();
+    pub fn start_threads(&self, plan: &Plan) -> Result<()> {
+        let device = create_device().context("[[link]], \"delay\" and \"lossy\" need a TUN device (/dev/net/tun)")?;
+        add_link_routes(plan)?;
+        *self.bottlenecks.lock() = Bottlenecks::new(plan, Instant::now());
+        let (device, mut rng, (sender, receiver)) =
+            (Arc::new(device), plan.create_rng("forwarder", 0), mpsc::channel());
         let (forwarder, reading_device) = (self.clone(), Arc::clone(&device));
         thread::Builder::new().name("forwarder-read".into()).spawn(move || {
             let mut buffer = vec![0; MAX_PACKET_BYTES.into()];
-            loop {
+            for sequence_number in 0.. {
                 let length = reading_device.recv(&mut buffer).expect("the TUN device exists while it is open");
-                let (packet, now) = (&buffer[..length], Instant::now());
-                for delay in forwarder.draw_delays(packet, &mut rng) {
-                    sender.send((now + delay, packet.to_vec())).expect("the writing thread never ends");
+                let (bytes, now) = (&buffer[..length], Instant::now());
+                for delay in forwarder.draw_delays(bytes, &mut rng) {
+                    let packet =
+                        Packet { due: now + delay, sequence_number, passed_port_count: 0, bytes: bytes.to_vec() };
+                    sender.send(packet).expect("the writing thread never ends");
                 }
             }
         })?;
-        thread::Builder::new().name("forwarder-write".into()).spawn(move || write_packets(&device, &receiver))?;
+        let forwarder = self.clone();
+        thread::Builder::new()
+            .name("forwarder-write".into())
+            .spawn(move || forwarder.write_packets(&device, &receiver))?;
         Ok(())
     }
 
-    pub fn add_impairment(&self, fault_index: usize, link: Link, spec: &Fault) {
-        self.lock().insert(fault_index, (link, spec.clone()));
+    pub fn add_impairment(&self, fault_index: usize, paths: Paths, spec: &Fault) {
+        self.faults.lock().insert(fault_index, (paths, spec.clone()));
     }
 
     pub fn remove_impairment(&self, fault_index: usize) {
-        self.lock().remove(&fault_index);
+        self.faults.lock().remove(&fault_index);
     }
 
     /// Returns the delay of each copy of `packet` that is to be delivered.
     fn draw_delays(&self, packet: &[u8], rng: &mut StdRng) -> Vec<Duration> {
         let Some((source, destination)) = parse_addresses(packet) else { return Vec::new() };
         let mut delays = vec![Duration::ZERO];
-        for (_, spec) in self.lock().values().filter(|(link, _)| link.carries_packet(source, destination)) {
+        for (_, spec) in self.faults.lock().values().filter(|(paths, _)| paths.carry_packet(source, destination)) {
             if rng.random_bool(spec.loss.unwrap_or(0.0)) {
                 return Vec::new();
             }
@@ -82,8 +110,36 @@ impl Forwarder {
         delays
     }
 
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<usize, (Link, Fault)>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn write_packets(&self, device: &tun::Device, receiver: &mpsc::Receiver<Packet>) {
+        let (mut queue, mut queued_bytes) = (BinaryHeap::<Reverse<Packet>>::new(), 0);
+        loop {
+            let timeout = queue.peek().map_or(Duration::MAX, |Reverse(next)| next.due.duration_since(Instant::now()));
+            let packet = if timeout.is_zero()
+                && let Some(Reverse(packet)) = queue.pop()
+            {
+                queued_bytes -= packet.bytes.len();
+                self.advance_packet(device, packet)
+            } else {
+                receiver.recv_timeout(timeout).ok().filter(|_| queued_bytes < MAX_QUEUED_BYTES)
+            };
+            if let Some(packet) = packet {
+                queued_bytes += packet.bytes.len();
+                queue.push(Reverse(packet));
+            }
+        }
+    }
+
+    /// Passes a `packet` that is due through its source's link or its destination's, or delivers it after both.
+    fn advance_packet(&self, device: &tun::Device, mut packet: Packet) -> Option<Packet> {
+        let (source, destination) = parse_addresses(&packet.bytes)?;
+        let Some(&port) = [Port::From(source), Port::To(destination)].get(packet.passed_port_count) else {
+            // A packet that the kernel refuses is one more lost packet.
+            let _ = device.send(&packet.bytes);
+            return None;
+        };
+        packet.due = self.bottlenecks.lock().transmit_packet(port, packet.bytes.len(), packet.due)?;
+        packet.passed_port_count += 1;
+        Some(packet)
     }
 }
 
@@ -99,35 +155,29 @@ fn create_device() -> Result<tun::Device> {
     run_ip_commands(&format!(
         "link set {DEVICE_NAME} txqueuelen 20000
         route add default dev {DEVICE_NAME} table {FORWARDER_MARK}
-        rule add pref 1 fwmark {FORWARDER_MARK} lookup {FORWARDER_MARK}
-        rule add pref 2 lookup local
+        rule add pref 2 fwmark {FORWARDER_MARK} lookup {FORWARDER_MARK}
+        rule add pref 3 lookup local
         rule del pref 0\n"
     ))?;
     Ok(device)
+}
+
+/// Routes by address instead of by mark, so that sockets see the link's MTU. `iif lo` excludes forwarded packets.
+fn add_link_routes(plan: &Plan) -> Result<()> {
+    let mut commands = String::new();
+    for (mtu, table) in plan.links.iter().map(|link| link.spec.mtu).sorted().dedup().zip(FIRST_LINK_TABLE..) {
+        commands += &format!("route add default dev {DEVICE_NAME} mtu {mtu} table {table}\n");
+        for link in plan.links.iter().filter(|link| link.spec.mtu == mtu) {
+            commands.extend(
+                ["from", "to"].map(|side| format!("rule add pref 1 iif lo {side} {} lookup {table}\n", link.ip)),
+            );
+        }
+    }
+    run_ip_commands(&commands)
 }
 
 /// Returns the source and destination of an IPv4 packet, and `None` for any other.
 fn parse_addresses(packet: &[u8]) -> Option<(IpAddr, IpAddr)> {
     let read_ip = |offset: usize| Some(IpAddr::from(*packet.get(offset..)?.first_chunk::<4>()?));
     (packet.first()? >> 4 == 4).then_some((read_ip(12)?, read_ip(16)?))
-}
-
-fn write_packets(device: &tun::Device, receiver: &mpsc::Receiver<(Instant, Vec<u8>)>) {
-    let mut queue = BinaryHeap::<Reverse<(Instant, u64, Vec<u8>)>>::new();
-    let mut queued_bytes = 0;
-    for sequence_number in 0.. {
-        let timeout = queue.peek().map_or(Duration::MAX, |Reverse((due, ..))| due.duration_since(Instant::now()));
-        if timeout.is_zero()
-            && let Some(Reverse((.., packet))) = queue.pop()
-        {
-            queued_bytes -= packet.len();
-            // A packet that the kernel refuses is one more lost packet.
-            let _ = device.send(&packet);
-        } else if let Ok((due, packet)) = receiver.recv_timeout(timeout)
-            && queued_bytes < MAX_QUEUED_BYTES
-        {
-            queued_bytes += packet.len();
-            queue.push(Reverse((due, sequence_number, packet)));
-        }
-    }
 }

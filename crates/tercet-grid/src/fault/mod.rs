@@ -1,5 +1,6 @@
-//! Faults of the network and of wall clocks, and the log of all faults. The launcher itself kills and pauses processes.
+//! Links, faults of the network and of wall clocks, and the log of all faults. The launcher kills and pauses processes.
 
+mod bottleneck;
 mod firewall;
 mod forwarder;
 mod log;
@@ -7,6 +8,7 @@ mod namespace;
 mod network;
 mod wall_clock;
 
+pub use bottleneck::LinkCounters;
 pub use log::{Cause, FaultRecord, read_fault_log};
 pub use namespace::enter_namespace;
 pub use network::NetworkFaults;

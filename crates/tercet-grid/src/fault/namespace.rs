@@ -12,18 +12,23 @@ use rustix::process::{getegid, geteuid};
 
 use crate::plan::Plan;
 
-/// Moves this process into a new network namespace if `plan` has a network fault to inject.
+/// Moves this process into a new network namespace if `plan` has a link or a network fault to inject.
 /// The process must have one thread.
 pub fn enter_namespace(plan: &Plan) -> Result<()> {
-    let Some((_, fault)) = super::network::list_network_faults(plan).next() else { return Ok(()) };
-    let kind = fault.spec.kind;
+    let (action, alternative) = match super::network::list_network_faults(plan).next() {
+        Some((_, fault)) => (
+            format!("inject the fault \"{}\"", fault.spec.kind),
+            "inject it with another tool and set `external = true`",
+        ),
+        None if !plan.links.is_empty() => ("emulate a [[link]]".to_owned(), "remove it with `--set link=[]`"),
+        None => return Ok(()),
+    };
     ensure!(
         !plan.is_fleet(),
-        "cannot inject the fault \"{kind}\" with --hosts, because it would change the machines' own networks; \
-         inject it with another tool and set `external = true`"
+        "cannot {action} with --hosts, because it would change the machines' own networks; {alternative}"
     );
     create_namespace().with_context(|| {
-        format!("cannot inject the fault \"{kind}\": a network namespace needs CAP_SYS_ADMIN or unprivileged user namespaces")
+        format!("cannot {action}: a network namespace needs CAP_SYS_ADMIN or unprivileged user namespaces")
     })?;
     run_ip_commands("link set lo up\n")
 }

@@ -4,7 +4,7 @@ use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
 use anyhow::Result;
 
-use super::{firewall::FaultTable, forwarder::Forwarder};
+use super::{LinkCounters, firewall::FaultTable, forwarder::Forwarder};
 use crate::{
     plan::{NodeIndex, Plan, PlannedFault},
     socket_table::destroy_connections,
@@ -19,20 +19,20 @@ pub struct NetworkFaults {
 
 /// The packets to which a fault applies.
 #[derive(Clone)]
-pub(super) struct Link {
+pub(super) struct Paths {
     pub targets: HashSet<IpAddr>,
     pub peers: HashSet<IpAddr>,
     pub one_way: bool,
 }
 
-impl Link {
+impl Paths {
     fn new(plan: &Plan, fault: &PlannedFault) -> Self {
         let collect_ips =
             |nodes: &[NodeIndex]| nodes.iter().map(|&node| plan.get_address(node, fault.start).ip()).collect();
         Self { targets: collect_ips(&fault.targets), peers: collect_ips(&fault.peers), one_way: fault.spec.one_way }
     }
 
-    pub fn carries_packet(&self, source: IpAddr, destination: IpAddr) -> bool {
+    pub fn carry_packet(&self, source: IpAddr, destination: IpAddr) -> bool {
         let connects = |target, peer| self.targets.contains(&target) && self.peers.contains(&peer);
         connects(source, destination) || (!self.one_way && connects(destination, source))
     }
@@ -44,8 +44,9 @@ impl NetworkFaults {
     pub fn install(plan: &Arc<Plan>) -> Result<Self> {
         let network = Self { plan: Arc::clone(plan), forwarder: Forwarder::default() };
         list_network_faults(plan).try_for_each(|(index, _)| network.get_table(index).prepare_rules())?;
-        if list_network_faults(plan).any(|(_, fault)| matches!(fault.spec.kind, FaultKind::Delay | FaultKind::Lossy)) {
-            network.forwarder.start_threads(plan.create_rng("forwarder", 0))?;
+        let mut kinds = list_network_faults(plan).map(|(_, fault)| fault.spec.kind);
+        if !plan.links.is_empty() || kinds.any(|kind| matches!(kind, FaultKind::Delay | FaultKind::Lossy)) {
+            network.forwarder.start_threads(plan)?;
         }
         Ok(network)
     }
@@ -54,12 +55,10 @@ impl NetworkFaults {
     pub fn start_fault(&self, index: usize) -> Result<u64> {
         let table = self.get_table(index);
         match table.spec.kind {
-            FaultKind::ResetConnections => {
-                destroy_connections(|local, remote| table.link.carries_packet(local, remote))
-            }
+            FaultKind::ResetConnections => destroy_connections(|local, remote| table.paths.carry_packet(local, remote)),
             FaultKind::DropIdleFlows => table.block_idle_flows(),
             FaultKind::Delay | FaultKind::Lossy => {
-                self.forwarder.add_impairment(index, table.link.clone(), table.spec);
+                self.forwarder.add_impairment(index, table.paths.clone(), table.spec);
                 table.add_rules().map(|()| 0)
             }
             _ => table.add_rules().map(|()| 0),
@@ -74,16 +73,20 @@ impl NetworkFaults {
         }
         if table.spec.kind == FaultKind::PowerLoss {
             // The kernel would otherwise deliver the killed processes' unsent data and FIN once packets pass again.
-            destroy_connections(|local, _| table.link.targets.contains(&local))?;
+            destroy_connections(|local, _| table.paths.targets.contains(&local))?;
         }
         let packet_count = table.remove_rules()?;
         self.forwarder.remove_impairment(index);
         Ok(packet_count)
     }
 
+    pub fn get_link_counters(&self) -> LinkCounters {
+        self.forwarder.bottlenecks.lock().counters
+    }
+
     fn get_table(&self, index: usize) -> FaultTable<'_> {
         let fault = &self.plan.faults[index];
-        FaultTable { name: format!("fault_{index}"), spec: &fault.spec, link: Link::new(&self.plan, fault) }
+        FaultTable { name: format!("fault_{index}"), spec: &fault.spec, paths: Paths::new(&self.plan, fault) }
     }
 }
 

@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    fault::LinkCounters,
     layout::{MACHINE_FILE, SAMPLE_FILE},
     plan::NodeIndex,
     storage::{Log, load_json, save_json},
@@ -28,6 +29,8 @@ pub struct MachineRecord {
     pub max_generation: u32,
     /// The packets, connections or flows to which each network fault applied, by its index in `Plan::faults`.
     pub fault_effect_counts: BTreeMap<usize, u64>,
+    #[serde(default)]
+    pub link_counters: LinkCounters,
 }
 
 impl MachineRecord {

@@ -1,11 +1,11 @@
-//! Draws the nodes of behaviors, stampedes, probes and faults.
+//! Draws the nodes of behaviors, stampedes, probes, links and faults.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 
 use super::{AddressChange, NodeIndex, Plan, Role};
-use crate::workload::{Fault, FaultKind, Probe, ProbeKind, Stampede, Target, count_share};
+use crate::workload::{Fault, FaultKind, Link, Probe, ProbeKind, Stampede, Target, count_share};
 
 /// Workers that call a stampeded shard throughout the run.
 const RESIDENT_COUNT: usize = 50;
@@ -33,6 +33,13 @@ pub struct PlannedProbe {
     pub shard: NodeIndex,
     /// The giver of a `volume_pair`.
     pub scheduler: Option<NodeIndex>,
+}
+
+/// The link of one node. It belongs to the address, which `swap_addresses` can give to another node.
+#[derive(Clone, Debug)]
+pub struct PlannedLink {
+    pub spec: Link,
+    pub ip: IpAddr,
 }
 
 /// A fault and its nodes, each list in ascending order.
@@ -113,6 +120,16 @@ impl Plan {
                 self.probes.push(probe);
             }
         }
+    }
+
+    /// A node that several tables name gets the link of the last.
+    pub(super) fn add_links(&mut self) {
+        let mut specs = BTreeMap::new();
+        for spec in &self.workload.links {
+            specs.extend(self.list_nodes(&spec.target, Duration::ZERO).into_iter().map(|node| (node, spec.clone())));
+        }
+        let plan_link = |(node, spec)| PlannedLink { spec, ip: self.get_address(node, Duration::ZERO).ip() };
+        self.links = specs.into_iter().map(plan_link).collect();
     }
 
     pub(super) fn add_faults(&mut self) -> Result<()> {

@@ -16,7 +16,7 @@ use sha2::{Digest, Sha256};
 use tercet::NodeKey;
 
 use crate::workload::{Recipients, Scale, Workload, display_as_serialized};
-pub use events::{PlannedFault, PlannedProbe, PlannedStampede};
+pub use events::{PlannedFault, PlannedLink, PlannedProbe, PlannedStampede};
 pub use machine::{Machine, load_machines};
 pub use manifest::Manifest;
 
@@ -57,6 +57,7 @@ pub struct Plan {
     pub stampedes: Vec<PlannedStampede>,
     /// One entry for each pair of each probe.
     pub probes: Vec<PlannedProbe>,
+    pub links: Vec<PlannedLink>,
     /// In order of start. A rolling restart has one entry for each target.
     pub faults: Vec<PlannedFault>,
     /// Descriptions of the parts of the workload that are left out.
@@ -109,6 +110,7 @@ impl Plan {
             workers: 0..0,
             stampedes: Vec::new(),
             probes: Vec::new(),
+            links: Vec::new(),
             faults: Vec::new(),
             warnings: Vec::new(),
             nodes: Vec::new(),
@@ -122,6 +124,7 @@ impl Plan {
         plan.add_stampedes()?;
         plan.add_probes();
         plan.assign_machines()?;
+        plan.add_links();
         plan.add_faults()?;
         Ok(plan)
     }

@@ -13,7 +13,7 @@ use super::{
     summary::{Counter, Quantity, Scope, Summary},
 };
 use crate::{
-    fault::{Cause, read_fault_log},
+    fault::{Cause, LinkCounters, read_fault_log},
     launch::{read_machine_record, read_samples},
     layout::{HISTORY_DIRECTORY, SUMMARY_DIRECTORY},
     measure,
@@ -56,6 +56,11 @@ fn create_summary(plan: &Plan, directory: &Path) -> Result<Summary> {
     for (&index, &count) in &machine.fault_effect_counts {
         summary.add_count(Counter::FaultEffects(index), count);
     }
+    let LinkCounters { sent_bytes, sent_packets, dropped_packets, late_packets } = machine.link_counters;
+    summary.add_count(Counter::LinkBytes, sent_bytes);
+    summary.add_count(Counter::LinkPackets, sent_packets);
+    summary.add_count(Counter::LinkDroppedPackets, dropped_packets);
+    summary.add_count(Counter::LinkLatePackets, late_packets);
     if !machine.completed {
         summary.void_reasons.push(format!("machine {} stopped before the end of the run", plan.machine_index));
     }

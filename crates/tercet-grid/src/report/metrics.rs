@@ -31,6 +31,7 @@ impl<'a> Metrics<'a> {
         metrics.add_base_metrics();
         metrics.add_rates();
         metrics.add_stampede_metrics();
+        metrics.add_link_metrics();
         metrics.add_probe_metrics();
         metrics.add_fault_metrics();
         metrics.add_usage_metrics();
@@ -109,6 +110,15 @@ impl<'a> Metrics<'a> {
         self.set_value("stampede_memory_mib", find_worst(growths_mib, count, f64::max));
         self.set_value("resident_call_p99", get_p99_ms(summary.get_histogram(Scope::Residents, Quantity::Call)));
         self.set_value("resident_call_in_stampede_p99", find_worst(calls.filter_map(get_p99_ms), count, f64::max));
+    }
+
+    fn add_link_metrics(&mut self) {
+        let counters =
+            [Counter::LinkBytes, Counter::LinkPackets, Counter::LinkDroppedPackets, Counter::LinkLatePackets];
+        let [bytes, sent, dropped, late] = counters.map(|counter| self.summary.get_count(counter) as f64);
+        self.set_value("link_mib", (sent > 0.0).then_some(bytes / MIB));
+        self.set_value("link_drop_share", divide(dropped, sent + dropped));
+        self.set_value("link_late_share", divide(late, sent));
     }
 
     fn add_probe_metrics(&mut self) {

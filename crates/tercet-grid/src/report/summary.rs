@@ -79,6 +79,11 @@ pub enum Counter {
     FaultEffects(usize),
     /// Jobs that failed in their last reissue.
     FailedJobs,
+    /// The fields of [`crate::fault::LinkCounters`], over the whole run.
+    LinkBytes,
+    LinkPackets,
+    LinkDroppedPackets,
+    LinkLatePackets,
 }
 
 /// Everything that the report needs to know about a set of processes, apart from their histories.

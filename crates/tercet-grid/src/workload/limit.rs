@@ -26,7 +26,7 @@ pub enum LimitKind {
     Ceiling,
 }
 
-pub(super) const METRICS: [(&str, LimitKind); 28] = [
+pub(super) const METRICS: [(&str, LimitKind); 29] = [
     ("all_ready_p99", LimitKind::Latency),
     ("first_result_p99", LimitKind::Latency),
     ("call_p99", LimitKind::Latency),
@@ -46,6 +46,7 @@ pub(super) const METRICS: [(&str, LimitKind); 28] = [
     ("min_order_races", LimitKind::Floor),
     ("min_unknown_calls", LimitKind::Floor),
     ("stampede_memory_mib", LimitKind::Ceiling),
+    ("link_drop_share", LimitKind::Ceiling),
     ("scheduler_bytes_per_handoff", LimitKind::Ceiling),
     ("scheduler_volume_extra_bytes", LimitKind::Ceiling),
     ("worker_connections_mean", LimitKind::Ceiling),

@@ -48,6 +48,8 @@ pub struct Workload {
     pub probes: Vec<Probe>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "link")]
+    pub links: Vec<Link>,
     /// Limits by metric name.
     #[serde(default)]
     pub pass: BTreeMap<String, Limit>,
@@ -202,6 +204,27 @@ impl Stampede {
     /// Returns the label by which a fault can name the shard.
     pub fn get_label(&self) -> &str {
         self.shard.strip_prefix(Self::SHARD_PREFIX).unwrap_or_default()
+    }
+}
+
+/// A full-duplex link that each node of `target` has to itself throughout the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub target: Target,
+    pub mbit_per_s: f64,
+    /// A packet that would wait longer is dropped.
+    pub queue_ms: f64,
+    /// In each direction.
+    #[serde(default)]
+    pub delay_ms: f64,
+    #[serde(default = "Link::get_default_mtu")]
+    pub mtu: u16,
+}
+
+impl Link {
+    fn get_default_mtu() -> u16 {
+        1500
     }
 }
 

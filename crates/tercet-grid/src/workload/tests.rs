@@ -57,6 +57,8 @@ fn errors_name_the_key_and_value() {
         ("fault.0.at_s=10", "`at_s` is 10, but the run ends"),
         ("fault.1.at_s=1", "expected an array index below 1"),
         ("recipients=[{ behavior = 'crash', share = 0.1 }]", "\"crash\" needs `delay_s`"),
+        ("link=[{ target = 'shards', mbit_per_s = 0, queue_ms = 1 }]", "link[0]: `mbit_per_s` has the value 0"),
+        ("link=[{ target = 'hot', mbit_per_s = 1, queue_ms = 1 }]", "`target` is \"hot\""),
         ("pass.speed=1", "unknown metric \"speed\""),
         ("pass.call_p99={ us = 1 }", "`pass.call_p99`: expected a number, or a table"),
         ("pass.call_success=2", "`call_success` has the value 2"),

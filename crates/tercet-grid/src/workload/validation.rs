@@ -46,6 +46,7 @@ impl Workload {
         validate_each("recipients", &self.recipients, validate_recipients)?;
         validate_each("probe", &self.probes, |probe| self.validate_probe(probe))?;
         validate_each("fault", &self.faults, |fault| self.validate_fault(fault))?;
+        validate_each("link", &self.links, |link| self.validate_link(link))?;
         self.override_config(tercet::Config::default()).context("in [node]")?;
         self.pass.iter().try_for_each(|(name, limit)| validate_limit(name, *limit)).context("in [pass]")
     }
@@ -76,17 +77,31 @@ impl Workload {
         self.check_start(probe.at_s)
     }
 
+    fn validate_link(&self, link: &Link) -> Result<()> {
+        check_numbers!(link, 0.001, MAX_COUNT, [mbit_per_s, queue_ms]);
+        check_numbers!(link, 0.0, MAX_COUNT, [delay_ms]);
+        check_numbers!(link, 1280.0, 65_000.0, [mtu]);
+        ensure!(
+            link.target != Target::HottestShards,
+            "`target` is \"hottest_shards\", whose ranks change; use \"shards\""
+        );
+        self.check_target("target", &link.target)
+    }
+
+    fn check_target(&self, key: &str, target: &Target) -> Result<()> {
+        let Target::Stampede(label) = target else { return Ok(()) };
+        ensure!(
+            self.stampedes.iter().any(|stampede| target.is_shard_of(stampede)),
+            "`{key}` is {label:?}; expected workers, shards, schedulers, any, hottest_shards or a stampede label"
+        );
+        Ok(())
+    }
+
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
         check_numbers!(fault, 0.0, MAX_SECONDS, [length_s]);
         check_numbers!(fault, 1e-6, 1.0, [share]);
-        for (key, target) in [("target", &fault.target), ("peer", &fault.peer)] {
-            if let Target::Stampede(label) = target {
-                ensure!(
-                    self.stampedes.iter().any(|stampede| target.is_shard_of(stampede)),
-                    "`{key}` is {label:?}; expected workers, shards, schedulers, any, hottest_shards or a stampede label"
-                );
-            }
-        }
+        self.check_target("target", &fault.target)?;
+        self.check_target("peer", &fault.peer)?;
         for (key, value, minimum, maximum) in [
             ("every_s", fault.every_s, 0.01, MAX_SECONDS),
             ("idle_s", fault.idle_s, 0.01, MAX_SECONDS),
