@@ -30,6 +30,7 @@ use crate::{plan::Plan, workload::Fault};
 pub(super) const FORWARDER_MARK: u32 = 1;
 /// The routing table of the first distinct `mtu` of the links.
 const FIRST_LINK_TABLE: usize = 1000;
+const THREAD_NICENESS: i32 = -15;
 const DEVICE_NAME: &str = "forwarder";
 const MAX_PACKET_BYTES: u16 = u16::MAX;
 /// A reordered packet is held for up to this long, so that later ones pass it.
@@ -62,7 +63,7 @@ impl Forwarder {
         let (device, mut rng, (sender, receiver)) =
             (Arc::new(device), plan.create_rng("forwarder", 0), mpsc::channel());
         let (forwarder, reading_device) = (self.clone(), Arc::clone(&device));
-        thread::Builder::new().name("forwarder-read".into()).spawn(move || {
+        spawn_thread("forwarder-read", move || {
             let mut buffer = vec![0; MAX_PACKET_BYTES.into()];
             for sequence_number in 0.. {
                 let length = reading_device.recv(&mut buffer).expect("the TUN device exists while it is open");
@@ -75,10 +76,7 @@ impl Forwarder {
             }
         })?;
         let forwarder = self.clone();
-        thread::Builder::new()
-            .name("forwarder-write".into())
-            .spawn(move || forwarder.write_packets(&device, &receiver))?;
-        Ok(())
+        spawn_thread("forwarder-write", move || forwarder.write_packets(&device, &receiver))
     }
 
     pub fn add_impairment(&self, fault_index: usize, paths: Paths, spec: &Fault) {
@@ -141,6 +139,15 @@ impl Forwarder {
         packet.passed_port_count += 1;
         Some(packet)
     }
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<()> {
+    thread::Builder::new().name(name.to_owned()).spawn(|| {
+        // This fails without CAP_SYS_NICE. `link_late_share` then shows whether the nodes have starved the thread.
+        _ = rustix::process::setpriority_process(None, THREAD_NICENESS);
+        run();
+    })?;
+    Ok(())
 }
 
 fn create_device() -> Result<tun::Device> {
