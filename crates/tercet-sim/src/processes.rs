@@ -113,6 +113,9 @@ impl Drop for ChildGuard {
 
 /// Applies the loss and the firewall of each node. Latency and MTU are those of the loopback interface.
 fn configure_network(plan: &Plan) -> io::Result<()> {
+    if plan.nodes.iter().any(|node| node.link.bottleneck.is_some()) {
+        return Err(io::Error::other("the scenario needs a link with a rate; use `tercet-grid` with a [[link]] table"));
+    }
     let mut rules = String::new();
     for side in ["saddr", "daddr"] {
         rules += &format!("ip {side} @isolated drop;");

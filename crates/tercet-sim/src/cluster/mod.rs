@@ -1,8 +1,10 @@
 //! Runs a workload on complete nodes, with their drivers, on one thread with paused time and simulated sockets.
 
+mod congestion;
 mod mailbox;
 mod network;
 mod process;
+mod queue;
 mod tcp;
 mod udp;
 
@@ -47,5 +49,6 @@ async fn run_actions(plan: &Arc<Plan>) -> Recording {
             Action::Resume => {}
         }
     }
+    recording.observations.extend(network.lock().list_counters());
     recording
 }

@@ -9,12 +9,15 @@ use tercet_proto::DatagramError;
 use tokio::time::Instant;
 
 use super::mailbox::Mailbox;
+use super::queue::Queue;
 use super::tcp::TcpSocket;
 use crate::random::Random;
-use crate::workload::{Firewall, LinkSettings, Plan, find_node, to_address};
+use crate::workload::{Firewall, LinkSettings, Observation, Plan, find_node, to_address};
 
 /// About the capacity of a receive buffer of 4 MiB.
 const MAX_QUEUED_DATAGRAMS: usize = 2048;
+/// IP and UDP.
+const DATAGRAM_HEADER_BYTES: usize = 28;
 
 /// The kernel's queues for the sockets of one process.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub struct Port {
 
 struct Machine {
     link: LinkSettings,
+    /// From the machine and toward it, if its link has a rate.
+    queues: Option<[Queue; 2]>,
     isolated_until: Instant,
     port: Weak<Mutex<Port>>,
 }
@@ -38,7 +43,12 @@ pub struct Network {
 
 impl Network {
     pub fn new(plan: &Plan) -> Self {
-        let create_machine = |link| Machine { link, isolated_until: Instant::now(), port: Weak::new() };
+        let create_machine = |link: LinkSettings| Machine {
+            link,
+            queues: link.bottleneck.map(|bottleneck| [bottleneck; 2].map(Queue::new)),
+            isolated_until: Instant::now(),
+            port: Weak::new(),
+        };
         Self {
             machines: plan.nodes.iter().map(|node| create_machine(node.link)).collect(),
             random: Random::new(!plan.seed),
@@ -70,6 +80,28 @@ impl Network {
             + first.link.latency.max(second.link.latency)
     }
 
+    pub fn has_bottleneck(&self, nodes: [usize; 2]) -> bool {
+        nodes.iter().any(|&node| self.machines[node].queues.is_some())
+    }
+
+    /// Returns the arrival time of an IP packet from the first of `nodes` to the second, or `None` if a queue drops it.
+    pub fn transmit_packet(&mut self, nodes: [usize; 2], byte_count: usize) -> Option<Instant> {
+        let mut arrival_time = self.compute_arrival_time(nodes);
+        for (direction, node) in nodes.into_iter().enumerate() {
+            if let Some(queues) = &mut self.machines[node].queues {
+                arrival_time += queues[direction].transmit_packet(byte_count)?;
+            }
+        }
+        Some(arrival_time)
+    }
+
+    pub fn list_counters(&self) -> impl Iterator<Item = Observation> {
+        let queues = self.machines.iter().flat_map(|machine| machine.queues.iter().flatten());
+        let counters = queues
+            .flat_map(|queue| [("link bytes sent", queue.sent_bytes), ("link bytes dropped", queue.dropped_bytes)]);
+        counters.map(|(name, count)| Observation::Counter(name.to_owned(), count))
+    }
+
     /// Returns the ICMP error that the datagram causes, with its arrival time.
     pub fn send_datagram(
         &mut self,
@@ -78,8 +110,7 @@ impl Network {
         bytes: &[u8],
     ) -> Option<(Instant, DatagramError)> {
         let (nodes, now) = ([sender, find_node(destination)], Instant::now());
-        let mut arrival_time = self.compute_arrival_time(nodes);
-        let error_time = arrival_time + (arrival_time - now);
+        let (error_time, mut extra_delay) = (now + 2 * (self.compute_arrival_time(nodes) - now), Duration::ZERO);
         for Machine { link, isolated_until, .. } in nodes.map(|node| &self.machines[node]) {
             if now < *isolated_until || link.firewall == Firewall::DropsUdp || self.random.draw_bool(link.loss) {
                 return None;
@@ -92,9 +123,10 @@ impl Network {
                 return link.reports_mtu.then_some((error_time, error));
             }
             if self.random.draw_bool(link.loss) {
-                arrival_time += 3 * link.latency;
+                extra_delay += 3 * link.latency;
             }
         }
+        let arrival_time = self.transmit_packet(nodes, DATAGRAM_HEADER_BYTES + bytes.len())? + extra_delay;
         let Some(port) = self.find_port(nodes[1]) else { return Some((error_time, DatagramError::PortClosed)) };
         let queues = &mut port.lock().datagrams;
         let index = sender % queues.len();

@@ -4,17 +4,21 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 use tercet::platform::{Listener, StreamSocket};
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::congestion::{HEADER_BYTES, send_segments};
 use super::mailbox::Mailbox;
 use super::network::{Network, Port};
 use crate::workload::to_address;
 
 const WINDOW_BYTES: usize = 256 * 1024;
+const FIRST_SYN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One direction of a connection.
 #[derive(Default)]
@@ -32,27 +36,57 @@ pub struct TcpSocket {
     nodes: [usize; 2],
     incoming: Arc<Mutex<Pipe>>,
     outgoing: Arc<Mutex<Pipe>>,
+    /// The input of the task that sends for the kernel, on a path with a bottleneck.
+    writes: Option<UnboundedSender<Bytes>>,
 }
 
 impl TcpSocket {
     /// Connects from the first of `nodes` to the second.
     pub async fn connect(network: Arc<Mutex<Network>>, nodes: [usize; 2]) -> io::Result<Box<dyn StreamSocket>> {
-        let socket = Self { network: network.clone(), nodes, incoming: Arc::default(), outgoing: Arc::default() };
-        sleep_until(socket.compute_arrival_time()).await;
+        let (socket, reverse_nodes) = (Self::new(&network, nodes, Default::default()), [nodes[1], nodes[0]]);
+        transmit_syn(&network, nodes).await;
         let port = network.lock().find_port(nodes[1]);
         let result = port.map(|port| {
             let source_port = network.lock().random.draw_integer(0x8000..=0xffff) as u16;
-            let accepted =
-                Self { network, nodes, incoming: socket.outgoing.clone(), outgoing: socket.incoming.clone() };
+            let accepted = Self::new(&network, reverse_nodes, [socket.outgoing.clone(), socket.incoming.clone()]);
             port.lock().connections.append(Instant::now(), (accepted, (to_address(nodes[0]).ip(), source_port).into()));
         });
-        sleep_until(socket.compute_arrival_time()).await;
+        transmit_syn(&network, reverse_nodes).await;
         result.ok_or(io::ErrorKind::ConnectionRefused)?;
         Ok(Box::new(socket))
     }
 
+    fn new(network: &Arc<Mutex<Network>>, nodes: [usize; 2], [incoming, outgoing]: [Arc<Mutex<Pipe>>; 2]) -> Self {
+        let writes = network.lock().has_bottleneck(nodes).then(|| {
+            let ((sender, receiver), pipe) = (unbounded_channel(), outgoing.clone());
+            let deliver = move |arrival_time, segment| pipe.lock().segments.append(arrival_time, segment);
+            tokio::spawn(send_segments(network.clone(), nodes, receiver, deliver));
+            sender
+        });
+        Self { network: network.clone(), nodes, incoming, outgoing, writes }
+    }
+
+    fn send_bytes(&self, pipe: &mut Pipe, bytes: Bytes) {
+        match &self.writes {
+            // The task ends after the first empty write.
+            Some(writes) => _ = writes.send(bytes),
+            None => pipe.segments.append(self.compute_arrival_time(), bytes),
+        }
+    }
+
     fn compute_arrival_time(&self) -> Instant {
         self.network.lock().compute_arrival_time(self.nodes)
+    }
+}
+
+/// Waits until a SYN, or its acknowledgement, has arrived.
+async fn transmit_syn(network: &Mutex<Network>, nodes: [usize; 2]) {
+    for attempt in 0.. {
+        let arrival_time = network.lock().transmit_packet(nodes, HEADER_BYTES);
+        match arrival_time {
+            Some(time) => return sleep_until(time).await,
+            None => sleep(FIRST_SYN_TIMEOUT * (1 << attempt)).await,
+        }
     }
 }
 
@@ -88,13 +122,13 @@ impl StreamSocket for TcpSocket {
         let length = bytes.len().min(WINDOW_BYTES - pipe.unread_bytes);
         if length > 0 {
             pipe.unread_bytes += length;
-            pipe.segments.append(self.compute_arrival_time(), Bytes::copy_from_slice(&bytes[..length]));
+            self.send_bytes(&mut pipe, Bytes::copy_from_slice(&bytes[..length]));
         }
         Poll::Ready(Ok(length))
     }
 
     fn shutdown(&self) -> io::Result<()> {
-        self.outgoing.lock().segments.append(self.compute_arrival_time(), Bytes::new());
+        self.send_bytes(&mut self.outgoing.lock(), Bytes::new());
         Ok(())
     }
 }

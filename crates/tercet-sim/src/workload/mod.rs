@@ -7,6 +7,7 @@ mod plan;
 mod program;
 mod review;
 mod service;
+mod stampede;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,7 +18,9 @@ use tercet::platform::BoxFuture;
 use tercet::{Node, NodeBuilder};
 use tercet_check::{Event, NodeName};
 
-pub use self::plan::{Action, Firewall, LinkSettings, NodePlan, Plan, Scale, Scenario, find_node, to_address};
+pub use self::plan::{
+    Action, Bottleneck, Firewall, LinkSettings, NodePlan, Plan, Scale, Scenario, find_node, to_address,
+};
 pub use self::review::{Observation, Recording};
 use crate::random::Random;
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use super::plan::Role;
+use super::plan::{Role, Scenario};
 use super::{Application, Observation};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The most that a call may pin after its timeout, while its handler still runs.
 const MAX_BYTES_PER_HUNG_CALL: usize = 4096;
+const MAX_STAMPEDE_CONNECTIONS: usize = 256;
 
 /// Returns at the end of the run.
 pub async fn monitor_node(application: &Application) {
@@ -27,15 +28,20 @@ pub async fn monitor_node(application: &Application) {
         ("handshakes", counters.handshakes_completed),
         ("handshakes resumed", counters.handshakes_resumed),
         ("leases expired", counters.leases_expired),
+        ("peers suspected", counters.peers_suspected),
+        ("retransmissions", counters.retransmissions),
     ] {
         environment.record_observation(Observation::Counter(name.to_owned(), count));
     }
 }
 
-fn check_limits(Application { node, .. }: &Application) -> Result<(), String> {
+fn check_limits(Application { node, plan, .. }: &Application) -> Result<(), String> {
     node.audit()?;
     let config = node.config();
     check_gauge("buffered_bytes", node.statistics().buffered_bytes, config.max_buffered_bytes)?;
+    if plan.scenario == Scenario::Stampede {
+        check_gauge("connection_count", node.statistics().connection_count, MAX_STAMPEDE_CONNECTIONS)?;
+    }
     // Calls and replies each have the limit.
     let limit = 2 * config.max_buffered_bytes_per_peer;
     node.peers().iter().try_for_each(|peer| check_gauge("a peer's buffered_bytes", peer.buffered_bytes, limit))

@@ -24,6 +24,8 @@ pub enum Scenario {
     Faults,
     /// Clients that offer one host 2 to 10 times its capacity, beside a light client.
     Overload,
+    /// Every worker downloads, uploads or does both at once, through one shard's link, beside a light client.
+    Stampede,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,6 +59,22 @@ pub struct LinkSettings {
     /// Whether a larger datagram causes an ICMP error.
     pub reports_mtu: bool,
     pub firewall: Firewall,
+    pub bottleneck: Option<Bottleneck>,
+}
+
+/// The rate and the queue of each direction of a link.
+#[derive(Clone, Copy, Debug)]
+pub struct Bottleneck {
+    pub mbit_per_s: u64,
+    /// A packet that would wait longer is dropped.
+    pub max_wait: Duration,
+}
+
+impl Bottleneck {
+    /// Returns the time that the link needs for `byte_count` bytes.
+    pub fn compute_duration(self, byte_count: usize) -> Duration {
+        Duration::from_nanos(byte_count as u64 * 8000 / self.mbit_per_s)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +83,8 @@ pub struct NodePlan {
     pub link: LinkSettings,
     pub partition_count: usize,
     pub descriptor_limit: usize,
+    /// The lengths of the node's download and upload in a stampede.
+    pub transfer_bytes: [usize; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -144,6 +164,9 @@ impl Plan {
                 vec![(Role::Shard, 2 + worker_count / 16), (Role::Scheduler, 3), (Role::Worker, worker_count)]
             }
             Scenario::Overload => vec![(Role::Shard, 1), (Role::LightClient, 1), (Role::HeavyClient, worker_count)],
+            Scenario::Stampede => {
+                vec![(Role::Shard, 1), (Role::LightClient, 1), (Role::Scheduler, 1), (Role::Worker, worker_count)]
+            }
         };
         let roles = roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
         let nodes = roles.map(|role| NodePlan::generate(random, scenario, role)).collect();
@@ -153,6 +176,7 @@ impl Plan {
             Scenario::Isolation => plan.add_simultaneous_faults(random),
             Scenario::Faults => plan.add_independent_faults(random),
             Scenario::Overload => {}
+            Scenario::Stampede => plan.add_stampede(random),
         }
         plan
     }
@@ -221,7 +245,11 @@ impl NodePlan {
             max_datagram_bytes: random.choose_item([1252, 1352, 1392, 1472, 1472, 8972]),
             reports_mtu: random.draw_bool(0.5),
             firewall: Firewall::Open,
+            bottleneck: None,
         };
+        if scenario == Scenario::Stampede {
+            link.max_datagram_bytes = 1472;
+        }
         if scenario == Scenario::Faults {
             link.latency *= random.choose_item([1, 1, 2, 10]);
             link.loss = random.choose_item([0.0, 0.0, 0.0, 0.01, 0.03]);
@@ -236,6 +264,7 @@ impl NodePlan {
             link,
             partition_count: if scenario == Scenario::Overload { 1 } else { random.choose_item([1, 1, 1, 2, 3, 8]) },
             descriptor_limit: if has_few_descriptors { random.choose_item([64, 64, 1024]) } else { 1024 },
+            transfer_bytes: [0; 2],
         }
     }
 }

@@ -8,11 +8,11 @@ use tercet_check::{Event, GiftId};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::Application;
 use super::holder::{Gift, GiftKind, Holder, finish_operation};
-use super::plan::{LOAD_START, Role};
+use super::plan::{LOAD_START, Role, Scenario};
 use super::review::OperationKind;
 use super::service::{COMPUTE_DURATION, Work, verify_stream};
+use super::{Application, stampede};
 use crate::content::{KIB, slice_content};
 
 /// The mean time between two jobs of a worker.
@@ -27,6 +27,7 @@ pub async fn generate_load(application: Arc<Application>) {
     let (plan, role) = (&application.plan, application.plan.nodes[application.index].role);
     let count_nodes = |roles| plan.list_nodes(roles).len() as u32;
     let interval = match role {
+        Role::Scheduler if plan.scenario == Scenario::Stampede => return stampede::assign_jobs(application).await,
         Role::Scheduler => {
             JOB_INTERVAL * count_nodes(&[Role::Scheduler]) / count_nodes(&WORKER_ROLES) / plan.rate_factor
         }
@@ -106,6 +107,7 @@ async fn revoke_gift(holder: Arc<Holder>, gift: GiftId, revoker: Revoker) {
 pub fn start_job(application: &Arc<Application>, gift: Gift) {
     let holder = Holder::receive(application, gift);
     match application.plan.nodes[application.index].role {
+        _ if application.plan.scenario == Scenario::Stampede => application.spawn_task(stampede::run_job(holder)),
         Role::SlowWorker => application.spawn_task(transfer_stream(holder, 1024 * KIB, SLOW_STREAM_SECONDS)),
         Role::GreedyWorker => {
             for _ in 0..40 {
@@ -168,13 +170,26 @@ fn start_random_call(
 
 /// Uploads or downloads `length` bytes, almost none of them during `slow_seconds`.
 async fn transfer_stream(holder: Arc<Holder>, length: usize, slow_seconds: usize) -> Option<()> {
-    let (application, mut content) = (&holder.application, slice_content(length, length));
-    if application.random().draw_bool(0.5) {
-        let operation = holder.start_operation(OperationKind::Transfer);
-        let stream = holder.start_call(16, Work::Download { length }, None).await?.stream?;
-        let result = verify_stream(application, stream, content, Duration::from_secs(slow_seconds as u64)).await;
-        return finish_operation(application, operation, result);
+    let is_download = holder.application.random().draw_bool(0.5);
+    match is_download {
+        true => download_stream(holder, length, slow_seconds).await,
+        false => upload_stream(holder, length, slow_seconds).await,
     }
+}
+
+pub async fn download_stream(holder: Arc<Holder>, length: usize, slow_seconds: usize) -> Option<()> {
+    let (application, operation) = (&holder.application, holder.start_operation(OperationKind::Transfer));
+    let stream = holder.start_call(16, Work::Download { length }, None).await?.stream?;
+    let delay = Duration::from_secs(slow_seconds as u64);
+    finish_operation(
+        application,
+        operation,
+        verify_stream(application, stream, slice_content(length, length), delay).await,
+    )
+}
+
+pub async fn upload_stream(holder: Arc<Holder>, length: usize, slow_seconds: usize) -> Option<()> {
+    let (application, mut content) = (&holder.application, slice_content(length, length));
     let (mut writer, stream) = ByteStream::pipe();
     application.spawn_task(async move {
         writer.write_chunk(content.split_to(length / 2)).await?;

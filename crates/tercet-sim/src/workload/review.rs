@@ -11,6 +11,7 @@ use tercet_check::{Event, History, Options, ReferenceId, Verdict};
 use super::plan::{FaultKind, LOAD_START, Plan, Role, Scenario};
 use super::program::CLIENT_TIMEOUT;
 use super::service::COMPUTE_DURATION;
+use super::stampede::check_stampede;
 use crate::Coverage;
 
 /// The time after a fault in which operations of its node may still fail.
@@ -124,8 +125,13 @@ impl Recording {
         }
         operations.sort_by_key(|operation| operation.period.start);
         plan.faults.iter().for_each(|fault| review.add_count(format!("fault: {:?}", fault.kind), 1));
-        if plan.scenario == Scenario::Overload {
-            review.check_overload(&operations);
+        match plan.scenario {
+            Scenario::Overload => review.check_overload(&operations),
+            Scenario::Stampede => {
+                review.failures.extend(check_stampede(plan, &operations, &mut review.coverage));
+                review.check_light_client(&operations, Duration::ZERO);
+            }
+            Scenario::Isolation | Scenario::Faults => {}
         }
         for operation in operations {
             review.check_isolation(operation);
@@ -220,7 +226,11 @@ impl Review<'_> {
         self.add_count(format!("{:?}: {}", operation.kind, if is_affected { "affected" } else { "must succeed" }), 1);
         // Loss and firewalls cost retransmissions and fallbacks.
         let bound = Duration::from_secs(if self.plan.scenario == Scenario::Faults { 5 } else { 2 });
-        let is_late = operation.duration() > bound && !operation.has_role(self.plan, &[Role::SlowWorker]);
+        // `check_stampede` bounds the time of transfers that wait for a link. They must stay healthy meanwhile.
+        let is_slow = operation.has_role(self.plan, &[Role::SlowWorker])
+            || (self.plan.scenario == Scenario::Stampede
+                && matches!(operation.kind, OperationKind::Transfer | OperationKind::StateQuery));
+        let is_late = operation.duration() > bound && !is_slow;
         if !is_affected && (operation.has_failed() || is_late) {
             self.failures.push(format!("isolation: {operation}"));
         }
@@ -278,9 +288,13 @@ impl Review<'_> {
                 "collapse: goodput is {goodput:.2} of capacity at {overload_factor}x; expected {expected}"
             ));
         }
-        let light_calls = operations.iter().filter(|operation| operation.has_role(self.plan, &[Role::LightClient]));
         // Until each client has made some calls, the host cannot tell which one is light, and serves all in order.
-        let round = COMPUTE_DURATION * self.plan.nodes.len() as u32;
+        self.check_light_client(operations, COMPUTE_DURATION * self.plan.nodes.len() as u32);
+    }
+
+    /// Allows a call that starts within two `round`s of the load's onset to take one more.
+    fn check_light_client(&mut self, operations: &[&Operation], round: Duration) {
+        let light_calls = operations.iter().filter(|operation| operation.has_role(self.plan, &[Role::LightClient]));
         let compute_excess = |operation: &&Operation| {
             let is_at_onset = operation.period.start < LOAD_START + 2 * round;
             operation.duration().saturating_sub(if is_at_onset { round } else { Duration::ZERO })
@@ -288,7 +302,9 @@ impl Review<'_> {
         let mut durations: Vec<_> = light_calls.map(compute_excess).collect();
         durations.sort();
         if let Some(p99) = durations.get(durations.len() * 99 / 100).filter(|&&p99| p99 > MAX_LIGHT_CLIENT_P99) {
-            self.failures.push(format!("collapse: the light client's p99 is {p99:?} at {overload_factor}x"));
+            self.failures.push(format!(
+                "collapse: the light client's p99 is {p99:?}; expected at most {MAX_LIGHT_CLIENT_P99:?}"
+            ));
         }
     }
 }
