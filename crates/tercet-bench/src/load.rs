@@ -41,6 +41,8 @@ pub enum Schedule {
     FirstContact { window: Duration },
     /// Like `FirstContact`, but each peer had an earlier session with the host, which has closed.
     RepeatedContact { window: Duration },
+    /// Like `FirstContact`, but each peer awaits a small call before its operation, as a worker does.
+    Job { window: Duration },
     /// Like `OpenLoop`, but a peer's operations overlap, and those that are not served are left out.
     Overload { interval: Duration, duration: Duration },
     /// Each peer performs one operation, stays idle for `duration` and then makes a small call.
@@ -63,6 +65,8 @@ pub struct Report {
     pub operation_counts: Vec<u64>,
     pub byte_count: u64,
     pub latencies: Latencies,
+    /// Of the small calls of `Schedule::Job`.
+    pub first_result_latencies: Latencies,
     /// TCP connections that were open at the end of an idle period.
     pub idle_connection_count: usize,
 }
@@ -72,6 +76,7 @@ impl Report {
         self.operation_counts.extend(other.operation_counts);
         self.byte_count += other.byte_count;
         self.latencies.merge(&other.latencies);
+        self.first_result_latencies.merge(&other.first_result_latencies);
         self.idle_connection_count += other.idle_connection_count;
         self
     }
@@ -110,7 +115,9 @@ impl Generator {
         if let Schedule::RepeatedContact { .. } = self.load.schedule {
             tickets = make_earlier_contacts::<C>(tickets).await?;
         }
-        if let Schedule::FirstContact { window } | Schedule::RepeatedContact { window } = self.load.schedule {
+        if let Schedule::FirstContact { window } | Schedule::RepeatedContact { window } | Schedule::Job { window } =
+            self.load.schedule
+        {
             barrier.wait().await?;
             let clients = self.run_first_contacts::<C>(tickets, window, &recorder).await?;
             return Ok((recorder.report.take(), Box::new(clients)));
@@ -141,7 +148,7 @@ impl Generator {
             Schedule::Overload { interval, duration } => {
                 self.run_overload(&clients, interval, duration, &recorder).await?
             }
-            Schedule::FirstContact { .. } | Schedule::RepeatedContact { .. } => {
+            Schedule::FirstContact { .. } | Schedule::RepeatedContact { .. } | Schedule::Job { .. } => {
                 unreachable!("handled before connecting")
             }
         }
@@ -154,12 +161,16 @@ impl Generator {
         window: Duration,
         recorder: &Recorder,
     ) -> Result<Vec<C>> {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, is_job) = (JoinSet::new(), matches!(self.load.schedule, Schedule::Job { .. }));
         for (index, (ticket, start_time)) in tickets.into_iter().zip(self.spread_over(window)).enumerate() {
             let recorder = recorder.clone();
             tasks.spawn_local(async move {
                 sleep_until(start_time).await;
                 let client = C::connect(ticket).await?;
+                if is_job {
+                    client.execute(Operation::SMALL_CALL, 0).await?;
+                    recorder.report.borrow_mut().first_result_latencies.record(start_time.elapsed());
+                }
                 recorder.execute(&client, index, start_time).await?;
                 Ok(client)
             });

@@ -1,9 +1,9 @@
 //! Benchmarks of Tercet beside tonic, tarpc, capnp-rpc and raw sockets. `docs/performance.md` describes the method.
 
-mod delay;
 mod handoff;
 mod load;
 mod metric;
+mod path;
 mod pattern;
 mod process;
 mod results;
@@ -100,6 +100,6 @@ fn select_cases(scenario: Scenario, arguments: &Arguments) -> Result<Vec<Case>> 
 }
 
 fn measure_case(case: &Case) -> Result<Measurement> {
-    let role = Role::Coordinator { task: case.task.clone(), round_trip: case.round_trip };
+    let role = Role::Coordinator { task: case.task.clone(), path: case.path };
     Child::spawn(role, &process::list_cores()?)?.receive()
 }

@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader, Write},
     process::{self, ChildStdin, ChildStdout, Command, ExitCode, Stdio},
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -20,20 +21,22 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{runtime, sync::oneshot, task::LocalSet};
 
 use crate::{
-    delay,
     load::{self, Generator},
+    path::{PacketCounts, Path},
     systems::{self, Host, Network},
-    trial::Task,
+    trial::{Measurement, Task},
 };
 
 /// A run that takes longer than this has hung; SIGALRM then ends it.
 const RUN_TIMEOUT_SECONDS: u32 = 240;
+/// The cores that the threads of a path with a bottleneck have to themselves.
+const PATH_CORE_COUNT: usize = 2;
 
 /// The job of a child process.
 #[derive(Serialize, Deserialize)]
 pub enum Role {
-    /// Runs `task`, on a delayed path if `round_trip` is set, and sends its measurement.
-    Coordinator { task: Task, round_trip: Option<Duration> },
+    /// Runs `task`, on `path` or else on loopback, and sends its measurement.
+    Coordinator { task: Task, path: Option<Path> },
     /// Sends its `Target`, then serves.
     Host(Box<Host>),
     /// Prepares its load, synchronizes with the coordinator, runs the load and sends a `Report`.
@@ -116,12 +119,18 @@ pub fn run_child() -> Result<ExitCode> {
     // A paused process cannot watch its parent.
     nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
     match role {
-        Role::Coordinator { task, round_trip } => {
+        Role::Coordinator { task, path } => {
             nix::unistd::alarm::set(RUN_TIMEOUT_SECONDS);
             set_descriptor_limit(None)?;
-            let network = round_trip.map_or(Ok(Network::LOOPBACK), delay::create_delayed_network)?;
+            let mut task_cores = &cores[..];
+            if path.is_some_and(|path| path.bottleneck.is_some()) && cores.len() >= 3 * PATH_CORE_COUNT {
+                pin_to_cores(task_cores.split_off(..PATH_CORE_COUNT).expect("there are more cores"))?;
+            }
+            let counts = Arc::<PacketCounts>::default();
+            let network = path.map_or(Ok(Network::LOOPBACK), |path| path.create_network(counts.clone()))?;
             watch_parent();
-            send_to_parent(&task.measure(network, &cores)?)?;
+            let measurement = task.measure(network, task_cores)?;
+            send_to_parent(&Measurement { link_drop_share: counts.get_drop_share(), ..measurement })?;
             Ok(ExitCode::SUCCESS)
         }
         Role::Host(host) => block_on(cores.len(), async {

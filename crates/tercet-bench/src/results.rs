@@ -63,7 +63,7 @@ impl Results {
         let metric_order: Vec<_> = rows.iter().map(|row| &row.key.metric).collect();
         rows.sort_by_key(|row| metric_order.iter().position(|&metric| *metric == row.key.metric));
         for Row { key: Key { scenario, system, metric }, values } in rows {
-            writeln!(std::io::stdout(), "{scenario:<10}{metric:<40}{system:<8}{}", format_summary(values))?;
+            writeln!(std::io::stdout(), "{scenario:<15}{metric:<40}{system:<8}{}", format_summary(values))?;
         }
         Ok(())
     }

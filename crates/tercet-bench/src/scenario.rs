@@ -6,6 +6,7 @@ use crate::{
     handoff::{Handoff, TokenRoute},
     load::{Load, Schedule},
     metric::Metric::{self, *},
+    path::{Bottleneck, Path},
     systems::{COMPUTE_TIME, Layout, Operation, System},
     trial::{Background, Task, Trial},
 };
@@ -15,6 +16,8 @@ pub const MAIN_VARIANT: &str = "main";
 const MIB: u64 = 1 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 const DELAYED_ROUND_TRIP: Duration = Duration::from_millis(20);
+const HOST_LINK: Bottleneck = Bottleneck { mbit_per_s: 500, max_wait: Duration::from_millis(20) };
+const HOST_LINK_ROUND_TRIP: Duration = Duration::from_micros(2600);
 const STAMPEDE_PEER_COUNT: usize = 5000;
 const PIPELINE_DEPTH: usize = 64;
 /// The default of `net.core.rmem_max` on most Linux distributions.
@@ -29,6 +32,8 @@ const BULK_METRICS: &[Metric] = &[GbPerCpuS, BusyCores];
 pub enum Scenario {
     /// 5,000 new peers make their first call within one second
     Stampede,
+    /// New peers make a call and then a transfer, all within one second, through a link of 500 Mbit/s
+    LinkStampede,
     /// 12,000 peers whose sessions have closed return within one second
     Resumed,
     /// 1,000 peers with one call in flight each
@@ -63,8 +68,8 @@ pub struct Case {
     /// The prefix of the metric names.
     pub variant: String,
     pub task: Task,
-    /// The delay of the path, or `None` for loopback.
-    pub round_trip: Option<Duration>,
+    /// `None` for loopback.
+    pub path: Option<Path>,
     pub metrics: &'static [Metric],
 }
 
@@ -79,6 +84,7 @@ impl Scenario {
             | Self::Cores
             | Self::Memory
             | Self::Pressure
+            | Self::LinkStampede
             | Self::Resumed
             | Self::Isolation
             | Self::Overload => 1,
@@ -105,6 +111,7 @@ impl Scenario {
                     plan.add_trial(MAIN_VARIANT, Trial::new(system, load), &[P50Ms, P99Ms, CpuUsPerOp]);
                 }
             }
+            Self::LinkStampede => plan.add_link_stampedes(if is_quick { 5 } else { 1 }),
             Self::Isolation => plan.add_isolation(),
             Self::Overload => plan.add_overload(),
             Self::FanIn => {
@@ -168,6 +175,25 @@ impl Plan {
             [(MAIN_VARIANT, Operation::Upload { byte_count }), ("download", Operation::Download { byte_count })]
         {
             self.add_comparison(variant, System::TcpFloor, self.create_saturating_load(4, 1, operation), BULK_METRICS);
+        }
+    }
+
+    /// Divides the peer counts by `divisor`. Residents call the host for as long as the link needs for the transfers.
+    fn add_link_stampedes(&mut self, divisor: usize) {
+        const METRICS: &[Metric] = &[FirstResultP99Ms, P50Ms, P99Ms, MaxMs, ResidentP99Ms, LinkDropShare];
+        for (variant, peer_count, operation) in [
+            (MAIN_VARIANT, STAMPEDE_PEER_COUNT, Operation::Download { byte_count: 100_000 }),
+            ("upload", STAMPEDE_PEER_COUNT, Operation::Upload { byte_count: 100_000 }),
+            ("small", STAMPEDE_PEER_COUNT, Operation::Download { byte_count: 60_000 }),
+            ("large", STAMPEDE_PEER_COUNT / 2, Operation::Download { byte_count: MIB }),
+        ] {
+            let load = Load { peer_count: peer_count / divisor, operation, schedule: Schedule::Job { window: SECOND } };
+            let duration = HOST_LINK.compute_duration(load.peer_count as u64 * operation.count_bytes());
+            for system in [System::Tercet, System::Tonic, System::TcpFloor] {
+                let trial = Trial { resident_load: Some(create_residents(duration)), ..Trial::new(system, load) };
+                let path = Path { round_trip: HOST_LINK_ROUND_TRIP, bottleneck: Some(HOST_LINK) };
+                self.add_trial(variant, trial, METRICS).path = Some(path);
+            }
         }
     }
 
@@ -265,7 +291,7 @@ impl Plan {
             ] {
                 let trial = Trial::new(system, self.create_sequential_load(operation));
                 let case = self.add_trial(&format!("round_trip_{milliseconds}"), trial, metrics);
-                case.round_trip = Some(Duration::from_millis(milliseconds));
+                case.path = Some(Path { round_trip: Duration::from_millis(milliseconds), bottleneck: None });
             }
         }
     }
@@ -302,11 +328,8 @@ impl Plan {
     }
 
     fn add_stampedes_with_residents(&mut self) {
-        let create_trial = |load, duration| {
-            let schedule = Schedule::OpenLoop { interval: SECOND / 20, duration };
-            let resident_load = Some(Load { peer_count: 50, operation: Operation::SMALL_CALL, schedule });
-            Trial { resident_load, ..create_limited_trial(load) }
-        };
+        let create_trial =
+            |load, duration| Trial { resident_load: Some(create_residents(duration)), ..create_limited_trial(load) };
         let instant = create_stampede(STAMPEDE_PEER_COUNT, Duration::ZERO);
         let mut stock_buffer = create_trial(instant, SECOND);
         stock_buffer.host.config.socket_buffer_bytes = STOCK_SOCKET_BUFFER_BYTES;
@@ -349,7 +372,8 @@ impl Plan {
 
     fn add_handoff(&mut self, variant: &str, system: System, handoff: Handoff) {
         let task = Task::Handoffs { handoff, count: self.duration.div_duration_f64(DELAYED_ROUND_TRIP) as usize };
-        self.add_case(variant, system, task, LATENCY_METRICS).round_trip = Some(DELAYED_ROUND_TRIP);
+        self.add_case(variant, system, task, LATENCY_METRICS).path =
+            Some(Path { round_trip: DELAYED_ROUND_TRIP, bottleneck: None });
     }
 
     fn add_trial(&mut self, variant: &str, trial: Trial, metrics: &'static [Metric]) -> &mut Case {
@@ -357,7 +381,7 @@ impl Plan {
     }
 
     fn add_case(&mut self, variant: &str, system: System, task: Task, metrics: &'static [Metric]) -> &mut Case {
-        self.cases.push_mut(Case { system, variant: variant.into(), task, round_trip: None, metrics })
+        self.cases.push_mut(Case { system, variant: variant.into(), task, path: None, metrics })
     }
 
     fn create_saturating_load(&self, peer_count: usize, concurrency: usize, operation: Operation) -> Load {
@@ -373,6 +397,11 @@ impl Plan {
 
 fn create_stampede(peer_count: usize, window: Duration) -> Load {
     Load { peer_count, operation: Operation::SMALL_CALL, schedule: Schedule::FirstContact { window } }
+}
+
+fn create_residents(duration: Duration) -> Load {
+    let schedule = Schedule::OpenLoop { interval: SECOND / 20, duration };
+    Load { peer_count: 50, operation: Operation::SMALL_CALL, schedule }
 }
 
 /// Returns a trial whose Tercet host has 1,024 file descriptors.

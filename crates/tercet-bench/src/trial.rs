@@ -52,6 +52,7 @@ pub struct Measurement {
     pub cpu_time: Duration,
     /// Growth of the host's resident memory during the load.
     pub memory_growth_bytes: u64,
+    pub link_drop_share: f64,
     pub report: Report,
     pub resident_report: Report,
 }
@@ -113,6 +114,7 @@ impl Trial {
             memory_growth_bytes: host.read_resident_bytes()?.saturating_sub(initial_memory_bytes),
             report,
             resident_report: collect_reports(&mut residents)?,
+            ..Measurement::default()
         })
     }
 }
