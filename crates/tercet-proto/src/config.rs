@@ -101,6 +101,10 @@ pub struct Config {
     /// The lower of the two peers' values applies. Default: 24 h.
     #[serde(with = "humantime_serde")]
     pub ticket_lifetime: Duration,
+    /// Time for which a busy host defers the ephemeral key agreement of a session that starts with a gift. Zero disables
+    /// that for every session of this node. Default: 2 s.
+    #[serde(with = "humantime_serde")]
+    pub rekey_delay: Duration,
     /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 65,536.
     pub max_tickets: usize,
     /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
@@ -179,6 +183,7 @@ impl Default for Config {
             socket_buffer_bytes: 4 * MIB,
             max_offload_threads: 7,
             ticket_lifetime: Duration::from_hours(24),
+            rekey_delay: Duration::from_secs(2),
             max_tickets: 65_536,
             stream_queue_timeout: Duration::from_hours(1),
             max_partitions: 16,
@@ -219,6 +224,7 @@ impl Config {
         check!(spare_key_count in 0..=MIB);
         check!(max_offload_threads in 0..=256);
         check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
+        check!(rekey_delay in Duration::ZERO..=Duration::from_secs(10));
         check!(max_tickets in 1..=max_size);
         check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
         check!(max_partitions in 1..=64);

@@ -23,6 +23,7 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "handoff: Err PipelineFailed",
         "improper presentation: Err AlreadyRedeemed",
         "improper presentation: Err WrongRecipient",
+        "introduced sessions",
         "resumed sessions",
         "stream: Ok",
     ] {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 
 use super::initiation::{CompletionJob, InitiationJob, Response, SealError, SealedMessage};
+use super::rekey::{RekeyJob, RekeyOutput};
 use super::response::{Attempt, ResponseInput, ResponseJob, ResponseOutcome};
 use crate::{SessionId, crypto};
 
@@ -19,6 +20,7 @@ pub(super) enum Job {
     Initiation(InitiationJob),
     Response(ResponseJob, ResponseInput),
     Completion(CompletionJob),
+    Rekey(RekeyJob),
 }
 
 pub(super) enum Output {
@@ -26,6 +28,7 @@ pub(super) enum Output {
     Response((Attempt, ResponseOutcome)),
     /// The response is `None` if the datagram was not authentic.
     Completion(CompletionJob, Option<Response>),
+    Rekey(SessionId, Option<RekeyOutput>),
 }
 
 impl Job {
@@ -33,6 +36,7 @@ impl Job {
         crypto::run_and_erase_stack(|| match self {
             Self::Initiation(job) => Output::Initiation(job.id, job.run()),
             Self::Response(job, input) => Output::Response(job.run(input)),
+            Self::Rekey(job) => Output::Rekey(job.id, job.run()),
             Self::Completion(job) => {
                 let response = job.exchange.open_response(&job.datagram);
                 Output::Completion(job, response)

@@ -16,6 +16,7 @@ mod noise;
 mod packet;
 mod parameters;
 mod peer_filter;
+mod rekey;
 mod responder;
 mod response;
 #[cfg(test)]
@@ -30,10 +31,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::agreement::{Agreement, Role, SessionInfo};
+pub(crate) use self::agreement::{Agreement, RekeyedIssuer, Role, SessionInfo, derive_certificate_key};
 pub use self::job::{HandshakeJob, HandshakeOutput};
-pub(crate) use self::packet::{Credential, Fingerprint};
+pub(crate) use self::packet::{Credential, Fingerprint, derive_introduction_key};
 pub use self::peer_filter::PeerFilter;
+pub(crate) use self::rekey::{RekeyFrame, RekeyStep};
 pub(crate) use self::responder::{Authorization, Initiation};
 
 use self::candidates::AddressTable;
@@ -60,6 +62,7 @@ pub(crate) enum HandshakeAction {
     /// The host, in this incarnation and at this reading of its clock, did not accept the credential.
     Refused(SessionId, Incarnation, Time),
     Failed(SessionId, SessionError),
+    Rekey(SessionId, RekeyStep),
     /// Resolve a host name, and call `handle_resolved`.
     Resolve {
         session: SessionId,
@@ -103,6 +106,8 @@ pub(crate) struct Handshakes {
     due_initiators: VecDeque<SessionId>,
     address_table: AddressTable,
     timers: TimerSet<SessionId>,
+    /// Whether the latest job was a rekey.
+    has_polled_rekey: bool,
 }
 
 impl Handshakes {
@@ -126,6 +131,7 @@ impl Handshakes {
             due_initiators: VecDeque::new(),
             address_table: AddressTable::default(),
             timers: TimerSet::new(),
+            has_polled_rekey: false,
         }
     }
 
@@ -159,6 +165,9 @@ impl Handshakes {
             lease_duration: node.config.lease_duration,
             issuing_key: certificate_key,
             verifying_key: certificate_key,
+            introductions: Default::default(),
+            is_provisional: false,
+            rekeyed: None,
         }
     }
 
@@ -220,10 +229,27 @@ impl Handshakes {
 
     /// Forgets a handshake or a session that has ended.
     pub fn remove(&mut self, id: SessionId, fingerprint: Option<Fingerprint>) {
+        self.context.rekeys.remove(id);
         if let Some(fingerprint) = fingerprint {
             self.responder.forget(fingerprint);
             self.context.unconfirmed_tickets.remove(&id);
-        } else if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
+        } else {
+            self.remove_initiator(id);
+        }
+    }
+
+    /// Returns the steps that precede the next frame of session `id`, or an error if `frame` is out of order.
+    pub fn handle_rekey_frame(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        frame: &RekeyFrame,
+    ) -> Result<Vec<RekeyStep>, Malformed> {
+        rekey::handle_frame(now, &mut self.context, id, frame)
+    }
+
+    fn remove_initiator(&mut self, id: SessionId) {
+        if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
             initiator.candidates_mut().unregister(&mut self.address_table);
             self.timers.disarm(&mut timer, id);
         }
@@ -303,10 +329,15 @@ impl Handshakes {
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        [self.timers.next_deadline(), self.responder.next_deadline(), self.context.ticket_purge_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.timers.next_deadline(),
+            self.responder.next_deadline(),
+            self.context.ticket_purge_at(),
+            self.context.rekeys.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -317,6 +348,7 @@ impl Handshakes {
             self.update_initiator(now, id, |_, _, _| ());
         }
         self.responder.handle_timeout(now, &mut self.context);
+        self.context.rekeys.handle_timeout(now);
         self.context.purge_tickets(now);
     }
 
@@ -341,10 +373,16 @@ impl Handshakes {
                 None => {}
             }
         }
-        if !self.responder.has_work() {
-            return None;
+        // Rekeys and incoming handshakes alternate, so that neither starves.
+        let has_incoming = self.responder.has_work();
+        if !(has_incoming && std::mem::take(&mut self.has_polled_rekey))
+            && let Some(job) = rekey::poll_job(&mut self.context)
+        {
+            self.has_polled_rekey = true;
+            return Some(HandshakeJob(Box::new(Job::Rekey(job))));
         }
-        self.responder.poll_job(now, &mut self.context).map(|job| HandshakeJob(Box::new(job)))
+        let job = has_incoming.then(|| self.responder.poll_job(now, &mut self.context))?;
+        job.or_else(|| rekey::poll_job(&mut self.context).map(Job::Rekey)).map(|job| HandshakeJob(Box::new(job)))
     }
 
     pub fn finish_job(&mut self, now: Time, output: HandshakeOutput) {
@@ -357,6 +395,7 @@ impl Handshakes {
                 self.update_initiator(now, id, |initiator, context, _| initiator.finish_sealing(context, result));
             }
             Output::Response((attempt, outcome)) => self.responder.finish_job(now, &mut self.context, attempt, outcome),
+            Output::Rekey(id, output) => rekey::finish_job(&mut self.context, id, output),
             Output::Completion(job, response) => {
                 self.update_initiator(now, job.id, |initiator, context, table| {
                     initiator.finish_opening(now, context, table, job, response);
@@ -386,6 +425,7 @@ impl Handshakes {
         total.packets_dropped += counters.packets_dropped;
         total.handshakes_completed += counters.handshakes_completed;
         total.handshakes_resumed += counters.handshakes_resumed;
+        total.handshakes_introduced += counters.handshakes_introduced;
         total.handshakes_deferred += counters.handshakes_deferred;
         total.tickets_rejected += counters.tickets_rejected;
         total.peers_refused += counters.peers_refused;
@@ -402,7 +442,7 @@ impl Handshakes {
         let was_due = initiator.needs_job();
         let result = change(initiator, &mut self.context, &mut self.address_table);
         let Some(deadline) = initiator.advance(now, &mut self.context, &mut self.address_table) else {
-            self.remove(id, None);
+            self.remove_initiator(id);
             return Some(result);
         };
         self.timers.arm(timer, id, deadline);

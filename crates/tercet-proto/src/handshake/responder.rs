@@ -13,8 +13,10 @@ use super::job::Job;
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
 use super::parameters::Refusal;
-use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
-use crate::crypto::{self, Secret};
+use super::response::{
+    Acceptance, Attempt, AuthenticationError, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome,
+};
+use crate::crypto::{self, BoxedSecret, Secret};
 use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
@@ -46,6 +48,7 @@ impl Initiation {
 pub(crate) struct Authorization {
     /// The key of the first message's tag.
     pub key: Secret,
+    pub introduction_key: Option<BoxedSecret>,
     /// Names the giver's session or the published object. Classes are served round-robin.
     pub class: u64,
     /// The silence that the initiator expects, as in its `Credential`.
@@ -107,6 +110,7 @@ impl Responder {
                     source,
                     fingerprint,
                     credential: CredentialStatus::Unknown,
+                    introduction_key: None,
                 };
                 HandshakeAction::Authorize(Box::new(Initiation(attempt)))
             }
@@ -126,9 +130,11 @@ impl Responder {
             Some(Authorization { key, .. }) => CredentialStatus::WrongTag(packet::compute_credential_proof(key)),
             None => CredentialStatus::Unknown,
         };
-        let Some(authorization) = authorization.filter(|_| attempt.is_authorized()) else {
+        let Some(mut authorization) = authorization.filter(|_| attempt.is_authorized()) else {
             return self.process_attempt(now, context, attempt, None);
         };
+        attempt.introduction_key =
+            authorization.introduction_key.take().filter(|_| !context.config().rekey_delay.is_zero());
         let is_incomplete = attempt.message.continuation_count > 0 && attempt.source.connection.is_none();
         if let Some((earlier, earlier_authorization)) = self.reassembler.remove(attempt.fingerprint) {
             self.process_attempt(now, context, earlier, Some(earlier_authorization));
@@ -260,8 +266,15 @@ impl Responder {
 
     pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
         let job = self.resumptions.pop_front().or_else(|| {
-            let job = create_job(now, context, self.admission.pop()?);
-            Some(Job::Response(job, ResponseInput::Full(context.take_ephemeral_key())))
+            let mut attempt = self.admission.pop()?;
+            // Deferring the ephemeral agreement costs more in total, so it is done only for the handshakes that wait.
+            let input = match attempt.introduction_key.take().filter(|_| self.admission.len() > 0) {
+                Some(introduction_key) => {
+                    ResponseInput::Introduced { introduction_key, nonce: context.entropy.generate_bytes() }
+                }
+                None => ResponseInput::Full(context.take_ephemeral_key()),
+            };
+            Some(Job::Response(create_job(now, context, attempt), input))
         });
         let max_retry_count = if self.admission.len() == 0 { usize::MAX } else { RETRIES_PER_HANDSHAKE };
         for (source, retry) in self.retries.drain(..max_retry_count.min(self.retries.len())) {
@@ -279,7 +292,7 @@ impl Responder {
                 context.counters.peers_refused += u64::from(refusal == Refusal::PeerFilter);
                 context.emit(HandshakeAction::Send { destination: source, packet });
             }
-            ResponseOutcome::Forged(pre_shared_key) if attempt.is_authorized() => {
+            ResponseOutcome::Failed(AuthenticationError::Forged(pre_shared_key)) if attempt.is_authorized() => {
                 if self.impersonated_nodes.len() == MAX_IMPERSONATED_NODES {
                     self.impersonated_nodes.clear();
                 }
@@ -295,7 +308,7 @@ impl Responder {
     }
 
     fn establish_session(&mut self, now: Time, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
-        let Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry } = acceptance;
+        let Acceptance { id, remote, early_bytes, response, secrets, keying } = acceptance;
         let (source, length) = (attempt.source, attempt.message.len());
         let packet_length = length + attempt.continuations.iter().map(Vec::len).sum::<usize>();
         // The responder dials only the IP address from which the session came.
@@ -310,7 +323,7 @@ impl Responder {
             role: Role::Responder { response, early_bytes, packet_length },
             remote,
             secrets,
-            ticket_expiry,
+            keying,
         };
         completion.establish(now, context);
         if let Some(Progress::Pending(Some(copy))) =

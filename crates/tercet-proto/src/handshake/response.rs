@@ -5,13 +5,15 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use super::PeerFilter;
+use super::agreement::Keying;
 use super::context::LocalNode;
 use super::continuation::open_continuations;
 use super::ephemeral::EphemeralKey;
 use super::noise::{self, Ephemeral, Noise, SessionSecrets};
-use super::packet::{Fingerprint, FirstMessage, Header};
+use super::packet::{Fingerprint, FirstMessage, Header, ResponseMode};
 use super::parameters::{Answer, Parameters, Refusal};
-use crate::crypto::{self, Secret, Tag};
+use super::rekey::InitiatorKey;
+use crate::crypto::{self, BoxedSecret, Secret, Tag};
 use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{NodeId, SessionId, Time};
@@ -24,6 +26,8 @@ pub(super) struct Attempt {
     pub source: Source,
     pub fingerprint: Fingerprint,
     pub credential: CredentialStatus,
+    /// Present if the credential is valid and has an introduction.
+    pub introduction_key: Option<BoxedSecret>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -66,6 +70,10 @@ impl Attempt {
 
 pub(super) enum ResponseInput {
     Full(EphemeralKey),
+    Introduced {
+        introduction_key: BoxedSecret,
+        nonce: Ephemeral,
+    },
     /// The responder has opened the message and consumed its ticket.
     Resumed {
         message: OpenedMessage,
@@ -82,9 +90,14 @@ pub(super) struct ResponseJob {
     pub attempt: Attempt,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a whole output is boxed")]
 pub(super) enum ResponseOutcome {
     Accepted(Acceptance),
     Refused(Refusal, Bytes),
+    Failed(AuthenticationError),
+}
+
+pub(super) enum AuthenticationError {
     /// The sender does not have the initiator's key. Holds the pre-shared key that showed it.
     Forged(Secret),
     /// A public key in the message is a low-order point.
@@ -97,26 +110,29 @@ pub(super) struct Acceptance {
     pub early_bytes: Bytes,
     pub response: Bytes,
     pub secrets: SessionSecrets,
-    pub ticket_expiry: Option<Time>,
+    pub keying: Keying,
 }
 
 impl ResponseJob {
     pub fn run(self, input: ResponseInput) -> (Attempt, ResponseOutcome) {
-        let outcome = self.respond(input).unwrap_or(ResponseOutcome::InvalidKey);
+        let outcome = self.respond(input).unwrap_or_else(ResponseOutcome::Failed);
         (self.attempt, outcome)
     }
 
-    fn respond(&self, input: ResponseInput) -> Option<ResponseOutcome> {
-        let FirstMessage { session, initiator, mode, .. } = self.attempt.message;
-        let (message, ephemeral, agreement, ticket_expiry) = match input {
-            ResponseInput::Resumed { message, nonce, ticket_expiry } => (message, nonce, None, Some(ticket_expiry)),
+    fn respond(&self, input: ResponseInput) -> Result<ResponseOutcome, AuthenticationError> {
+        let (session, initiator_key) = (self.attempt.message.session, self.attempt.message.ephemeral());
+        let (message, ephemeral, agreement, mode, keying) = match input {
+            ResponseInput::Resumed { message, nonce, ticket_expiry } => {
+                (message, nonce, None, ResponseMode::Resumed, Keying::Resumed { ticket_expiry })
+            }
+            ResponseInput::Introduced { introduction_key, nonce } => {
+                let keying = Keying::Introduced(InitiatorKey::Public(*initiator_key));
+                (self.open_full_message()?, nonce, Some(**introduction_key), ResponseMode::Introduced, keying)
+            }
             ResponseInput::Full(key) => {
-                let pre_shared_key = self.node.key.derive_pre_shared_key(initiator)?;
-                let Some(message) = self.attempt.open(self.node.key.id(), &pre_shared_key) else {
-                    return Some(ResponseOutcome::Forged(pre_shared_key));
-                };
-                let key = key.into_key_pair();
-                (message, key.public_key, Some(key.agree(self.attempt.message.ephemeral())?), None)
+                let (message, key) = (self.open_full_message()?, key.into_key_pair());
+                let agreement = key.agree(initiator_key).ok_or(AuthenticationError::InvalidKey)?;
+                (message, key.public_key, Some(agreement), ResponseMode::Full, Keying::Full)
             }
         };
 
@@ -133,13 +149,22 @@ impl ResponseJob {
         buffer.clear();
         Header::Response { session, mode, noise_message: &noise_message }.encode(&mut buffer);
         let response = Bytes::copy_from_slice(&buffer);
-        Some(match refusal {
+        Ok(match refusal {
             Some(refusal) => ResponseOutcome::Refused(refusal, response),
             None => {
                 let (id, secrets) = (self.id, noise.split());
-                ResponseOutcome::Accepted(Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry })
+                ResponseOutcome::Accepted(Acceptance { id, remote, early_bytes, response, secrets, keying })
             }
         })
+    }
+
+    fn open_full_message(&self) -> Result<OpenedMessage, AuthenticationError> {
+        let pre_shared_key = self
+            .node
+            .key
+            .derive_pre_shared_key(self.attempt.message.initiator)
+            .ok_or(AuthenticationError::InvalidKey)?;
+        self.attempt.open(self.node.key.id(), &pre_shared_key).ok_or(AuthenticationError::Forged(pre_shared_key))
     }
 
     fn find_refusal(&self, remote: &Parameters) -> Option<Refusal> {

@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::cipher::PacketCipher;
 pub(crate) use self::context::Context;
 pub(crate) use self::event::{Input, TransportEvent};
 pub(crate) use self::liveness::PROBE_INTERVAL;
@@ -35,7 +36,7 @@ pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 
 use self::acks::{AckScheduler, DATAGRAM_ACK_BYTES, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
-use self::cipher::{Freshness, PacketCipher, UnsealedPacket};
+use self::cipher::{Freshness, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
@@ -255,6 +256,10 @@ impl Link {
 
     pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
         self.cipher.receive_key()
+    }
+
+    pub fn cipher_mut(&mut self) -> &mut PacketCipher {
+        &mut self.cipher
     }
 
     pub fn sender(&self) -> &Sender {

@@ -325,13 +325,14 @@ impl Transport {
             }
             HandshakeAction::Failed(id, error) => {
                 let key = self.sessions.find(id)?;
-                let lacks_slot =
-                    self.context.config.paths == Paths::TcpOnly && self.sessions.pending_mut(key)?.is_queued();
+                let lacks_slot = self.context.config.paths == Paths::TcpOnly
+                    && self.sessions.pending_mut(key).is_some_and(|pending| pending.is_queued());
                 self.end_session(
                     key,
                     if lacks_slot { create_connection_limit_error(self.context.pool.limit()).into() } else { error },
                 );
             }
+            HandshakeAction::Rekey(id, step) => self.context.emit(TransportEvent::Rekey(self.sessions.find(id)?, step)),
             HandshakeAction::Resolve { session, host, port } => {
                 self.resolutions.push_back(IoEvent::Resolve { session, host, port })
             }

@@ -56,6 +56,7 @@ pub enum Invariant {
     NamedRecipient,
     Revocation,
     DefiniteHandoffError,
+    Secrecy,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]

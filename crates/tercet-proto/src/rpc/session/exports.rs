@@ -432,7 +432,9 @@ impl Exports {
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
         context.link.prioritize();
         match offer {
-            Offer::Certificate { certificate, is_lazy } => Descriptor::Certificate { certificate, is_lazy },
+            Offer::Certificate { certificate, is_lazy } => {
+                Descriptor::Certificate { certificate: context.protect_introduction(certificate), is_lazy }
+            }
             Offer::Fork { gift, object_number } => {
                 let reference = ReferenceNumber(2 * self.allocate_number() + 1);
                 if let Err(error) = self.table.insert(context, reference, Source::LocalGift, None) {
@@ -448,6 +450,7 @@ impl Exports {
                 self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
                 context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
+                let certificate = certificate.map(|certificate| context.protect_introduction(certificate));
                 Descriptor::Placeholder { number: placeholder, certificate }
             }
             Offer::Promise => Descriptor::Promise,

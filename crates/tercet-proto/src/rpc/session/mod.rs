@@ -19,6 +19,7 @@ mod imports;
 mod issuer;
 mod ledger;
 mod peer;
+mod rekey;
 mod skip_barrier;
 mod throttle;
 mod usage;

@@ -2,6 +2,7 @@
 
 mod closed_ports;
 mod frames;
+mod introduction;
 mod limits;
 mod liveness;
 mod lying_giver;

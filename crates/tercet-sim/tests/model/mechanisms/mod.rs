@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod dropped_calls;
+mod introduction;
 mod partitions;
 mod promise_gifts;
 mod skipped_calls;
