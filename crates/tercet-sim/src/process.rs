@@ -88,6 +88,7 @@ impl Process {
     pub fn suspend(&mut self, world: &mut World, duration: Duration, is_clock_stopped: bool) {
         if is_clock_stopped && self.pause.is_none() {
             self.clock.start_time += duration;
+            world.ledger.has_stopped_clock = true;
         }
         self.pause_until(world, world.timeline.now + duration);
     }
