@@ -29,7 +29,10 @@ use self::table::{EstablishedLink, SessionTable, State};
 use crate::address::canonicalize;
 use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
-use crate::link::{Context, Input, Link, Sender, create_connection_limit_error};
+use crate::link::{
+    Context, DatagramWriter, Input, Link, PacketReader, PathController, RecordWriter, Sender,
+    create_connection_limit_error,
+};
 use crate::packet::{Header, SealedHeader, Source, peek_session};
 use crate::pool::PoolEvent;
 use crate::prefetch::prefetch_value;
@@ -345,11 +348,7 @@ impl Transport {
             }
             HandshakeAction::Send { destination, packet } => self.send_final_packet(destination, packet),
             HandshakeAction::Duplicate { session, source, length } => {
-                self.sessions.schedule(self.sessions.find(session)?)?.repeat_response(
-                    &mut self.context,
-                    source,
-                    length,
-                );
+                self.control_paths(self.sessions.find(session)?, None)?.repeat_response(source, length);
             }
             HandshakeAction::Authorized(id) => self.context.pool.mark_authorized(self.context.now, id),
             HandshakeAction::Abort(id) => self.context.pool.reject(id),
@@ -435,7 +434,7 @@ impl Transport {
     /// Returns the link's next datagrams. Once there are none, sets its timer or completes its close.
     fn poll_link(&mut self, key: SessionKey, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
         let link = self.sessions.link_mut(key)?;
-        let transmit = link.poll_datagrams(&mut self.context, buffer, max_segments);
+        let transmit = DatagramWriter::new(link, &mut self.context).poll_datagrams(buffer, max_segments);
         if transmit.is_some() {
             self.sessions.schedule(key);
         } else if let Some(reason) = link.poll_closed(self.context.now) {
@@ -529,7 +528,7 @@ impl Transport {
             return Err(Malformed);
         }
         let link = self.sessions.schedule(key).ok_or(Malformed)?;
-        if link.handle_packet(&mut self.context, source, header, plaintext, buffer).is_err() {
+        if PacketReader::new(link, &mut self.context).handle_packet(source, header, plaintext, buffer).is_err() {
             self.end_session(key, SessionError::ProtocolViolation("malformed packet".into()));
         }
         Ok(())
@@ -555,8 +554,8 @@ impl Transport {
     pub fn handle_connected(&mut self, id: ConnectionId) {
         let Some(key) = self.context.pool.find_session(id) else { return };
         self.context.pool.mark_connected(self.context.now, id);
-        if let Some(link) = self.sessions.schedule(key).filter(|link| link.connection_id() == Some(id)) {
-            link.handle_connected();
+        if let Some(mut paths) = self.control_paths(key, Some(id)) {
+            paths.handle_connected();
             self.context.pool.signal_writable(id);
         } else if self.sessions.pending_mut(key).is_some()
             && let Some(packet) = self.handshakes.first_message(self.sessions.id(key))
@@ -586,10 +585,8 @@ impl Transport {
             self.context.pool.mark_answered(self.context.now, id);
             if let length @ 1.. = reader.count_partial_bytes()
                 && let Some(key) = self.context.pool.find_session(id)
-                && self
-                    .sessions
-                    .link_mut(key)
-                    .is_some_and(|link| link.record_partial_packet(self.context.now, id, length))
+                && let Some(link) = self.sessions.link_mut(key).filter(|link| link.connection_id() == Some(id))
+                && PathController::new(link, &mut self.context).record_partial_packet(length)
             {
                 self.sessions.schedule(key);
             }
@@ -618,7 +615,7 @@ impl Transport {
             self.context.pool.pop_packet(id).map(|packet| RecordPacket::Encoded(packet).into()).or_else(|| {
                 let key = self.context.pool.find_session(id)?;
                 let link = self.sessions.link_mut(key).filter(|link| link.connection_id() == Some(id))?;
-                link.poll_record(&mut self.context).inspect(|_| _ = self.sessions.schedule(key))
+                RecordWriter::new(link, &mut self.context).poll_record().inspect(|_| _ = self.sessions.schedule(key))
             });
         match &record {
             Some(record) => {
@@ -637,20 +634,26 @@ impl Transport {
                 PoolEvent::Granted(key, ticket, slot) => match self.sessions.pending_mut(key) {
                     Some(pending) => pending.handle_slot(&mut self.context, key, ticket, slot),
                     None => self
-                        .sessions
-                        .schedule(key)
+                        .control_paths(key, None)
                         .expect("a session cancels its requests when it ends")
-                        .handle_slot(&mut self.context, slot),
+                        .handle_slot(slot),
                 },
             }
         }
     }
 
+    /// Schedules the link of session `key`. Returns `None` if there is none, or if it does not use `connection`.
+    fn control_paths(&mut self, key: SessionKey, connection: Option<ConnectionId>) -> Option<PathController<'_>> {
+        let link = self.sessions.schedule(key)?;
+        (connection.is_none() || link.connection_id() == connection)
+            .then(|| PathController::new(link, &mut self.context))
+    }
+
     fn detach_connection(&mut self, key: SessionKey, id: ConnectionId, is_refused: bool) {
-        if let Some(link) = self.sessions.schedule(key).filter(|link| link.connection_id() == Some(id)) {
-            link.detach_connection(&mut self.context);
+        if let Some(mut paths) = self.control_paths(key, Some(id)) {
+            paths.detach_connection();
             if is_refused {
-                link.handle_refused_dial(&mut self.context);
+                paths.handle_refused_dial();
             }
         } else if let Some(address) = self.sessions.pending_mut(key).and_then(|pending| pending.remove_dial(id)) {
             let id = self.sessions.id(key);

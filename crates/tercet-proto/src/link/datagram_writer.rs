@@ -1,0 +1,226 @@
+//! Chooses the frames of outgoing datagrams.
+
+use std::time::Duration;
+
+use super::acks::DATAGRAM_ACK_BYTES;
+use super::cipher::UnsealedPacket;
+use super::fallback::DEFAULT_LINK_COUNT_LOG2;
+use super::{Context, FALLBACK_TIMEOUT, Link, TransportEvent};
+use crate::crypto::TAG_BYTES;
+use crate::packet::{Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind};
+use crate::transfer::Direction;
+use crate::wire::Wire;
+use crate::{Time, Transmit};
+
+/// Room for the control frames, an `Ack` and the header of a `Data` frame.
+pub(super) const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES + 1;
+/// The kernel's limit for one batch of datagrams.
+const MAX_BATCH_BYTES: usize = 65_000;
+/// The keep-alive interval grows by this for each link, which limits the pings of all peers together.
+const KEEP_ALIVE_INTERVAL_PER_LINK: Duration = Duration::from_millis(5);
+
+pub(crate) struct DatagramWriter<'a> {
+    link: &'a mut Link,
+    context: &'a mut Context,
+}
+
+impl<'a> DatagramWriter<'a> {
+    pub fn new(link: &'a mut Link, context: &'a mut Context) -> Self {
+        Self { link, context }
+    }
+
+    /// Appends up to `max_segments` datagrams to `buffer`.
+    pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        self.link.paths.refill_tokens(self.context.now, &self.link.sender);
+        self.link.paths.connection.update(
+            self.context,
+            self.link.key,
+            self.link.compute_demand(),
+            self.link.min_round_trip(),
+        );
+        let (destination, batch_start) = (self.link.paths.datagram.address()?, buffer.len());
+        let has_large_backlog =
+            self.link.sender.backlog().unsent > self.link.paths.datagram.datagram_bytes() && self.has_datagram_data();
+        let probe_size = has_large_backlog.then(|| self.write_size_probe(buffer)).flatten();
+        let segment_size = probe_size.or_else(|| self.write_batch(buffer, max_segments))?;
+        let length = buffer.len() - batch_start;
+        self.link.bytes_sent += length as u64;
+        self.link.recovery.loss_rate.record_datagrams(if length <= segment_size {
+            1
+        } else {
+            length.div_ceil(segment_size)
+        });
+        Some(Transmit {
+            destination,
+            source_ip: self.link.paths.datagram.local_ip(),
+            length,
+            segment_size: segment_size.min(length),
+            is_peer_silent: self.link.paths.is_datagram_path_failing()
+                && self.context.now - self.link.last_arrival() >= FALLBACK_TIMEOUT,
+        })
+    }
+
+    fn is_challenge_due(&self, now: Time) -> bool {
+        self.link.is_confirmed() && self.link.paths.next_challenge_at().is_some_and(|deadline| deadline <= now)
+    }
+
+    fn has_datagram(&self, now: Time, capacity: usize) -> bool {
+        let capacity = capacity.saturating_sub(self.link.response.len());
+        let has_control_frame = || {
+            self.link.paths.datagram.is_ping_due()
+                || self.link.paths.connection.is_signal_due(now)
+                || self.link.paths.is_ack_due(&self.link.acks, now, PathKind::Datagram)
+                || self.is_challenge_due(now)
+        };
+        (capacity > DATA_OVERHEAD_BYTES && self.has_datagram_data())
+            || (capacity >= MAX_CONTROL_PACKET_BYTES && has_control_frame())
+    }
+
+    fn has_datagram_data(&self) -> bool {
+        self.link.paths.has_datagram_data(&self.link.sender, self.link.recovery.is_repair_due())
+            && (self.link.sender.backlog().in_datagrams < self.link.recovery.window()
+                || self.link.recovery.is_repair_due())
+    }
+
+    /// Whether the unsent bytes are a small reply whose loss the peer would notice.
+    fn can_defer_ack(&self, datagram_bytes: usize) -> bool {
+        let backlog = self.link.sender.messages().backlog();
+        let fits_path = match self.link.paths.datagram.allowance() {
+            None => !self.link.acks.is_urgent(),
+            // Any copy of the response stops the initiator's timer, so the reply must be in the only datagram.
+            Some(allowance) => {
+                let overhead = DATA_OVERHEAD_BYTES + self.link.response.len();
+                self.link.bytes_sent == 0
+                    && backlog.unsent + overhead <= datagram_bytes
+                    && allowance >= backlog.unsent + 2 * overhead
+            }
+        };
+        self.link.acks.is_peer_timer_running()
+            && fits_path
+            && backlog.unsent > 0
+            && backlog.on_connection() == 0
+            && backlog.unacknowledged < self.link.recovery.window().min(DATAGRAM_ACK_BYTES as usize)
+            && self.link.recovery.allows_deferral()
+            && self.link.paths.datagram.is_working()
+            // A giver's unacknowledged bytes count against the limit of a wormhole.
+            && !(self.link.may_give || self.link.sender.has_streams() || self.link.closing.is_some())
+    }
+
+    /// Returns the size of each datagram but the last, or `None` if there is nothing to send.
+    fn write_batch(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<usize> {
+        let (batch_start, size) = (buffer.len(), self.link.paths.datagram.datagram_bytes());
+        let unsent_stream_bytes = self.link.sender.stream_backlog().unsent;
+        for _ in 0..max_segments {
+            let (start, capacity) = (buffer.len(), self.link.paths.datagram.allowance().unwrap_or(size).min(size));
+            if start - batch_start + size > MAX_BATCH_BYTES || !self.has_datagram(self.context.now, capacity) {
+                break;
+            }
+            self.write_datagram(buffer, start + capacity);
+            self.link.paths.datagram.record_departure(buffer.len() - start);
+            if buffer.len() - start < size {
+                break;
+            }
+        }
+        if self.link.sender.stream_backlog().unsent < unsent_stream_bytes {
+            self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+        }
+        (buffer.len() > batch_start).then_some(size)
+    }
+
+    fn write_datagram(&mut self, buffer: &mut Vec<u8>, end: usize) {
+        let (now, frames_end, bytes_in_flight) =
+            (self.context.now, end - TAG_BYTES, self.link.sender.backlog().in_datagrams);
+        let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
+        let had_stream_data = self.link.sender.has_stream_data();
+        let packet = self.begin_datagram(buffer);
+        let is_challenge = self.is_challenge_due(now);
+        if is_challenge {
+            self.link.paths.datagram.record_challenge(self.context);
+        }
+        // The answer to a ping lifts the amplification limit without the acknowledgement delay.
+        let is_limited = self.link.paths.datagram.allowance().is_some()
+            && buffer.len() + self.link.sender.backlog().unsent + DATA_OVERHEAD_BYTES > end;
+        let has_ping = self.link.paths.datagram.poll_ping() || is_challenge || is_limited;
+        if has_ping {
+            Frame::Ping(self.link.paths.datagram.challenge()).encode(buffer);
+        }
+        if self.link.paths.uses_datagrams() && !defers_ack {
+            self.link.write_acks(now, buffer, frames_end);
+        }
+        // The datagram may end with `ImmediateAck`, or with an `Ack` and `DeferAck`.
+        let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
+        while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
+            && self.has_datagram_data()
+            && let Some(segment) = self
+                .link
+                .paths
+                .take_datagram_segment(&mut self.link.sender, data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
+        {
+            Frame::Data(segment).encode(buffer);
+            buffer.extend_from_slice(self.link.sender.read(segment));
+        }
+        if defers_ack && !self.link.sender.messages().has_data() {
+            self.link.write_acks(now, buffer, frames_end - 1);
+            if self.link.acks.deadline().is_none() {
+                Frame::DeferAck.encode(buffer);
+                self.link.recovery.set_ack_deferred(true);
+            }
+        }
+        // Other sessions wait for the acknowledgement of an allowance's last bytes.
+        let ends_allowance = had_stream_data
+            && !self.link.sender.has_stream_data()
+            && self.context.transfers[Direction::Outgoing].is_contended(now);
+        if self.link.recovery.record_datagram(bytes_in_flight, self.link.sender.backlog().in_datagrams)
+            || ends_allowance
+        {
+            Frame::ImmediateAck.encode(buffer);
+        }
+        // A batch needs equal sizes, and a blocked path must prove that it carries a full datagram.
+        if self.has_datagram_data() || (has_ping && self.link.paths.needs_padded_ping(is_challenge)) {
+            buffer.resize(frames_end, 0);
+        }
+        self.link.cipher.seal_packet(packet, buffer);
+    }
+
+    /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
+    fn write_size_probe(&mut self, buffer: &mut Vec<u8>) -> Option<usize> {
+        // A scheduler's few large calls to each of thousands of workers would never repay an early probe.
+        let (size, token) = self
+            .link
+            .paths
+            .datagram
+            .poll_size_probe(self.context, (!self.link.may_give).then(|| self.link.sender.backlog().unsent))?;
+        let frames_end = buffer.len() + size - TAG_BYTES;
+        self.link.cipher.skip_numbers();
+        let packet = self.begin_datagram(buffer);
+        Frame::SizeProbe(token).encode(buffer);
+        buffer.resize(frames_end, 0);
+        self.link.cipher.seal_packet(packet, buffer);
+        Some(size)
+    }
+
+    /// Writes the frames that every datagram repeats while they apply.
+    fn begin_datagram(&mut self, buffer: &mut Vec<u8>) -> UnsealedPacket {
+        buffer.extend_from_slice(&self.link.response);
+        let packet = self.link.begin_packet(self.context.now, PathKind::Datagram, buffer);
+        let (signal, needs_answer) = self.link.paths.connection.poll_signal(self.context, self.link.min_round_trip());
+        if let Some(signal) = signal {
+            Frame::Connection(signal).encode(buffer);
+        }
+        if needs_answer {
+            self.link.paths.datagram.request_ping();
+        }
+        if self.context.transfers[Direction::Incoming].is_congested(self.context.now) {
+            Frame::Congested.encode(buffer);
+        }
+        let link_count_log2 = self.context.count_node_links().ilog2() as u8;
+        if link_count_log2 > DEFAULT_LINK_COUNT_LOG2 {
+            Frame::LinkCount(link_count_log2).encode(buffer);
+        }
+        // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
+        if self.link.may_give && !self.link.is_directly_reachable {
+            Frame::KeepAlive(KEEP_ALIVE_INTERVAL_PER_LINK * self.context.link_count).encode(buffer);
+        }
+        packet
+    }
+}

@@ -1,0 +1,183 @@
+//! Applies an authentic packet to the components of its link.
+
+use bytes::Bytes;
+
+use super::cipher::Freshness;
+use super::liveness::{PROBE_INTERVAL, align_deadline};
+use super::send_channel::MIN_SHARED_BYTES;
+use super::{Context, Input, Link, PathController, TransportEvent};
+use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
+use crate::transfer::{Direction, MIN_BULK_BYTES};
+use crate::wire::{Malformed, Wire};
+
+pub(crate) struct PacketReader<'a> {
+    link: &'a mut Link,
+    context: &'a mut Context,
+}
+
+impl<'a> PacketReader<'a> {
+    pub fn new(link: &'a mut Link, context: &'a mut Context) -> Self {
+        Self { link, context }
+    }
+
+    /// Handles an authentic packet. Data and acknowledgements are idempotent, but only a
+    /// fresh packet renews the lease or changes a path. `buffer`, if present, holds `plaintext`.
+    pub fn handle_packet(
+        &mut self,
+        source: Source,
+        header: SealedHeader,
+        mut plaintext: &[u8],
+        buffer: Option<&Bytes>,
+    ) -> Result<(), Malformed> {
+        let length = plaintext.len() + SealedHeader::MIN_OVERHEAD_BYTES;
+        let (timestamp, freshness) = (Timestamp::decode(&mut plaintext)?, self.link.cipher.record_number(header));
+        let is_fresh = freshness != Freshness::Stale;
+        self.link.bytes_received += length as u64;
+        if freshness == Freshness::FreshAfterLoss && self.link.paths.connection.is_absent() {
+            self.context.record_loss();
+        }
+        if is_fresh {
+            self.record_source(source, length);
+            self.record_timestamp(&timestamp, length);
+            if header.path == PathKind::Datagram {
+                self.link.paths.datagram.record_arrival_size(self.context, length);
+            }
+        }
+        while !plaintext.is_empty() {
+            match Frame::decode_or_skip(&mut plaintext)? {
+                Some(Frame::Padding) => break,
+                Some(Frame::Data(SegmentHeader { channel, offset, length })) => {
+                    let data = plaintext.split_off(..length).ok_or(Malformed)?;
+                    // A small segment is copied, so that it does not keep a whole read buffer alive.
+                    let shared = buffer.filter(|_| length >= MIN_SHARED_BYTES).map(|buffer| buffer.slice_ref(data));
+                    let bytes = shared.unwrap_or_else(|| Bytes::copy_from_slice(data));
+                    self.handle_data(header.path, is_fresh, Segment { channel, offset, bytes });
+                }
+                Some(Frame::Ack(ack)) => self.handle_ack(header.path, &ack),
+                Some(Frame::Close(reason)) => self.context.inputs.push_back(Input::Close(self.link.key, reason)),
+                Some(frame) if is_fresh => self.handle_control_frame(header.path, &frame),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn record_source(&mut self, source: Source, length: usize) {
+        let is_first = !self.link.is_confirmed();
+        if is_first {
+            self.link.response = Box::default();
+            self.context.emit(TransportEvent::Confirmed(self.link.key));
+        }
+        if self.link.liveness.is_probing() {
+            self.link.recovery.expire_backoff(self.context.now);
+        }
+        if source.connection.is_none() {
+            self.link.paths.connection.set_peer_signal(None);
+            self.link.liveness.set_keep_alive_interval(None);
+            (self.link.is_peer_congested, self.link.paths.datagram.peer_link_count_log2) = (false, 0);
+        }
+        PathController::new(self.link, self.context).record_arrival(source, length, is_first);
+    }
+
+    fn record_timestamp(&mut self, timestamp: &Timestamp, length: usize) {
+        let now = self.context.now;
+        if self.link.liveness.is_idle(now) {
+            self.link.recent_message_count = 0;
+            self.link.paths.datagram.record_idleness();
+        }
+        self.link.liveness.record_arrival(now);
+        self.link.liveness.align_renewals(self.context, timestamp.sent_at);
+        self.link.clock.add_sample(now, timestamp.sent_at);
+        if let Some(echo) = timestamp.echo {
+            let previous_minimum = self.link.min_round_trip();
+            self.link.clock.limit_estimate(now - echo);
+            self.link.recovery.add_round_trip(now - echo);
+            let (peer, is_minimum) =
+                (self.link.paths.datagram.peer_address().ip(), self.link.min_round_trip() != previous_minimum);
+            let is_bulk = length.max(self.link.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
+            self.context.transfers.add_round_trip(now, peer, now - echo, is_minimum, is_bulk);
+            self.context.add_round_trip(now - echo);
+        } else if self.link.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
+            // Only a round trip tells a delayed packet from a clock that has stopped.
+            self.link.liveness.start_probe(now);
+        }
+        // Only the latest packet can defer acknowledgements.
+        self.link.acks.end_deferral(now);
+    }
+
+    fn handle_data(&mut self, path: PathKind, is_fresh: bool, segment: Segment) {
+        let is_message = segment.channel == ChannelId::MESSAGES;
+        self.link.acks.record_data(
+            self.context.now,
+            path,
+            segment.bytes.len(),
+            is_fresh && is_message && path == PathKind::Datagram,
+        );
+        if is_message {
+            self.link.recent_message_count = self.link.recent_message_count.saturating_add(1);
+            self.link.receive_segment(self.context, segment);
+        } else {
+            self.context.inputs.push_back(Input::Segment(self.link.key, segment));
+        }
+    }
+
+    fn handle_ack(&mut self, path: PathKind, ack: &Ack) {
+        let before = self.link.sender.backlog();
+        let is_loss = self.link.sender.acknowledge(ack);
+        let after = self.link.sender.backlog();
+        if after.in_datagrams < before.in_datagrams {
+            self.link.recovery.handle_ack(self.context.now, before.in_datagrams - after.in_datagrams);
+            // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
+            if path == PathKind::Datagram {
+                PathController::new(self.link, self.context).restore_datagrams();
+            }
+        }
+        if is_loss {
+            self.link.recovery.loss_rate.record_loss();
+            self.link.recovery.handle_loss(self.context.now);
+            self.context.transfers[Direction::Outgoing].record_loss(self.context.now, self.link.key, ack.gap);
+        }
+        if after.on_connection() < before.on_connection() {
+            self.link.paths.connection.record_progress(after.unacknowledged == 0);
+        }
+        if after.unacknowledged < before.unacknowledged {
+            let byte_count = before.unacknowledged - after.unacknowledged;
+            self.context.transfers[Direction::Outgoing].record_delivery(self.context.now, self.link.key, byte_count);
+            self.link.recovery.reset_backoff();
+            self.link.liveness.set_probe_interval(PROBE_INTERVAL);
+            if ack.channel == ChannelId::MESSAGES {
+                self.link.liveness.record_message_ack();
+            }
+            self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+        }
+    }
+
+    fn handle_control_frame(&mut self, path: PathKind, frame: &Frame) {
+        match *frame {
+            Frame::Ping(_) if path == PathKind::Connection => self.link.paths.connection.request_packet(),
+            Frame::Ping(token) => self.link.acks.record_ping(token),
+            Frame::Pong(token) => {
+                let was_proven = self.link.paths.datagram.is_proven() && self.link.paths.silence.is_none();
+                if self.link.paths.datagram.handle_pong(self.context, token) && !was_proven {
+                    self.link.recovery.expire_backoff(self.context.now);
+                    if self.link.paths.is_pong_proof(self.link.recovery.has_overdue_data()) {
+                        PathController::new(self.link, self.context).restore_datagrams();
+                    }
+                }
+                self.link.liveness.set_probe_interval(PROBE_INTERVAL);
+            }
+            Frame::DeferAck => {
+                let deferral = self.link.compute_ack_deferral() * 7 / 8;
+                self.link.acks.defer_until(align_deadline(self.context.now + deferral, deferral / 2, 0));
+            }
+            Frame::SizeProbe(token) => self.link.acks.record_size_probe(token),
+            Frame::Progress => self.link.paths.connection.record_slow_progress(),
+            Frame::LinkCount(log2) => self.link.paths.datagram.peer_link_count_log2 = log2,
+            Frame::Congested => self.link.is_peer_congested = true,
+            Frame::ImmediateAck => self.link.acks.mark_urgent(),
+            Frame::Connection(signal) => self.link.paths.connection.set_peer_signal(Some(signal)),
+            Frame::KeepAlive(interval) => self.link.liveness.set_keep_alive_interval(Some(interval)),
+            Frame::Padding | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
+        }
+    }
+}
