@@ -13,3 +13,8 @@ under load lasted until the newest certificate expired.
 
 **Cost.** An unredeemed certificate can delay a drain by a sixteenth of the TTL beyond its expiry (1.9 s by default). A giver
 stores up to 17 checkpoints for each host.
+
+**Several partitions.** A certificate is consumed in its giver's partition, and its gift counted in the recipient's only once it
+was confirmed, so the drain saw neither in between: 23 of 250 gifts failed (one run). A gift now counts from its presentation, and
+the partitions are checked under all their locks. A giver also announces the gifts that have no certificate yet, such as
+that of a promise in another partition, and reports again when they have one.

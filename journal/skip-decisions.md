@@ -49,5 +49,10 @@ early skip must be matched with one. Naming each refused call was rejected: an o
 
 The first attempt sent the caller's estimate of the host's clock. That estimate is a lower bound, so calls expired early:
 by 0.5 ms in the simulated overload, and by up to 346 ms under random faults. The second sent the caller's own clock. A
-simulated caller whose clock ran at half speed then had a call expire 30 s early. The deadline now counts from the datagram's
-arrival at the machine, which needs no estimate. TCP reports no such time.
+simulated caller whose clock ran at half speed then had a call expire 30 s early. The third counted from the datagram's
+arrival at the machine, which needs no estimate. With `SIGSTOP` for twice the timeout, 141 of 3,000 expired calls still started over
+UDP and 1,056 over TCP (one run): the arrival time was capped at 1 s, TCP has none, and calls also wait in the caller's send queue.
+
+A call now states when it was made in the caller's clock, and its packet's timestamp gives its exact age when it was sent. If only
+the estimate of the caller's clock says that it has expired, the host neither starts nor drops it until a round trip has confirmed or
+corrected that estimate. No expired call starts in the same test, and a slow clock costs a round trip instead of a call.

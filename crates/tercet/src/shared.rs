@@ -1,7 +1,7 @@
 //! The state that a node's handles share with the driver of one partition.
 //!
 //! System calls, serde, handlers, logging and drops of user values happen without the lock. So do drops of references,
-//! streams and calls, because they take it. No thread holds the locks of two partitions.
+//! streams and calls, because they take it. Only a drain holds the locks of several partitions, in order of index.
 
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};

@@ -34,6 +34,10 @@ impl PeerClock {
         self.estimate = self.estimate.min(self.latest_sample + round_trip);
     }
 
+    pub fn latest_sample(&self) -> Time {
+        self.latest_sample
+    }
+
     pub fn estimate_time(&self, now: Time) -> Time {
         self.estimate + (now - self.sampled_at)
     }

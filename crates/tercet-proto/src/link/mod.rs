@@ -233,6 +233,10 @@ impl Link {
         self.recovery.round_trip().smoothed()
     }
 
+    pub fn latest_peer_time(&self) -> Time {
+        self.clock.latest_sample()
+    }
+
     pub fn estimate_peer_time(&self, now: Time) -> Time {
         self.clock.estimate_time(now)
     }

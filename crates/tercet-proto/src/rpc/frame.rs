@@ -223,15 +223,15 @@ pub(super) struct CallFrame<'a> {
     pub method: &'a str,
     pub flags: CallFlags,
     pub timeout: Duration,
-    /// The part of the timeout that the call spent at the caller.
-    pub elapsed: Duration,
+    /// When the timeout began, in the caller's clock.
+    pub made_at: Time,
     /// The name of the pipelined reference to the result.
     pub promise: Option<ReferenceNumber>,
     pub metadata: &'a [u8],
     pub message: Message<'a>,
 }
 
-wire_struct!(CallFrame<'a> { reference, method, flags, timeout, elapsed, promise, metadata, message });
+wire_struct!(CallFrame<'a> { reference, method, flags, timeout, made_at, promise, metadata, message });
 
 /// A receiver ignores the bits that it does not know.
 #[derive(Clone, Copy, Default)]
@@ -297,8 +297,8 @@ pub(super) struct IssueHistory(pub Vec<IssuedCertificates>);
 
 impl IssueHistory {
     pub const INTERVALS_PER_TTL: u32 = 16;
-    /// The intervals of one TTL, the expired certificates before them, and the current interval.
-    pub const MAX_CHECKPOINTS: usize = Self::INTERVALS_PER_TTL as usize + 2;
+    /// The intervals of one TTL, the expired certificates before them, the current interval, and unsent gifts.
+    pub const MAX_CHECKPOINTS: usize = Self::INTERVALS_PER_TTL as usize + 3;
 }
 
 impl Wire<'_> for IssueHistory {

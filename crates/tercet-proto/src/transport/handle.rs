@@ -232,6 +232,11 @@ impl LinkHandle<'_> {
         self.link().map_or(Duration::ZERO, Link::round_trip)
     }
 
+    /// Returns when the peer sent its latest packet, in its own clock.
+    pub fn latest_peer_time(&self) -> Time {
+        self.link().map_or(self.now(), Link::latest_peer_time)
+    }
+
     pub fn estimate_peer_time(&self) -> Time {
         self.link().map_or(self.now(), |link| link.estimate_peer_time(self.now()))
     }

@@ -125,13 +125,13 @@ impl Supervisor {
 
     /// Waits until `condition` holds in every partition of a draining node, or the node closes.
     pub(crate) async fn wait_for_partitions(&self, condition: impl Fn(&Endpoint) -> bool) {
-        let is_finished = |shared: &Arc<Shared>| {
-            let state = shared.lock();
-            state.phase > Phase::Draining || condition(&state.endpoint)
-        };
+        let is_finished = |state: &State| state.phase > Phase::Draining || condition(&state.endpoint);
         loop {
             let progressed = self.progressed.notified();
-            if self.partitions.iter().all(is_finished) {
+            // Gifts and calls move between partitions, so all stay locked until the last one is checked.
+            let lock_if_finished =
+                |index: usize| Some(self.partitions[index].lock()).filter(|state| is_finished(state));
+            if (0..self.partitions.len()).map(lock_if_finished).collect::<Option<Vec<_>>>().is_some() {
                 return;
             }
             progressed.await;

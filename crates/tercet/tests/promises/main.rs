@@ -13,6 +13,7 @@ macro_rules! assert_matches {
 
 mod certificates;
 mod deadlines;
+mod drain;
 mod failed_giver;
 mod grants;
 mod handoff;
@@ -20,6 +21,7 @@ mod limits;
 mod network;
 mod outcomes;
 mod paths;
+mod paused_process;
 mod peer;
 mod pipelining;
 mod pool;

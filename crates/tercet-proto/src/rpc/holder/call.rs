@@ -80,7 +80,7 @@ pub(in crate::rpc) struct Transmission {
     pub promise: Option<ReferenceId>,
     pub flags: CallFlags,
     pub timeout: Duration,
-    pub elapsed: Duration,
+    pub made_at: Time,
 }
 
 /// What is known about the calls that were sent on a reference that breaks.

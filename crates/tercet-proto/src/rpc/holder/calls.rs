@@ -322,7 +322,7 @@ impl Calls {
         self.lists[reference].mark_sent();
         self.budgets.update(peer, |usage| usage.unsent_bytes -= charge);
         outbox.schedule_session(peer);
-        Transmission { id, position, credit, content, promise, flags, timeout, elapsed: outbox.now() - progress_at }
+        Transmission { id, position, credit, content, promise, flags, timeout, made_at: progress_at }
     }
 
     /// Takes an answered call out of its reference's order. Returns it and its credit; [`Self::end`] must follow.

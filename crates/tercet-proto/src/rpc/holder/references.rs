@@ -23,6 +23,8 @@ pub(in crate::rpc) struct References {
 pub(in crate::rpc) struct Reference {
     /// The application's handles, the gifts that were not sent yet, and the call that will resolve it.
     handle_count: usize,
+    /// The gifts among those handles.
+    gift_count: u32,
     status: Status,
     target: Target,
     /// The session whose limit its new calls count against.
@@ -108,6 +110,10 @@ impl Reference {
         self.handle_count == 0
     }
 
+    pub fn has_unsent_gifts(&self) -> bool {
+        self.gift_count > 0
+    }
+
     pub fn handoff_deadline(&self) -> Option<Time> {
         if let Status::Unconfirmed { deadline } = self.status { Some(deadline) } else { None }
     }
@@ -164,6 +170,7 @@ impl References {
     pub fn create(&mut self, peer: SessionKey) -> ReferenceId {
         self.entries.insert(Reference {
             handle_count: 1,
+            gift_count: 0,
             status: Status::Promised,
             target: Target::None,
             peer,
@@ -216,6 +223,18 @@ impl References {
         if self.entries[id].is_unused() {
             outbox.schedule_reference(id);
         }
+    }
+
+    pub fn retain_for_gift(&mut self, id: ReferenceId) {
+        self.entries[id].gift_count += 1;
+        self.retain(id);
+    }
+
+    pub fn release_for_gift(&mut self, outbox: &mut Outbox, id: ReferenceId) {
+        self.entries[id].gift_count -= 1;
+        // A draining host may wait for the gift.
+        outbox.schedule_session(self.entries[id].peer);
+        self.release(outbox, id);
     }
 
     /// Removes a reference that has no handle, no call and no import.

@@ -95,12 +95,12 @@ impl Tables {
 
     pub fn retain_gift(&mut self, gift: &Gift) {
         gift.revokers.iter().for_each(|&revoker| self.revokers.retain(revoker));
-        self.references.retain(gift.reference);
+        self.references.retain_for_gift(gift.reference);
     }
 
     pub fn release_gift(&mut self, FencedGift { gift, .. }: FencedGift) {
         gift.revokers.into_iter().for_each(|revoker| self.revokers.release(&mut self.outbox, revoker));
-        self.references.release(&mut self.outbox, gift.reference);
+        self.references.release_for_gift(&mut self.outbox, gift.reference);
     }
 
     /// Returns the route of a gift's reference, once that is confirmed.

@@ -101,7 +101,7 @@ fn open_call(
     charge: usize,
     frame: &mut CallFrame<'_>,
 ) -> QueuedCall {
-    let CallFrame { reference, method, flags, timeout, elapsed, promise, metadata, ref mut message } = *frame;
+    let CallFrame { reference, method, flags, timeout, made_at, promise, metadata, ref mut message } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
     let references = imports.receive_references(context, std::mem::take(&mut message.references));
     let mut streams = Vec::new();
@@ -123,6 +123,7 @@ fn open_call(
     let attachments = (references.len() + streams.len() > 0)
         .then(|| Box::new(Attachments { streams: streams.clone(), references: references.clone() }));
     let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
+    let elapsed = context.link.latest_peer_time() - made_at;
     QueuedCall {
         call: IncomingCall {
             position,
@@ -140,6 +141,7 @@ fn open_call(
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
+        caller_time: Some(made_at).filter(|_| message.count_channels() == 0),
         is_expired: false,
     }
 }

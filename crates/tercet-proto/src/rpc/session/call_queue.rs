@@ -60,6 +60,8 @@ pub(super) struct QueuedCall {
     pub message: IncomingMessage,
     /// The channel and the length of a large payload that is still arriving.
     pub missing_payload: Option<(StreamId, usize)>,
+    /// When the caller made a call without channels, in its own clock.
+    pub caller_time: Option<Time>,
     /// The caller has said that the call has timed out.
     pub is_expired: bool,
 }

@@ -42,6 +42,8 @@ pub(super) struct Export {
     /// Until this time, the queued calls waited for something other than the CPU.
     blocked_until: Time,
     is_blocker_reported: bool,
+    /// No call starts before `scan_at`.
+    awaits_caller_time: bool,
     drops: DropLog,
     forks: Forks,
     stream_count: usize,
@@ -115,6 +117,7 @@ impl Export {
             busy_until: Time::ZERO,
             blocked_until: Time::ZERO,
             is_blocker_reported: false,
+            awaits_caller_time: false,
             drops: DropLog::default(),
             forks: Forks::default(),
             stream_count: 0,
@@ -172,6 +175,7 @@ impl Export {
     pub fn is_ready(&self) -> bool {
         matches!(self.state, State::Open)
             && self.acceptance != Acceptance::Awaited
+            && !self.awaits_caller_time
             && self.queue.peek_startable().is_some()
     }
 
@@ -188,7 +192,10 @@ impl Export {
             queued_count: self.queue.queued().len(),
             running_count: self.queue.running().len(),
             unreleased_count: usize::from(self.release.is_none()),
-            gift_count: usize::from(self.rights.has_certificate() && self.accepts_calls()),
+            // A gift counts before its certificate is consumed, which can happen in another partition.
+            gift_count: usize::from(
+                (self.kind == Kind::Certificate || self.rights.has_certificate()) && self.accepts_calls(),
+            ),
         }
     }
 
@@ -592,8 +599,16 @@ impl Export {
         let (now, deadline) = (context.now(), queued.deadline());
         let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
         let is_droppable = !queued.is_detached() && !self.forks.waits_for(position);
-        if is_droppable && deadline <= now {
+        let caller_deadline =
+            queued.caller_time.filter(|_| !context.peer.is_ended()).map_or(Time::MAX, |time| time + timeout);
+        if is_droppable && (deadline <= now || caller_deadline <= context.link.latest_peer_time()) {
             return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
+        }
+        // Either the call has expired in a socket or the caller's clock has stopped. A round trip tells which.
+        if is_droppable && caller_deadline <= context.link.estimate_peer_time() {
+            let delay = (now - arrived_at).max(context.link.min_round_trip()).max(SCAN_INTERVAL_PER_CALL);
+            (self.awaits_caller_time, self.scan_at) = (true, deadline.min(now + delay));
+            return context.link.probe();
         }
         if matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now) {
             self.acceptance = Acceptance::Awaited;
@@ -711,6 +726,7 @@ impl Export {
     /// half of their time.
     fn scan_calls(&mut self, context: &mut Context<'_>) {
         let now = context.now();
+        self.awaits_caller_time = false;
         let is_transferring =
             self.stream_count > 0 && self.queue.blocking_call().is_some_and(|call| call.attachments.is_some());
         let progress_at =

@@ -129,7 +129,7 @@ impl Import {
         self.skip_to(context, call.position);
         self.next_position = call.position.next();
 
-        let Transmission { ref content, mut flags, timeout, elapsed, .. } = call;
+        let Transmission { ref content, mut flags, timeout, made_at, .. } = call;
         flags.set(CallFlags::ACCEPTS, !self.is_unconfirmed());
         // `request_credit` has let this call pass as one without channels.
         let is_inline_only = is_recallable || context.peer.info().is_none();
@@ -142,7 +142,7 @@ impl Import {
             method: &content.method,
             flags,
             timeout,
-            elapsed,
+            made_at,
             promise: promise.map(|_| promise_number),
             metadata: &content.metadata,
             message,

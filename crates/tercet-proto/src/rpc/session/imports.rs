@@ -143,7 +143,7 @@ impl Imports {
         }
         let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
         if self.is_draining {
-            self.issuer.report_certificates(context);
+            self.issuer.report_certificates(context, true);
         }
         certificate
     }
@@ -269,7 +269,7 @@ impl Imports {
             ImportFrame::Draining => {
                 if !std::mem::replace(&mut self.is_draining, true) {
                     self.notify_watchers(context);
-                    self.issuer.report_certificates(context);
+                    self.issuer.report_certificates(context, self.has_unsent_gifts(context));
                 }
             }
         }
@@ -537,6 +537,9 @@ impl Imports {
             self.wormholes
                 .send_if(context, |number| self.entries.get(&number).is_some_and(|import| import.is_unconfirmed()));
         }
+        if self.issuer.is_report_incomplete() && !self.has_unsent_gifts(context) {
+            self.issuer.report_certificates(context, false);
+        }
         if self.is_suspect != context.link.is_suspect() {
             self.is_suspect = !self.is_suspect;
             self.notify_watchers(context);
@@ -615,6 +618,12 @@ impl Imports {
         compare_counts("credit in use", self.credit.used_bytes(), credit)?;
         let unconfirmed_count = imports().filter(|import| import.is_unconfirmed()).count();
         compare_counts("unconfirmed imports", self.unconfirmed_count, unconfirmed_count)
+    }
+
+    /// Ignores this node's own objects, whose publications are gifts for ever.
+    fn has_unsent_gifts(&self, context: &Context<'_>) -> bool {
+        !context.is_loopback()
+            && self.entries.values().any(|import| context.tables.references[import.reference()].has_unsent_gifts())
     }
 
     fn notify_watchers(&self, context: &mut Context<'_>) {

@@ -30,6 +30,7 @@ pub(in crate::rpc) struct CertificateIssuer {
     pending_revocations: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame.
     keeps_open: bool,
+    is_report_incomplete: bool,
 }
 
 impl CertificateIssuer {
@@ -70,7 +71,7 @@ impl CertificateIssuer {
         if self.next_checkpoint_expiry <= claims.expiry() {
             self.next_checkpoint_expiry = claims.expiry() + claims.ttl / IssueHistory::INTERVALS_PER_TTL;
             // Checkpoints are cumulative, so the next one covers the certificates of a removed one.
-            if self.checkpoints.len() + 1 == IssueHistory::MAX_CHECKPOINTS {
+            if self.checkpoints.len() + 2 == IssueHistory::MAX_CHECKPOINTS {
                 self.checkpoints.remove(0);
             }
             if self.issued.count > 0 {
@@ -80,10 +81,17 @@ impl CertificateIssuer {
         self.issued.record(claims.expiry());
     }
 
-    /// Lets a draining host wait for the gifts that are under way.
-    pub(super) fn report_certificates(&self, context: &mut Context<'_>) {
-        let checkpoints = self.checkpoints.iter().copied().chain([self.issued]).collect();
+    /// Lets a draining host wait for the gifts that are under way, and for a later report if some have no certificate yet.
+    pub(super) fn report_certificates(&mut self, context: &mut Context<'_>, has_unsent_gifts: bool) {
+        let last_expiry = context.link.estimate_peer_time() + context.config().handoff_timeout;
+        let unsent = has_unsent_gifts.then_some(IssuedCertificates { count: u64::MAX, last_expiry });
+        let checkpoints = self.checkpoints.iter().copied().chain([self.issued]).chain(unsent).collect();
+        self.is_report_incomplete = has_unsent_gifts;
         context.send(&ExportFrame::Issued(IssueHistory(checkpoints)));
+    }
+
+    pub(super) fn is_report_incomplete(&self) -> bool {
+        self.is_report_incomplete
     }
 
     /// Records a gift that the host accepts until `expiry`.

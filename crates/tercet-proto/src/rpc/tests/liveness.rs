@@ -222,3 +222,20 @@ fn hand_off_at_once_after_a_suspend_has_stopped_the_hosts_clock() {
     network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
+
+#[test]
+fn drain_until_a_gift_that_has_no_certificate_yet_is_redeemed() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let unsent_gift = network.endpoints[CALLER].lend_gift(reference.into());
+    network.endpoints[HOST].start_drain();
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
+    let certificate = network.issue_certificate(reference);
+    let adopted = network.endpoints[CALLER].adopt_gift(unsent_gift);
+    network.endpoints[CALLER].release_reference(adopted);
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
+    network.redeem_and_release(certificate);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
+}

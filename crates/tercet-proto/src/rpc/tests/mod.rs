@@ -196,12 +196,12 @@ fn create_message(stream_count: usize) -> Message<'static> {
 }
 
 fn create_call_frame(reference: ReferenceNumber, stream_count: usize) -> ExportFrame<'static> {
-    let (timeout, elapsed, message) = (Duration::from_secs(30), Duration::ZERO, create_message(stream_count));
+    let (timeout, made_at, message) = (Duration::from_secs(30), Time::ZERO, create_message(stream_count));
     ExportFrame::Call(CallFrame {
         reference,
         method: "",
         timeout,
-        elapsed,
+        made_at,
         promise: None,
         metadata: &[],
         flags: CallFlags::default(),

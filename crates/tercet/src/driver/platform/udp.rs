@@ -5,7 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use arrayvec::ArrayVec;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
@@ -26,8 +26,6 @@ const RECEIVE_SLOT_BYTES: usize = 64 * 1024 + 128;
 /// A send also fails, without sending, to report an ICMP error for an earlier datagram to any destination.
 const MAX_SEND_ATTEMPTS: usize = 4;
 const MAX_QUEUED_SIZE_ERRORS: usize = 1024;
-/// Arrival timestamps come from the wall clock, so this bounds the effect of setting it.
-const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
@@ -81,7 +79,7 @@ impl UdpSocket {
         datagrams.extend(slots.iter_mut().zip(&metadata[..slot_count]).map(|(slot, metadata)| Datagram {
             source: metadata.addr,
             local_ip: metadata.dst_ip.filter(|_| self.reports_local_ip).map(|ip| ip.to_canonical()),
-            age: now.saturating_sub(metadata.timestamp.unwrap_or(now)).min(MAX_DATAGRAM_AGE),
+            age: now.saturating_sub(metadata.timestamp.unwrap_or(now)),
             segment_size: metadata.stride,
             contents: &mut slot[..metadata.len],
         }));
