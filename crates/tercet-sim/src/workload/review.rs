@@ -92,8 +92,16 @@ impl Operation {
     }
 
     fn has_failed(&self) -> bool {
-        // A restricted gift refuses `create`, and with it the calls on its pipelined result.
-        let causes = ["revoked", "giftexpired", "lifetime", "onwardgiftforbidden", "notgranted", "pipelinefailed"];
+        // A restricted gift refuses `create`, and with it the calls on its pipelined result and the gifts behind it.
+        let causes = [
+            "calldropped",
+            "revoked",
+            "giftexpired",
+            "lifetime",
+            "onwardgiftforbidden",
+            "notgranted",
+            "pipelinefailed",
+        ];
         let is_restriction = |error: &str| causes.iter().any(|cause| error.to_lowercase().contains(cause));
         self.error.as_deref().is_some_and(|error| !(self.dependencies.is_restricted && is_restriction(error)))
     }
