@@ -96,6 +96,8 @@ impl<'a> Readings<'a> {
         let listed_address = self.source.and_then(|source| source.target.get_host().1.first());
         let compute_rate = |get_total| sample?.compute_counter_rate(previous, get_total);
         let compute_median = |values: Vec<u64>| find_median(values.into_iter().filter(|&value| value > 0).collect());
+        // The estimate of an idle session is old, but that of this command is always fresh.
+        let probe_us = self.probe.map_or(0, |peer| peer.round_trip_us);
         Row {
             node_id,
             name: own_name.or(observers().map(|peer| &peer.name).find(|name| !name.is_empty())).map_or("", |name| name),
@@ -107,7 +109,7 @@ impl<'a> Readings<'a> {
             bytes_received_per_s: compute_rate(|counters| counters.bytes_received),
             bytes_sent_per_s: compute_rate(|counters| counters.bytes_sent),
             incoming_latency_us: compute_median(sessions.map(|peer| peer.incoming_latency_us).collect()),
-            round_trip_us: compute_median(observers().map(|peer| peer.round_trip_us).collect()),
+            round_trip_us: compute_median(callers().map(|peer| peer.round_trip_us).collect()).max(probe_us),
             outgoing_latency_us: compute_median(callers().map(|peer| peer.outgoing_latency_us).collect()),
             oldest_call_us: compute_median(callers().map(|peer| peer.oldest_call_us).collect()),
             // A short session has too few datagrams to show a loss, so a median would be zero.
@@ -181,5 +183,28 @@ impl Row<'_> {
     fn format_address(&self) -> String {
         let address = self.address.map_or("-".to_owned(), Address::to_string);
         self.error.map_or(address.clone(), |error| format!("{address}: {}", error.escape_debug()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_round_trip(observations_us: &[u64], probe_us: u64) -> u64 {
+        let node_id = NodeId::from_bytes([1; 32]);
+        let create_peer = |&round_trip_us| {
+            let mut peer = PeerStatistics::new(node_id, "127.0.0.1:1".parse().unwrap());
+            peer.round_trip_us = round_trip_us;
+            peer
+        };
+        let (peers, probe) = (Vec::from_iter(observations_us.iter().map(create_peer)), create_peer(&probe_us));
+        let readings = Readings { source: None, observations: peers.iter().collect(), probe: Some(&probe) };
+        readings.create_row(node_id, NodeId::from_bytes([2; 32])).round_trip_us
+    }
+
+    #[test]
+    fn ignore_one_slow_observer_and_prefer_a_fresh_delay_to_old_estimates() {
+        assert_eq!(compute_round_trip(&[200_000, 300], 100), 300);
+        assert_eq!(compute_round_trip(&[300, 400], 200_000), 200_000);
     }
 }

@@ -82,7 +82,7 @@ impl<'a> Table<'a> {
                 counters.certificates_issued,
             ),
             format!(
-                "Link:     {}B/s in, {}B/s out; {}B and {}B in flight; {} transfers and {} connections queued",
+                "Link:     {} bytes/s in, {} out; {}B and {}B in flight; {} transfers and {} connections queued",
                 format_rate(self.bytes_received_per_s),
                 format_rate(self.bytes_sent_per_s),
                 format_quantity(self.statistics.incoming_transfer_bytes as u64),
