@@ -66,6 +66,9 @@ One file for each design decision, with the options that lost. Figures are those
 | [payload-codec](payload-codec.md) | `rmp-serde` changed some values, so the codec is our own. |
 | [python-bindings](python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
 | [python-threads](python-threads.md) | The package's runtime has one thread. |
+| [python-start-check](python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. |
+| [message-streams](message-streams.md) | Messages are frames on a byte stream. They are about as fast as in tonic. |
+| [slow-peers](slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 | [real-build](real-build.md) | Bazel drives the main job, as a check on generated load. |
 | [blob-placement](blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |
 
