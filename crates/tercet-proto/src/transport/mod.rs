@@ -221,7 +221,8 @@ impl Transport {
     }
 
     pub fn handle_timeout(&mut self) {
-        while let Some(key) = self.sessions.pop_expired(self.now()) {
+        for _ in 0..crate::time::MAX_STEP_SIZE {
+            let Some(key) = self.sessions.pop_expired(self.now()) else { break };
             if let Some(Err(error)) = self.sessions.schedule(key).map(|link| link.handle_timeout(&mut self.context)) {
                 self.end_session(key, error);
             }

@@ -22,6 +22,7 @@ use super::holder::Evidence;
 use super::ids::{CallName, Route};
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Peer, Session};
+use crate::time::MAX_STEP_SIZE;
 use crate::transport::{SessionInfo, SessionKey, Transport, TransportEvent};
 use crate::{
     Config, Event, LimitError, NodeId, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
@@ -171,12 +172,15 @@ impl Partition {
         let Tables { references, calls, revokers, timers, .. } = &mut self.tables;
         let deadlines =
             [references.next_deadline(), calls.next_deadline(), revokers.next_deadline(), timers.next_deadline()];
-        deadlines.into_iter().flatten().chain(self.transport.next_deadline()).min()
+        // A timer that an earlier step has left is not late.
+        Some(deadlines.into_iter().flatten().chain(self.transport.next_deadline()).min()?.max(self.tables.outbox.now()))
     }
 
     pub fn handle_timeout(&mut self) {
         self.run_tasks();
-        while let Some(key) = self.tables.timers.pop_expired(self.tables.outbox.now()) {
+        self.tables.teardown_budget = MAX_STEP_SIZE;
+        for _ in 0..MAX_STEP_SIZE {
+            let Some(key) = self.tables.timers.pop_expired(self.tables.outbox.now()) else { break };
             match key {
                 TimerKey::Session(key) => self.update_session(key, |session| session.handle_timeout()),
                 TimerKey::Export(key, number) => {

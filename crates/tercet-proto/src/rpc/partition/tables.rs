@@ -10,7 +10,7 @@ use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
 use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
-use crate::time::TimerSet;
+use crate::time::{MAX_STEP_SIZE, TimerSet};
 use crate::transport::SessionKey;
 use crate::{CallId, Event, Gift, Limit, OutgoingMessage, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
 
@@ -20,6 +20,8 @@ pub(in crate::rpc) struct Tables {
     pub revokers: Revokers,
     pub streams: StreamTable,
     pub timers: TimerSet<TimerKey>,
+    /// How many more exports may be released before the next `handle_timeout`.
+    pub(super) teardown_budget: usize,
     pub spare_queues: SpareQueues,
     /// The sessions that have wormholes to add to their first handshake message.
     pub unsealed_sessions: Vec<SessionKey>,
@@ -67,6 +69,7 @@ impl Tables {
             revokers: Revokers::new(),
             streams: StreamTable::default(),
             timers: TimerSet::new(),
+            teardown_budget: MAX_STEP_SIZE,
             spare_queues: SpareQueues::default(),
             unsealed_sessions: Vec::new(),
             arrival_time: outbox.now(),
@@ -161,6 +164,13 @@ impl Tables {
             SessionMessage::Resolve(_, offer) => self.discard_offer(*offer),
             _ => {}
         }
+    }
+
+    /// Returns whether the current step has room for the release of another export.
+    pub fn take_teardown_unit(&mut self) -> bool {
+        let has_room = self.teardown_budget > 0;
+        self.teardown_budget -= usize::from(has_room);
+        has_room
     }
 
     pub fn release_object(&mut self, object: Arc<Object>) {

@@ -8,9 +8,10 @@ use super::{Context, Usage};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
+use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::small_map::SmallMap;
-use crate::{Limit, LimitError};
+use crate::{Limit, LimitError, Time};
 
 /// An export changes only through [`Self::update`].
 #[derive(Default)]
@@ -21,11 +22,22 @@ pub(super) struct ExportTable {
     first_ready: Option<ReferenceNumber>,
     later_ready: LazyBox<VecDeque<ReferenceNumber>>,
     delaying_gifts: LazyBox<BTreeSet<ReferenceNumber>>,
+    teardown: Option<Box<Teardown>>,
+}
+
+/// Releases that exceed a step's budget, so that one peer's burst does not delay the others.
+#[derive(Default)]
+struct Teardown {
+    releases: VecDeque<(ReferenceNumber, IssuedCertificates)>,
+    /// Present once the session has ended. An export is then abandoned before its next change.
+    last_expiry: Option<Time>,
+    unabandoned: Vec<ReferenceNumber>,
 }
 
 struct Entry {
     export: Export,
     is_listed_as_ready: bool,
+    is_abandoned: bool,
 }
 
 impl ExportTable {
@@ -64,6 +76,8 @@ impl ExportTable {
     ) -> Result<(), LimitError> {
         let mut permit = None;
         if !context.is_loopback() {
+            // The peer may count on a release that is still queued.
+            self.run_teardown_unit(context);
             Limit::ReferencesPerPeer.check(self.len() + 1, context.config().max_references_per_peer)?;
             let giver = giver.or(context.peer.quota()).unwrap_or(&context.tables.node.quota);
             let quota = giver.open_child(context.peer.node_id());
@@ -72,7 +86,7 @@ impl ExportTable {
         }
         let export = Export::new(context, number, source, permit);
         self.usage.replace(Usage::default(), export.usage());
-        self.entries.insert(number, Box::new(Entry { export, is_listed_as_ready: false }));
+        self.entries.insert(number, Box::new(Entry { export, is_listed_as_ready: false, is_abandoned: false }));
         Ok(())
     }
 
@@ -84,8 +98,13 @@ impl ExportTable {
         number: ReferenceNumber,
         change: impl FnOnce(&mut Export, &mut Context<'a>) -> T,
     ) -> Option<T> {
-        let Entry { export, is_listed_as_ready } = &mut **self.entries.get_mut(&number)?;
+        let Entry { export, is_listed_as_ready, is_abandoned } = &mut **self.entries.get_mut(&number)?;
         let (before, was_delaying_gift) = (export.usage(), export.is_delaying_gift());
+        if let Some(last_expiry) = self.teardown.as_ref().and_then(|teardown| teardown.last_expiry)
+            && !std::mem::replace(is_abandoned, true)
+        {
+            export.abandon(context, last_expiry);
+        }
         let output = change(export, context);
         let is_alive = export.advance(context);
         self.usage.replace(before, export.usage());
@@ -117,6 +136,49 @@ impl ExportTable {
     pub fn update_all<'a>(&mut self, context: &mut Context<'a>, change: impl Fn(&mut Export, &mut Context<'a>)) {
         for number in self.entries.iter().map(|(&number, _)| number).collect::<Vec<_>>() {
             self.update(context, number, &change);
+        }
+    }
+
+    pub fn release(&mut self, context: &mut Context<'_>, number: ReferenceNumber, certificates: IssuedCertificates) {
+        if context.tables.take_teardown_unit() {
+            self.update(context, number, |export, context| export.release(context, certificates));
+            return;
+        }
+        let releases = &mut self.teardown.get_or_insert_default().releases;
+        releases.push_back((number, certificates));
+        if releases.len() > self.entries.len() {
+            self.run_teardown_unit(context);
+        }
+    }
+
+    /// The peer's certificates remain valid until `last_expiry`.
+    pub fn abandon_all(&mut self, context: &mut Context<'_>, last_expiry: Time) {
+        let teardown = self.teardown.get_or_insert_default();
+        teardown.unabandoned = self.entries.iter().map(|(&number, _)| number).collect();
+        teardown.last_expiry = Some(last_expiry);
+        self.continue_teardown(context);
+    }
+
+    /// Returns whether work remains.
+    #[inline]
+    pub fn continue_teardown(&mut self, context: &mut Context<'_>) -> bool {
+        while self.teardown.is_some() && context.tables.take_teardown_unit() {
+            self.run_teardown_unit(context);
+        }
+        self.teardown.is_some()
+    }
+
+    fn run_teardown_unit(&mut self, context: &mut Context<'_>) {
+        let Some(teardown) = &mut self.teardown else { return };
+        if let Some((number, certificates)) = teardown.releases.pop_front() {
+            // The release preceded the end of the session.
+            let last_expiry = teardown.last_expiry.take();
+            self.update(context, number, |export, context| export.release(context, certificates));
+            self.teardown.get_or_insert_default().last_expiry = last_expiry;
+        } else if let Some(number) = teardown.unabandoned.pop() {
+            self.update(context, number, |_, _| {});
+        } else {
+            self.teardown = None;
         }
     }
 

@@ -111,8 +111,7 @@ impl Exports {
             }
             ExportFrame::Release { reference, certificates } => {
                 let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
-                let certificates = IssuedCertificates { last_expiry, ..certificates };
-                self.table.update(context, reference, |export, context| export.release(context, certificates));
+                self.table.release(context, reference, IssuedCertificates { last_expiry, ..certificates });
             }
             ExportFrame::Accept(reference) => {
                 self.table.update(context, reference, |export, context| {
@@ -554,8 +553,9 @@ impl Exports {
     /// Returns when to call it again.
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) -> Time {
+        let teardown_at = if self.table.continue_teardown(context) { context.now() } else { Time::MAX };
         self.ledger.purge(context.now(), context.config().certificate_ttl);
-        let deadline = self.awaited_certificates.advance(&self.ledger, context.now());
+        let deadline = self.awaited_certificates.advance(&self.ledger, context.now()).min(teardown_at);
         self.dispatcher
             .advance(context, &mut self.table)
             .min(deadline)
@@ -566,7 +566,7 @@ impl Exports {
     pub(super) fn end(&mut self, context: &mut Context<'_>, last_expiry: Time) {
         (self.is_kept_open, self.placeholders) = Default::default();
         self.ledger.limit_revocations(*self.final_expiry.get_or_insert(compute_max_expiry(context)));
-        self.table.update_all(context, |export, context| export.abandon(context, last_expiry));
+        self.table.abandon_all(context, last_expiry);
         self.attach_early_forks(context, ReferenceNumber(u64::MAX));
     }
 

@@ -91,3 +91,49 @@ fn wake_every_reference_that_has_capacity_although_the_first_make_no_call() {
     let events = network.take_events(CALLER);
     assert_eq!(events.iter().filter(|event| matches!(event, Event::ReferenceChanged(_))).count(), waiters.len());
 }
+
+/// Returns the largest number of exports that `HOST` frees in one step, while `CALLER` gives up 2,000 in `release`.
+fn measure_teardown_step(release: fn(&mut Network, Vec<ReferenceId>)) -> usize {
+    let mut network = Network::new(&Config::default());
+    let uri = network.publish_object(HOST);
+    let references = (0..2000).map(|_| network.endpoints[CALLER].connect(&uri)).collect();
+    network.run_for(Duration::from_secs(1));
+    let count_exports = |network: &Network| network.endpoints[HOST].statistics().hosted_reference_count;
+    let mut counts = vec![count_exports(&network)];
+    release(&mut network, references);
+    while counts.last() > Some(&1) {
+        let (deadline, index) = network.find_next_deadline().unwrap();
+        network.set_time(deadline);
+        network.poll_endpoint(index);
+        counts.push(count_exports(&network));
+    }
+    counts.windows(2).map(|pair| pair[0] - pair[1]).max().unwrap()
+}
+
+#[test]
+fn free_exports_in_bounded_steps() {
+    let step_sizes = [
+        measure_teardown_step(|network, ids| {
+            ids.into_iter().for_each(|id| network.endpoints[CALLER].release_reference(id))
+        }),
+        measure_teardown_step(|network, _| network.endpoints[CALLER].close()),
+        measure_teardown_step(|network, _| network.isolated = Some(CALLER)),
+        measure_teardown_step(|network, _| {
+            _ = network.endpoints[HOST].evict(network.endpoints[CALLER].0.tables.node.id)
+        }),
+    ];
+    assert!(step_sizes.iter().all(|&size| size <= 2 * time::MAX_STEP_SIZE), "{step_sizes:?}");
+}
+
+#[test]
+fn admit_references_in_place_of_those_whose_release_is_queued() {
+    let mut network = Network::new(&Config { max_references_per_peer: 1000, ..Config::default() });
+    let (uri, mut references) = (network.publish_object(HOST), Vec::new());
+    for _ in 0..2 {
+        let caller = &mut network.endpoints[CALLER];
+        references.into_iter().for_each(|id| caller.release_reference(id));
+        references = (0..1000).map(|_| caller.connect(&uri)).collect();
+        network.run_for(Duration::from_secs(1));
+        assert!(references.iter().all(|&id| network.endpoints[CALLER].poll_reference(id) == Poll::Ready(Ok(()))));
+    }
+}
