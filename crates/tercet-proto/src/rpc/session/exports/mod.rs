@@ -1,10 +1,15 @@
 //! The references that the peer holds through one session: how they are created, given on and ended.
 
+mod descriptors;
+mod redemption;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::dispatcher::{Dispatcher, FinishedCall};
+use self::descriptors::Placeholder;
+pub(in crate::rpc) use self::redemption::Redemption;
+use super::dispatcher::Dispatcher;
 use super::drain::AwaitedCertificates;
 use super::export::{Export, Source, log_refusal};
 use super::export_table::ExportTable;
@@ -13,14 +18,13 @@ use super::ledger::Ledger;
 use super::{Context, Imports, Usage, admission};
 use crate::crypto::{self, Secret, Tag};
 use crate::lazy_box::LazyBox;
-use crate::rpc::certificate::Claims;
-use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, RedeemFrame, Violation};
-use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
+use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, Violation};
+use crate::rpc::holder::{FencedGift, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
-use crate::{ForeignGift, Limit, LimitError, ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
+use crate::{ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Exports {
@@ -39,27 +43,6 @@ pub(in crate::rpc) struct Exports {
     awaited_certificates: AwaitedCertificates,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
-}
-
-/// A gift that this node must resolve.
-struct Placeholder {
-    /// What its object inherits if this node hosts it.
-    rights: Rights,
-    is_requested: bool,
-}
-
-/// An authentic certificate, on its way to the session that issued it.
-pub(in crate::rpc) struct Redemption {
-    claims: Box<Claims>,
-    fork: Fork,
-    /// The recipient's session has refused it. That is proof only once the serial is consumed.
-    refusal: Option<LimitError>,
-}
-
-impl Redemption {
-    pub fn fork_address(&self) -> ExportAddress {
-        self.fork.address
-    }
 }
 
 /// A handler's result.
@@ -169,24 +152,6 @@ impl Exports {
         Ok(())
     }
 
-    fn start_redemption(&mut self, context: &mut Context<'_>, frame: RedeemFrame) {
-        let RedeemFrame { reference, claims, mac, start_window } = frame;
-        let issuer = match context.tables.node.issuers.verify(context.peer.node_id(), &claims, &mac, context.now()) {
-            Ok(issuer) => issuer,
-            Err(error) => {
-                context.link.counters().certificates_refused += 1;
-                return refuse_reference(context, reference, error, false);
-            }
-        };
-        let address = ExportAddress { session: issuer.address, number: claims.reference };
-        let parent = Parent { address, fence: claims.fence.end, blocking_method: None };
-        let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
-        let source = Source::Certificate { parent, start_deadline };
-        let refusal = self.table.insert(context, reference, source, Some(&issuer.quota)).err();
-        let redemption = Redemption { claims, fork: create_fork(context, reference), refusal };
-        context.post(issuer.address, SessionMessage::Redeem(redemption));
-    }
-
     fn start_revocation(
         &mut self,
         context: &mut Context<'_>,
@@ -213,22 +178,6 @@ impl Exports {
 
 /// What other sessions cause.
 impl Exports {
-    /// Judges a certificate that the peer has issued, and forks the export that it names.
-    pub(super) fn redeem(&mut self, context: &mut Context<'_>, redemption: Redemption) {
-        let fork = redemption.fork.address;
-        let result = match self.consume_certificate(context, &redemption.claims) {
-            // This presentation did not consume the serial, so another copy of it may have, or still may.
-            Err(error) => Err((error, false)),
-            Ok(()) => self.fork_certified_export(context, redemption).map_err(|error| (error, true)),
-        };
-        if let Err((error, is_proof)) = result {
-            context.link.counters().certificates_refused += 1;
-            context.tables.outbox.post_to_export(fork, ExportMessage::Refuse { error: Box::new(error), is_proof });
-        } else {
-            context.link.counters().certificates_accepted += 1;
-        }
-    }
-
     /// Applies a copy of the peer's bytes, unless the calls before `fence` have arrived.
     pub(super) fn receive_wormhole(&self, context: &mut Context<'_>, fence: CallName, serial: Serial, bytes: Vec<u8>) {
         if self.table.get(fence.reference).is_none_or(|parent| parent.queue().next_position() < fence.position) {
@@ -288,64 +237,6 @@ impl Exports {
         self.confirm_revocation(context, revoker);
     }
 
-    /// Checks the expiry and consumes the serial in one step.
-    fn consume_certificate(&mut self, context: &Context<'_>, claims: &Claims) -> Result<(), ReferenceError> {
-        let (now, expiry, config) = (context.now(), claims.expiry(), context.config());
-        if expiry > self.final_expiry.unwrap_or_else(|| compute_max_expiry(context)) {
-            return Err(ReferenceError::InvalidCertificate);
-        }
-        if expiry <= now {
-            return Err(ReferenceError::CertificateExpired);
-        }
-        Limit::BufferedBytesPerPeer.check(self.ledger.byte_count(), config.max_buffered_bytes_per_peer)?;
-        if self.ledger.consume_serial(claims.serial, expiry) { Ok(()) } else { Err(ReferenceError::AlreadyRedeemed) }
-    }
-
-    fn fork_certified_export(
-        &mut self,
-        context: &mut Context<'_>,
-        redemption: Redemption,
-    ) -> Result<(), ReferenceError> {
-        let Redemption { claims, fork, refusal } = redemption;
-        let (names_promise, Claims { object, reference, fence, issued_at, grant, revokers, .. }) =
-            (claims.names_promise(), *claims);
-        let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
-        let admission =
-            self.ledger.add_revokers(&mut rights, &revokers, context.now() + context.config().certificate_ttl);
-        let admission = admission.and(refusal.map_or(Ok(()), |error| Err(error.into())));
-        let request = ForkRequest { fork, fence, rights };
-
-        if names_promise && reference > self.last_holder_number && !context.peer.is_ended() {
-            admission?;
-            self.early_forks.insert((reference, fork.address), request);
-            return Ok(());
-        }
-        let result = self.table.update(context, reference, |parent, context| {
-            parent.record_redemption();
-            if !names_promise && parent.object_number().is_some_and(|number| number != object.number) {
-                return Err(ReferenceError::InvalidCertificate);
-            }
-            admission.map(|()| parent.add_fork(context, request))
-        });
-        result.unwrap_or(Err(if names_promise {
-            ReferenceError::PipelineFailed
-        } else {
-            ReferenceError::InvalidCertificate
-        }))
-    }
-
-    /// Continues the gifts of the promises up to `last_number`, whose calls have arrived or never will.
-    fn attach_early_forks(&mut self, context: &mut Context<'_>, last_number: ReferenceNumber) {
-        while let Some(entry) = self.early_forks.first_entry().filter(|entry| entry.key().0 <= last_number) {
-            let ((number, fork), request) = entry.remove_entry();
-            self.table.update(context, number, |parent, _| parent.record_redemption());
-            if self.add_fork(context, number, request).is_none() {
-                context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::PipelineFailed));
-            }
-        }
-        self.early_forks.free_if_empty();
-    }
-
     fn add_fork(&mut self, context: &mut Context<'_>, parent: ReferenceNumber, request: ForkRequest) -> Option<()> {
         self.table.update(context, parent, |parent, context| parent.add_fork(context, request))
     }
@@ -401,83 +292,6 @@ impl Exports {
         if let Some(unresolved) = call.promise {
             self.table.update(context, unresolved, |promise, context| promise.discard(context));
         }
-    }
-
-    /// The first reference resolves the call's promise if this node hosts it. Otherwise no pipelined call runs here, and
-    /// the caller sends them to the real host.
-    fn describe_result(
-        &mut self,
-        context: &mut Context<'_>,
-        call: &mut FinishedCall,
-        offers: Vec<Offer>,
-        rights: &Rights,
-    ) -> Vec<Descriptor> {
-        let mut promise = call.promise.filter(|_| call.resolves_promise);
-        let describe = |offer| match (offer, promise.take()) {
-            (Offer::Fork { gift, .. }, Some(number))
-                if self.table.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
-            {
-                call.promise = None;
-                request_local_fork(context, number, gift, rights);
-                Descriptor::Promise
-            }
-            (offer, _) => self.describe(context, offer, rights),
-        };
-        offers.into_iter().map(describe).collect()
-    }
-
-    /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.
-    pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
-        // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
-        context.link.prioritize();
-        match offer {
-            Offer::Certificate { certificate, is_lazy } => {
-                Descriptor::Certificate { certificate: context.protect_introduction(certificate), is_lazy }
-            }
-            Offer::Fork { gift, object_number } => {
-                let reference = ReferenceNumber(2 * self.allocate_number() + 1);
-                if let Err(error) = self.table.insert(context, reference, Source::LocalGift, None) {
-                    context.tables.outbox.release_foreign_gift(gift);
-                    return Descriptor::Broken(error.into());
-                }
-                request_local_fork(context, reference, gift, rights);
-                Descriptor::Hosted { reference, object_number }
-            }
-            Offer::Deferred { gift, promise } => {
-                let (placeholder, (promise, certificate)) =
-                    (PlaceholderNumber(self.allocate_number()), promise.unzip());
-                self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
-                let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
-                context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
-                let certificate = certificate.map(|certificate| context.protect_introduction(certificate));
-                Descriptor::Placeholder { number: placeholder, certificate }
-            }
-            Offer::Promise => Descriptor::Promise,
-            Offer::Broken(error) => Descriptor::Broken(error),
-        }
-    }
-
-    pub(super) fn resolve_placeholder(
-        &mut self,
-        context: &mut Context<'_>,
-        placeholder: PlaceholderNumber,
-        offer: Offer,
-    ) {
-        match self.placeholders.remove(&placeholder) {
-            // The recipient learns this from the callee's confirmation.
-            Some(Placeholder { is_requested: false, .. }) if matches!(offer, Offer::Promise) => {}
-            Some(Placeholder { rights, .. }) => {
-                let descriptor = self.describe(context, offer, &rights);
-                context.send(&ImportFrame::Resolve { placeholder, descriptor });
-            }
-            None => context.tables.discard_offer(offer),
-        }
-        self.placeholders.free_if_empty();
-    }
-
-    fn allocate_number(&mut self) -> u64 {
-        self.number_count += 1;
-        self.number_count - 1
     }
 }
 
@@ -587,11 +401,6 @@ fn compute_max_expiry(context: &Context<'_>) -> Time {
 
 fn create_fork(context: &Context<'_>, number: ReferenceNumber) -> Fork {
     Fork { address: context.create_export_address(number), holder: context.peer.node_id() }
-}
-
-fn request_local_fork(context: &mut Context<'_>, number: ReferenceNumber, gift: ForeignGift, rights: &Rights) {
-    let message = HolderMessage::Fork { gift: gift.gift, fork: create_fork(context, number), rights: rights.clone() };
-    context.tables.outbox.post_to_holder(gift.partition, message);
 }
 
 /// `is_proof`: no copy of the peer's calls on the reference has run or will run.
