@@ -3,10 +3,10 @@
 mod baseline;
 mod demo;
 mod fault;
+mod harness;
 mod launch;
 mod layout;
 mod measure;
-mod monitoring;
 mod node;
 mod plan;
 mod report;
@@ -19,8 +19,11 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+use baseline::{Grpc, HarnessOnly, PlainSockets, TokenSystem};
+use harness::{schedule::WorkRates, system::run_node};
 use launch::{Launch, NodeArguments, NodeProcess, RunArguments};
 use report::Verdict;
+use workload::Baseline;
 
 const EXIT_BAD_INPUT: u8 = 2;
 const EXIT_VOID: u8 = 3;
@@ -81,13 +84,23 @@ fn run_command(command: Option<Command>) -> Result<u8> {
             Ok(report::write_report(&directories, &output)?.get_exit_code())
         }
         Some(Command::ExportHistory { directory }) => report::export_history(&directory).map(|()| 0),
-        Some(Command::Node(arguments)) => node::run_node(NodeProcess::attach(arguments)?).map(|()| 0),
+        Some(Command::Node(arguments)) => run_process(NodeProcess::attach(arguments)?).map(|()| 0),
+    }
+}
+
+fn run_process(process: NodeProcess) -> Result<()> {
+    match process.plan.baseline {
+        None => run_node::<node::Tercet>(process),
+        Some(Baseline::PlainSockets) => run_node::<TokenSystem<PlainSockets>>(process),
+        Some(Baseline::Grpc { .. }) => run_node::<TokenSystem<Grpc>>(process),
+        Some(Baseline::HarnessOnly) => run_node::<TokenSystem<HarnessOnly>>(process),
     }
 }
 
 fn run_workload(launch: &Launch) -> Result<u8> {
     let directory = &launch.directory;
-    node::save_work_rates(&launch.plan, directory)?;
+    // The rates depend on every job, so no node computes them.
+    WorkRates::compute(&launch.plan).save(directory)?;
     if launch.run_nodes()? {
         tercet_check::seal_directory(&directory.join(layout::HISTORY_DIRECTORY))?;
     }

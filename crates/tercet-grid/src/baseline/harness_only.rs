@@ -3,13 +3,13 @@
 use anyhow::Result;
 
 use super::{
-    System,
     message::{Answer, Call, check_artifact},
     plain::PlainSockets,
     server::{Objects, Server},
+    transport::Transport,
 };
 use crate::{
-    node::{artifact::Verifier, driver::Driver},
+    harness::{artifact::Verifier, driver::Driver},
     plan::NodeIndex,
 };
 
@@ -18,14 +18,12 @@ pub struct HarnessOnly {
     objects: Objects,
 }
 
-impl HarnessOnly {
-    pub async fn bind(driver: &'static Driver) -> Result<Self> {
-        Ok(Self { sockets: PlainSockets::bind(driver).await?, objects: Objects::new(driver) })
-    }
-}
-
-impl System for HarnessOnly {
+impl Transport for HarnessOnly {
     const IS_DEPLOYABLE: bool = false;
+
+    async fn create(driver: &'static Driver) -> Result<Self> {
+        Ok(Self { sockets: PlainSockets::create(driver).await?, objects: Objects::new(driver) })
+    }
 
     fn serve(&'static self, server: &'static Server) -> Result<()> {
         self.sockets.serve(server)

@@ -6,12 +6,12 @@ use tercet_check::GiftId;
 
 use super::token::Token;
 use crate::{
-    measure::JobTiming,
-    node::{
+    harness::{
         artifact::Artifact,
-        interface::{Reply, Request, TransferOutcome},
+        message::{Reply, Request, TransferOutcome},
         schedule::Job,
     },
+    measure::JobTiming,
     plan::NodeIndex,
 };
 

@@ -19,13 +19,13 @@ use tokio::{
 };
 
 use super::{
-    System,
     message::{Answer, Call, ObjectCall, check_artifact},
     server::{JobFuture, Server},
     tcp,
+    transport::Transport,
 };
 use crate::{
-    node::{
+    harness::{
         artifact::{Artifact, CHUNK_BYTES, DIGEST_BYTES, Verifier},
         driver::Driver,
     },
@@ -59,8 +59,15 @@ pub struct PlainSockets {
     idle_connections: Mutex<VecDeque<(NodeIndex, Connection)>>,
 }
 
-impl System for PlainSockets {
+impl Transport for PlainSockets {
     const IS_DEPLOYABLE: bool = false;
+
+    async fn create(driver: &'static Driver) -> Result<Self> {
+        let socket = UdpSocket::bind(driver.process.address).await?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+        let (call_count, pending_calls, jobs, idle_connections) = Default::default();
+        Ok(Self { driver, socket, call_count, pending_calls, jobs, idle_connections })
+    }
 
     fn serve(&'static self, server: &'static Server) -> Result<()> {
         for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
@@ -98,13 +105,6 @@ impl System for PlainSockets {
 }
 
 impl PlainSockets {
-    pub async fn bind(driver: &'static Driver) -> Result<Self> {
-        let socket = UdpSocket::bind(driver.process.address).await?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
-        let (call_count, pending_calls, jobs, idle_connections) = Default::default();
-        Ok(Self { driver, socket, call_count, pending_calls, jobs, idle_connections })
-    }
-
     async fn serve_datagrams(&'static self, server: &'static Server) -> Result<()> {
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {

@@ -6,30 +6,31 @@ use futures_util::FutureExt;
 use tercet::{CallError, UnknownReason};
 
 use super::{
-    System,
     message::{Answer, Call, ObjectCall},
     token::Token,
+    transport::Transport,
 };
-use crate::node::{
+use crate::harness::{
     driver::Driver,
     history::ReferenceHistory,
-    interface::{Method, Reply},
-    schedule::CallShape,
+    message::{Method, Reply},
+    schedule::{CallShape, Transfer},
+    system::ObjectReference,
 };
 
-pub struct TokenReference<S: 'static> {
+pub struct TokenReference<T: 'static> {
     pub history: Arc<ReferenceHistory>,
-    system: &'static S,
+    transport: &'static T,
     token: Token,
 }
 
 /// Each future returns whether its call succeeded.
-impl<S: System> TokenReference<S> {
-    pub fn new(driver: &'static Driver, system: &'static S, token: Token) -> Self {
-        Self { history: ReferenceHistory::acquire(driver, token.object), system, token }
+impl<T: Transport> TokenReference<T> {
+    pub fn new(driver: &'static Driver, transport: &'static T, token: Token) -> Self {
+        Self { history: ReferenceHistory::acquire(driver, token.object), transport, token }
     }
 
-    pub fn call(&self, method: Method, shape: CallShape) -> impl Future<Output = bool> + use<S> {
+    fn call(&self, method: Method, shape: CallShape) -> impl Future<Output = bool> + use<T> {
         let history = self.history.clone();
         let (sent, request) = history.record_send(method, shape, history.driver.call_timeout());
         let call = match method {
@@ -37,7 +38,7 @@ impl<S: System> TokenReference<S> {
             Method::Get => ObjectCall::Get(request),
             Method::Put => ObjectCall::Put(request),
         };
-        self.system.call(self.token.object.host, Call::Object(self.token, call)).map(move |answer| {
+        self.transport.call(self.token.object.host, Call::Object(self.token, call)).map(move |answer| {
             let result = match answer {
                 // A baseline promises no order, so this index passes the check of it.
                 Ok(Answer::Reply(reply)) => Ok(Reply { execution_index: reply.position.into(), ..reply }),
@@ -51,17 +52,27 @@ impl<S: System> TokenReference<S> {
         })
     }
 
-    pub fn query_unscored(&self, shape: CallShape) -> impl Future<Output = bool> + use<S> {
-        crate::node::traffic::count_unscored_call(self.history.driver, shape, self.call(Method::Query, shape))
-    }
-
     /// Creates or releases a fresh object.
-    pub fn manage_object(&self, call: ObjectCall) -> impl Future<Output = bool> + use<S> {
-        self.system.call(self.token.object.host, Call::Object(self.token, call)).map(|answer| answer.is_ok())
+    pub fn manage_object(&self, call: ObjectCall) -> impl Future<Output = bool> + use<T> {
+        self.transport.call(self.token.object.host, Call::Object(self.token, call)).map(|answer| answer.is_ok())
     }
 }
 
-impl<S> Drop for TokenReference<S> {
+impl<T: Transport> ObjectReference for TokenReference<T> {
+    fn history(&self) -> &ReferenceHistory {
+        &self.history
+    }
+
+    fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<T> {
+        self.call(Method::Query, shape)
+    }
+
+    fn transfer_artifact(&self, Transfer { is_upload, byte_count }: Transfer) -> impl Future<Output = bool> + use<T> {
+        self.call(if is_upload { Method::Put } else { Method::Get }, CallShape { byte_count, ..CallShape::default() })
+    }
+}
+
+impl<T> Drop for TokenReference<T> {
     fn drop(&mut self) {
         self.history.record_release();
     }

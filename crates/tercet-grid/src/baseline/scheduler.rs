@@ -10,19 +10,20 @@ use futures_util::{FutureExt, StreamExt, future::join_all, stream};
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
-    System,
     message::{Answer, Call, Gift, ObjectCall},
     reference::TokenReference,
     token::TokenKey,
+    transport::Transport,
 };
 use crate::{
-    measure::{AssignmentOutcome, AssignmentStart},
-    node::{
+    harness::{
         driver::Driver,
-        interface::ObjectDescriptor,
+        message::ObjectDescriptor,
+        object::describe_shared_object,
         schedule::{Assignment, CallShape, WorkRates, draw_assignments},
-        shard::describe_shared_object,
+        system::ObjectReference,
     },
+    measure::{AssignmentOutcome, AssignmentStart},
     plan::NodeIndex,
 };
 
@@ -31,22 +32,22 @@ const PING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The longest time for which an unreachable node delays the start of the run.
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub struct Scheduler<S: 'static> {
+pub struct Scheduler<T: 'static> {
     driver: &'static Driver,
-    system: &'static S,
+    transport: &'static T,
     key: TokenKey,
     rates: WorkRates,
     /// The long-lived objects, by shard and index.
-    objects: HashMap<(NodeIndex, u32), TokenReference<S>>,
+    objects: HashMap<(NodeIndex, u32), TokenReference<T>>,
 }
 
-impl<S: System> Scheduler<S> {
+impl<T: Transport> Scheduler<T> {
     /// Connects to every node in this scheduler's schedule, as one on Tercet does.
-    pub async fn connect(driver: &'static Driver, system: &'static S) -> Result<&'static Self> {
+    pub async fn connect(driver: &'static Driver, transport: &'static T) -> Result<&'static Self> {
         let (key, rates) =
-            (TokenKey::new(driver.plan(), S::IS_DEPLOYABLE), WorkRates::load(&driver.process.directory)?);
+            (TokenKey::new(driver.plan(), T::IS_DEPLOYABLE), WorkRates::load(&driver.process.directory)?);
         let (mut scheduler, mut peers) =
-            (Self { driver, system, key, rates, objects: HashMap::new() }, BTreeSet::new());
+            (Self { driver, transport, key, rates, objects: HashMap::new() }, BTreeSet::new());
         let mut objects = BTreeSet::new();
         for Assignment { worker, handoffs, .. } in draw_assignments(driver.plan(), driver.index()) {
             peers.extend(handoffs.iter().map(|handoff| handoff.shard).chain([worker]));
@@ -58,7 +59,7 @@ impl<S: System> Scheduler<S> {
         }
         // The nodes of other machines may not be listening yet.
         let pings = stream::iter(peers).for_each_concurrent(MAX_CONCURRENT_PINGS, |peer| async move {
-            while system.call(peer, Call::Ping).await.is_err() {
+            while transport.call(peer, Call::Ping).await.is_err() {
                 driver.sleep_for(PING_RETRY_DELAY).await;
             }
         });
@@ -119,21 +120,21 @@ impl<S: System> Scheduler<S> {
                 is_used: handoff.is_used,
             });
         }
-        if S::IS_DEPLOYABLE {
+        if T::IS_DEPLOYABLE {
             ensure!(!join_all(giver_calls).await.contains(&false), "a call of the giver failed");
         } else if !giver_calls.is_empty() {
             driver.spawn(join_all(giver_calls));
         }
-        match self.system.call(worker, Call::Assign(job, gifts)).await? {
+        match self.transport.call(worker, Call::Assign(job, gifts)).await? {
             Answer::Assigned(timing) => Ok(timing.map_or(AssignmentOutcome::Failed, AssignmentOutcome::Ready)),
             _ => bail!("the answer is not that of an assignment"),
         }
     }
 
-    fn acquire_reference(&self, object: ObjectDescriptor) -> TokenReference<S> {
+    fn acquire_reference(&self, object: ObjectDescriptor) -> TokenReference<T> {
         TokenReference::new(
             self.driver,
-            self.system,
+            self.transport,
             self.key.issue_token(object, self.driver.index(), true, self.driver.now()),
         )
     }

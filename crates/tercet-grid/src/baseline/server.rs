@@ -12,13 +12,8 @@ use super::{
     token::TokenKey,
 };
 use crate::{
+    harness::{driver::Driver, message::ObjectDescriptor, object::HostedObject, schedule::Job},
     measure::JobTiming,
-    node::{
-        driver::Driver,
-        interface::{Object, ObjectDescriptor},
-        schedule::Job,
-        shard::HostedObject,
-    },
     plan::NodeIndex,
 };
 
@@ -83,7 +78,7 @@ impl Objects {
                 self.objects.lock().remove(&descriptor.id);
                 Answer::Done
             }
-            ObjectCall::Query(request) => Answer::Reply(object.query(request).await),
+            ObjectCall::Query(request) => Answer::Reply(object.answer_query(request).await),
             ObjectCall::Get(request) | ObjectCall::Put(request) => Answer::Reply(object.execute_request(&request, 0)),
         }
     }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::{node::driver::Driver, plan::NodeIndex};
+use crate::{harness::driver::Driver, plan::NodeIndex};
 
 /// Holds a stampede. The kernel lowers it to `somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;

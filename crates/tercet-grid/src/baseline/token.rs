@@ -9,7 +9,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    node::interface::ObjectDescriptor,
+    harness::message::ObjectDescriptor,
     plan::{NodeIndex, Plan},
 };
 

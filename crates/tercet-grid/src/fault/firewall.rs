@@ -7,7 +7,7 @@ use std::{collections::HashSet, net::IpAddr};
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use super::{forwarder::FORWARDER_MARK, namespace::run_program, network::Paths};
+use super::{forwarder::FORWARDER_MARK, namespace::run_program, paths::Paths};
 use crate::workload::{Fault, FaultKind};
 
 const OUTBOUND: &str = "ip saddr @targets ip daddr @peers";

@@ -22,7 +22,7 @@ use rand::{Rng, rngs::StdRng};
 use super::{
     bottleneck::{Bottlenecks, Port},
     namespace::run_ip_commands,
-    network::Paths,
+    paths::Paths,
 };
 use crate::{plan::Plan, workload::Fault};
 

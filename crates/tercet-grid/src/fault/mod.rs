@@ -6,6 +6,7 @@ mod forwarder;
 mod log;
 mod namespace;
 mod network;
+mod paths;
 mod wall_clock;
 
 pub use bottleneck::LinkCounters;

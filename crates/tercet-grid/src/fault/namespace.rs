@@ -15,7 +15,7 @@ use crate::plan::Plan;
 /// Moves this process into a new network namespace if `plan` has a link or a network fault to inject.
 /// The process must have one thread.
 pub fn enter_namespace(plan: &Plan) -> Result<()> {
-    let (action, alternative) = match super::network::list_network_faults(plan).next() {
+    let (action, alternative) = match super::paths::list_network_faults(plan).next() {
         Some((_, fault)) => (
             format!("inject the fault \"{}\"", fault.spec.kind),
             "inject it with another tool and set `external = true`",

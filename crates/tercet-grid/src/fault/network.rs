@@ -1,41 +1,21 @@
 //! Network faults on real packets. A node is identified by its own loopback address.
 
-use std::{collections::HashSet, net::IpAddr, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Result;
 
-use super::{LinkCounters, firewall::FaultTable, forwarder::Forwarder};
-use crate::{
-    plan::{NodeIndex, Plan, PlannedFault},
-    socket_table::destroy_connections,
-    workload::FaultKind,
+use super::{
+    LinkCounters,
+    firewall::FaultTable,
+    forwarder::Forwarder,
+    paths::{Paths, list_network_faults},
 };
+use crate::{plan::Plan, socket_table::destroy_connections, workload::FaultKind};
 
 /// Injects the network faults of a plan, by their index in `Plan::faults`.
 pub struct NetworkFaults {
     plan: Arc<Plan>,
     forwarder: Forwarder,
-}
-
-/// The packets to which a fault applies.
-#[derive(Clone)]
-pub(super) struct Paths {
-    pub targets: HashSet<IpAddr>,
-    pub peers: HashSet<IpAddr>,
-    pub one_way: bool,
-}
-
-impl Paths {
-    fn new(plan: &Plan, fault: &PlannedFault) -> Self {
-        let collect_ips =
-            |nodes: &[NodeIndex]| nodes.iter().map(|&node| plan.get_address(node, fault.start).ip()).collect();
-        Self { targets: collect_ips(&fault.targets), peers: collect_ips(&fault.peers), one_way: fault.spec.one_way }
-    }
-
-    pub fn carry_packet(&self, source: IpAddr, destination: IpAddr) -> bool {
-        let connects = |target, peer| self.targets.contains(&target) && self.peers.contains(&peer);
-        connects(source, destination) || (!self.one_way && connects(destination, source))
-    }
 }
 
 impl NetworkFaults {
@@ -88,9 +68,4 @@ impl NetworkFaults {
         let fault = &self.plan.faults[index];
         FaultTable { name: format!("fault_{index}"), spec: &fault.spec, paths: Paths::new(&self.plan, fault) }
     }
-}
-
-/// Returns the network faults that the driver injects, with their indexes.
-pub(super) fn list_network_faults(plan: &Plan) -> impl Iterator<Item = (usize, &PlannedFault)> {
-    plan.faults.iter().enumerate().filter(|(_, fault)| fault.spec.kind.needs_namespace() && !fault.spec.external)
 }

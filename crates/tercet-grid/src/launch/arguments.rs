@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::{
-    baseline::Baseline,
     plan::{Machine, Manifest, load_machines},
-    workload::{ScaleName, Workload},
+    workload::{Baseline, ScaleName, Workload},
 };
 
 /// The start of the year 2200. A time in milliseconds is larger.
@@ -61,7 +60,7 @@ impl RunArguments {
             .or(self.grpc.then_some(Baseline::Grpc { pool_size: self.grpc_pool }))
             .or(self.harness_only.then_some(Baseline::HarnessOnly));
         if let Some(baseline) = baseline {
-            workload.adapt_to_baseline(baseline.name())?;
+            workload.adapt_to_baseline(baseline)?;
         }
         let machines = match &self.hosts {
             Some(path) => load_machines(path)?,

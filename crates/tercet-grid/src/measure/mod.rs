@@ -162,10 +162,10 @@ impl Meter {
         self.append_record(&Record::Probe(probe));
     }
 
-    /// Records the result of `read_gauges`, unless gauges were already recorded in this second.
-    pub fn sample_gauges(&self, read_gauges: impl FnOnce() -> Gauges) {
+    /// Records `gauges`, unless some were already recorded in this second.
+    pub fn sample_gauges(&self, gauges: Gauges) {
         if self.now().as_secs() >= self.lock_state().next_gauge_second {
-            self.record_gauges(read_gauges());
+            self.record_gauges(gauges);
         }
     }
 

@@ -109,6 +109,8 @@ pub struct Gauges {
     pub peer_count: u64,
     /// Bytes sent and received on all sockets since the process started.
     pub socket_bytes: u64,
+    /// Calls that this node has refused to run.
+    pub refused_call_count: u64,
 }
 
 /// One entry of a measurement log. An operation's ID is the number of earlier operations of its type in the log.

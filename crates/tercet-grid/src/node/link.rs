@@ -15,12 +15,14 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    driver::Driver,
+    instance::get_node,
     interface::{Peer, SERVICE_NAME, ServiceRef},
     reference::RecordedReference,
-    shard::describe_shared_object,
 };
-use crate::plan::NodeIndex;
+use crate::{
+    harness::{driver::Driver, object::describe_shared_object},
+    plan::NodeIndex,
+};
 
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const OBJECTS_PER_CALL: usize = 256;
@@ -49,7 +51,7 @@ impl Link {
                 // Addresses depend on the run time.
                 driver.wait_for_start().await;
             }
-            let mut services = Reconnecting::from_fn(driver.node(), move || create_service_uri(driver, node));
+            let mut services = Reconnecting::from_fn(get_node(), move || create_service_uri(driver, node));
             let mut _opening = None;
             while let Some(service) = services.next_reference().await {
                 let opening = publish_connection(driver, service, object_indexes.clone(), sender.clone());

@@ -1,42 +1,30 @@
 //! Traffic that is scored apart from the jobs: probes, and the residents of a stampeded shard.
 
-use std::{io, iter, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
-use itertools::Itertools;
-use rand::Rng;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 
-use super::{
-    artifact::{Artifact, CHUNK_BYTES, Verifier},
-    driver::Driver,
-    interface::TransferOutcome,
-    link::Link,
-    schedule::{Activity, Assignment, Handoff, Job, RESIDENT_CALL_INTERVAL, Transfer},
-    scheduler::Scheduler,
-    traffic::{OperationGroup, ScoredReference},
-};
+use super::{link::Link, reference::ScoredReference};
 use crate::{
+    harness::{
+        artifact::{Artifact, CHUNK_BYTES, Verifier},
+        driver::Driver,
+        message::TransferOutcome,
+        schedule::{RESIDENT_CALL_INTERVAL, Transfer},
+        traffic::OperationGroup,
+    },
     measure::{Class, Probe},
     plan::{NodeIndex, PlannedProbe},
     workload::ProbeKind,
 };
 
-const SMALL_UPLOAD_BYTES: u64 = 1000;
-/// The time for the releases and acknowledgements that follow a job.
-const SETTLE_TIME: Duration = Duration::from_millis(200);
-
-/// Starts this node's work as a resident or as the worker of a `calls_beside_bulk` pair, if it is one.
+/// Starts this node's work as the worker of a `calls_beside_bulk` pair, if it is one.
 pub fn start_worker_probes(driver: &'static Driver) {
-    for (stampede, index) in driver.plan().stampedes.iter().zip(0..).unique_by(|(stampede, _)| stampede.shard) {
-        if stampede.residents.contains(&driver.index()) {
-            driver.spawn(run_resident(driver, Class::Resident(index), stampede.shard));
-        }
-    }
     for (probe, index) in list_bulk_probes(driver).filter(|(probe, _)| probe.worker == driver.index()) {
         driver.spawn(measure_calls_beside_bulk(driver, Class::Probe(index), probe));
     }
@@ -60,64 +48,19 @@ pub async fn serve_plain_tcp(driver: &'static Driver) -> Result<()> {
     Ok(())
 }
 
-/// Returns the small and the large job of a `volume_pair`, if this node is the scheduler of one.
-pub fn list_volume_assignments(driver: &Driver) -> Option<[Assignment; 2]> {
-    let (probe, index) =
-        driver.plan().probes.iter().zip(0..).find(|(probe, _)| probe.scheduler == Some(driver.index()))?;
-    let mut rng = driver.create_rng("volume pair");
-    Some([SMALL_UPLOAD_BYTES, probe.spec.bytes].map(|byte_count| Assignment {
-        job: Job {
-            id: rng.random(),
-            class: Class::Probe(index),
-            start_us: probe.start.as_micros() as u64,
-            duration_us: 0,
-            activity: Activity::Transfer { read_bytes: 0, write_bytes: byte_count },
-        },
-        worker: probe.worker,
-        handoffs: vec![Handoff { shard: probe.shard, object_index: Some(0), is_used: true, giver_call_count: 0 }],
-    }))
-}
-
-/// Runs the jobs of [`list_volume_assignments`] in turn, and records the scheduler's traffic unless one fails.
-pub async fn measure_volume_pair(scheduler: &Scheduler) {
-    if let Some([small_job, large_job]) = list_volume_assignments(scheduler.driver)
-        && let Some(small_job_bytes) = measure_job_traffic(scheduler, small_job).await
-        && let Some(large_job_bytes) = measure_job_traffic(scheduler, large_job).await
-    {
-        scheduler.driver.meter().record_probe(Probe::Volume { small_job_bytes, large_job_bytes });
-    }
-}
-
-async fn measure_job_traffic(scheduler: &Scheduler, mut assignment: Assignment) -> Option<u64> {
-    let driver = scheduler.driver;
-    assignment.job.start_us = assignment.job.start_us.max(driver.now().as_micros() as u64);
-    driver.sleep_until(assignment.job.start()).await;
-    let initial_bytes = driver.read_gauges().socket_bytes;
-    let is_success = scheduler.assign_job(&assignment, true).await.wait_for_completion().await;
-    driver.sleep_for(SETTLE_TIME).await;
-    is_success.then(|| driver.read_gauges().socket_bytes - initial_bytes)
-}
-
 fn list_bulk_probes(driver: &Driver) -> impl Iterator<Item = (&PlannedProbe, u32)> {
     driver.plan().probes.iter().zip(0..).filter(|(probe, _)| probe.spec.kind == ProbeKind::CallsBesideBulk)
 }
 
-async fn run_resident(driver: &'static Driver, class: Class, shard: NodeIndex) {
+pub async fn send_resident_calls(driver: &'static Driver, class: Class, shard: NodeIndex, phase: Duration) {
     let link = Link::start(driver, shard, vec![0]);
-    let phase = RESIDENT_CALL_INTERVAL.mul_f64(driver.create_rng("resident").random());
-    let send_calls = async {
-        loop {
-            let reference = open_reference(driver, class, &link).await;
-            tokio::select! {
-                () = send_periodic_calls(&reference, driver.now() + phase, RESIDENT_CALL_INTERVAL) => {}
-                // Calls on the broken reference go on, and count as failed, until there is a new one.
-                () = link.wait_for_reconnection() => {}
-            }
+    loop {
+        let reference = open_reference(driver, class, &link).await;
+        tokio::select! {
+            () = reference.send_periodic_calls(driver.now() + phase, RESIDENT_CALL_INTERVAL) => {}
+            // Calls on the broken reference go on, and count as failed, until there is a new one.
+            () = link.wait_for_reconnection() => {}
         }
-    };
-    tokio::select! {
-        () = send_calls => {}
-        () = driver.sleep_until(driver.load_end()) => {}
     }
 }
 
@@ -133,7 +76,7 @@ async fn measure_calls_beside_bulk(driver: &'static Driver, class: Class, probe:
     let start = driver.now();
     tokio::select! {
         _ = join_all(transfers.iter().map(|&transfer| reference.start_transfer(start, transfer))) => {}
-        () = send_periodic_calls(&reference, start, Duration::from_secs_f64(probe.spec.call_gap_ms / 1e3)) => {}
+        () = reference.send_periodic_calls(start, Duration::from_secs_f64(probe.spec.call_gap_ms / 1e3)) => {}
     }
     let tercet_bytes_per_s = if reference.group.has_failed() { 0.0 } else { measure_goodput(start) };
 
@@ -151,16 +94,6 @@ async fn open_reference(driver: &'static Driver, class: Class, link: &Link) -> S
     driver.wait_for_start().await;
     let recorded = link.wait_for_connection().await.objects[&0].clone();
     ScoredReference::new(&OperationGroup::new(driver, class), recorded, Vec::new())
-}
-
-/// Makes a small call at `start` and after every `gap`. It never returns.
-async fn send_periodic_calls(reference: &ScoredReference, start: Duration, gap: Duration) {
-    let driver = reference.group.driver;
-    let mut rng = driver.create_rng("periodic calls");
-    for scheduled in iter::successors(Some(start), |&time| Some(time + gap)) {
-        driver.sleep_until(scheduled).await;
-        reference.start_burst(scheduled, 1, &mut rng);
-    }
 }
 
 fn get_plain_address(node_address: SocketAddr) -> SocketAddr {

@@ -5,17 +5,26 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tercet::{ReferenceState, Remote};
+use futures_util::FutureExt;
+use tercet::{ReferenceError, ReferenceState, Remote};
 use tercet_check::{GiftId, NodeName};
 
 use super::{
+    instance::get_node,
+    interface::{Capability, Gift, ObjectRef},
+    slow_reading::throttle_download,
+};
+use crate::harness::{
     artifact::{Artifact, Verifier},
-    behavior,
     driver::Driver,
     history::{ReferenceHistory, SentCall},
-    interface::{Capability, Gift, Method, ObjectDescriptor, ObjectRef, Request, TransferOutcome},
-    schedule::CallShape,
+    message::{Method, ObjectDescriptor, Request, TransferOutcome},
+    schedule::{CallShape, Transfer},
+    system::ObjectReference,
+    traffic::{self, OperationGroup},
 };
+
+pub type ScoredReference = traffic::ScoredReference<RecordedReference>;
 
 /// A reference to an object of a shard. Dropping it releases the reference.
 pub struct RecordedReference {
@@ -31,10 +40,10 @@ impl RecordedReference {
 
     /// Takes the reference in `gift`. [`Self::settle`] must follow.
     pub fn receive(driver: &'static Driver, gift: &Gift) -> Self {
-        let history = ReferenceHistory::receive(driver, gift);
+        let history = ReferenceHistory::receive(driver, gift.id, gift.object);
         let remote = match &gift.capability {
             Capability::Reference(remote) => remote.clone(),
-            Capability::Certificate(certificate) => driver.node().redeem(*certificate.clone()),
+            Capability::Certificate(certificate) => get_node().redeem(*certificate.clone()),
         };
         Self { remote, history }
     }
@@ -57,21 +66,8 @@ impl RecordedReference {
         }
     }
 
-    /// Makes a small call. The future returns whether it succeeded.
-    pub fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
-        let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
-        let (sent, request) = history.record_send(Method::Query, shape, timeout);
-        let call = self.remote.query(request).timeout(timeout);
-        async move { history.record_end(sent, call.await.as_ref()) }
-    }
-
-    /// Makes a small call that counts toward the achieved rate, but has no latency limit of its own.
-    pub fn query_unscored(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
-        super::traffic::count_unscored_call(self.history.driver, shape, self.query(shape))
-    }
-
     /// Uploads an artifact. The future returns whether it arrived intact.
-    pub fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
+    fn upload(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
         let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Put, byte_count));
         let artifact = Artifact::from_request(&request);
         let call = self.remote.put(request, artifact.create_stream()).timeout(timeout);
@@ -83,7 +79,7 @@ impl RecordedReference {
     }
 
     /// Downloads an artifact. The future returns whether it arrived intact.
-    pub fn download(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
+    fn download(&self, byte_count: u64) -> impl Future<Output = bool> + use<> {
         let (history, (sent, request, timeout)) = (self.history.clone(), self.start_transfer(Method::Get, byte_count));
         let artifact = Artifact::from_request(&request);
         let call = self.remote.get(request).timeout(timeout);
@@ -91,7 +87,7 @@ impl RecordedReference {
             let result = call.await;
             let is_correct = history.record_end(sent, result.as_ref().map(|(reply, _)| reply));
             let Ok((_, stream)) = result else { return false };
-            let stream = behavior::throttle_download(history.driver, artifact, stream);
+            let stream = throttle_download(history.driver, artifact, stream);
             is_correct && check_transfer(history.driver, sent, Verifier::new(artifact).read_stream(stream).await)
         }
     }
@@ -101,6 +97,42 @@ impl RecordedReference {
         let (sent, request) =
             self.history.record_send(method, CallShape { byte_count, ..CallShape::default() }, timeout);
         (sent, request, timeout)
+    }
+}
+
+impl ObjectReference for RecordedReference {
+    fn history(&self) -> &ReferenceHistory {
+        &self.history
+    }
+
+    fn query(&self, shape: CallShape) -> impl Future<Output = bool> + use<> {
+        let (history, timeout) = (self.history.clone(), self.history.driver.call_timeout());
+        let (sent, request) = history.record_send(Method::Query, shape, timeout);
+        let call = self.remote.query(request).timeout(timeout);
+        async move { history.record_end(sent, call.await.as_ref()) }
+    }
+
+    fn transfer_artifact(&self, Transfer { is_upload, byte_count }: Transfer) -> impl Future<Output = bool> + use<> {
+        if is_upload { self.upload(byte_count).left_future() } else { self.download(byte_count).right_future() }
+    }
+
+    /// Work on a reference that has broken or had a failure of its own, other than the revocation for the reissue, stays
+    /// and is scored.
+    fn is_superseded(&self, has_job_failed: bool) -> bool {
+        self.history.driver.workload().reissue.is_some()
+            && match self.remote.state() {
+                ReferenceState::Failed(error) | ReferenceState::Broken(error) => error == ReferenceError::Revoked,
+                _ => has_job_failed && !self.history.has_failed(),
+            }
+    }
+}
+
+impl ScoredReference {
+    /// Takes the reference in `gift`. Also returns the operation that measures its handoff, which `group` must run.
+    pub fn receive(group: &Arc<OperationGroup>, gift: &Gift) -> (Arc<Self>, impl Future<Output = bool> + use<>) {
+        let reference = Self::new(group, RecordedReference::receive(group.driver, gift).into(), gift.givers.clone());
+        let (handoff, token, meter) = (reference.recorded.settle(gift.id), reference.token, group.driver.meter());
+        (Arc::new(reference), handoff.inspect(move |&is_confirmed| meter.settle_reference(token, is_confirmed)))
     }
 }
 

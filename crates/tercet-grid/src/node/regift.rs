@@ -6,12 +6,11 @@ use futures_util::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    driver::Driver,
     interface::{Gift, Hop, Peer},
-    schedule::CallShape,
-    traffic::{OperationGroup, ScoredReference},
+    reference::ScoredReference,
 };
 use crate::{
+    harness::{driver::Driver, schedule::CallShape, system::ObjectReference, traffic::OperationGroup},
     measure::{Class, ReferenceStart},
     workload::{Regift, Trigger},
 };

@@ -6,14 +6,14 @@ use anyhow::Result;
 use tercet_check::{NodeName, ObjectId};
 
 use super::{
-    driver::Driver,
-    interface::{Gift, ObjectDescriptor, ObjectRef, SERVICE_NAME, Service, ServiceRef},
+    instance::get_node,
+    interface::{Gift, ObjectRef, SERVICE_NAME, Service, ServiceRef},
     regift,
-    schedule::Job,
     shard::{SharedObjects, host_object},
     worker::Worker,
 };
 use crate::{
+    harness::{driver::Driver, message::ObjectDescriptor, schedule::Job},
     measure::{Class, JobTiming},
     plan::Role,
 };
@@ -21,8 +21,8 @@ use crate::{
 /// Publishes this node's service, and returns a local reference to it.
 pub fn publish_service(driver: &'static Driver) -> Result<ServiceRef> {
     let worker = (driver.role() == Role::Worker).then(|| Worker::start(driver)).transpose()?;
-    let service = ServiceRef::new(driver.node(), NodeService { driver, objects: SharedObjects::default(), worker });
-    driver.node().publish(SERVICE_NAME, &service)?;
+    let service = ServiceRef::new(get_node(), NodeService { driver, objects: SharedObjects::default(), worker });
+    get_node().publish(SERVICE_NAME, &service)?;
     Ok(service)
 }
 

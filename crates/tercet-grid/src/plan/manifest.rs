@@ -7,10 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use crate::{
-    baseline::Baseline,
     layout::MANIFEST_FILE,
     storage::{load_json, save_json},
-    workload::{ScaleName, Workload},
+    workload::{Baseline, ScaleName, Workload},
 };
 
 /// Everything from which a [`super::Plan`] is derived.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tercet::NodeKey;
 
-use crate::workload::{Recipients, Scale, Workload, display_as_serialized};
+use crate::workload::{Baseline, Recipients, Scale, Workload, display_as_serialized};
 pub use events::{PlannedFault, PlannedLink, PlannedProbe, PlannedStampede};
 pub use machine::{Machine, load_machines};
 pub use manifest::Manifest;
@@ -49,7 +49,7 @@ pub struct Plan {
     pub machine_index: usize,
     /// The Unix time at which a run on several machines starts. `None` for a run on one machine.
     pub start_at: Option<u64>,
-    pub baseline: Option<crate::baseline::Baseline>,
+    pub baseline: Option<Baseline>,
     /// The schedulers, shards and workers that carry the base traffic.
     pub schedulers: Range<NodeIndex>,
     pub shards: Range<NodeIndex>,

@@ -1,12 +1,36 @@
 //! The effect of `--plain-sockets`, `--grpc` or `--harness-only` on a workload.
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::{FaultKind, LimitKind, Workload, get_limit_kind};
 
+/// A system to compare Tercet with.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Baseline {
+    PlainSockets,
+    /// `pool_size` is the most connections that a worker keeps open.
+    Grpc {
+        pool_size: usize,
+    },
+    HarnessOnly,
+}
+
+impl Baseline {
+    fn name(self) -> &'static str {
+        match self {
+            Self::PlainSockets => "plain sockets",
+            Self::Grpc { .. } => "gRPC",
+            Self::HarnessOnly => "the harness alone",
+        }
+    }
+}
+
 impl Workload {
     /// Reduces the workload to what a baseline can measure: its base traffic, stampedes and latency limits.
-    pub fn adapt_to_baseline(&mut self, system: &str) -> Result<()> {
+    pub fn adapt_to_baseline(&mut self, baseline: Baseline) -> Result<()> {
+        let system = baseline.name();
         let has_only_delays = self.faults.iter().all(|fault| matches!(fault.kind, FaultKind::Delay | FaultKind::Lossy));
         ensure!(
             has_only_delays && self.recipients.is_empty() && self.regift.is_none(),

@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+pub use baseline::Baseline;
 pub use distribution::{Distribution, Zipf};
 pub use fault::{Fault, FaultKind, Target, Trigger};
 pub use limit::{Limit, LimitKind, get_limit_kind};
@@ -276,6 +277,13 @@ pub struct Recipients {
     pub bytes_per_s: Option<Distribution>,
     /// Required by `replay`, `mutate`, `half_open`, `gift_flood` and `ignore_replies`.
     pub rate_per_s: Option<f64>,
+}
+
+impl Recipients {
+    /// Draws from `delay_s`, or returns zero without it.
+    pub fn draw_delay(&self, rng: &mut impl rand::Rng) -> Duration {
+        Duration::from_secs_f64(self.delay_s.as_ref().map_or(0.0, |delay_s| delay_s.sample(rng)))
+    }
 }
 
 /// The way in which a worker misbehaves.

@@ -11,7 +11,7 @@ use tonic::{
 
 use crate::{
     baseline::message::check_artifact,
-    node::artifact::{Artifact, Verifier},
+    harness::artifact::{Artifact, Verifier},
 };
 
 pub struct BytesCodec;

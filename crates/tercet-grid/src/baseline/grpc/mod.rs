@@ -9,7 +9,7 @@ mod tls;
 
 use std::{num::NonZero, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use hyper::{client::conn::http2, http::uri::PathAndQuery};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -23,14 +23,15 @@ use self::{
     tls::Tls,
 };
 use super::{
-    System,
     message::{Answer, Call},
     server::Server,
     tcp,
+    transport::Transport,
 };
 use crate::{
-    node::driver::Driver,
+    harness::driver::Driver,
     plan::{NodeIndex, Role},
+    workload::Baseline,
 };
 
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -52,21 +53,6 @@ pub struct Grpc {
 }
 
 impl Grpc {
-    /// A scheduler keeps all its connections, as one on Tercet keeps its sessions.
-    pub fn new(driver: &'static Driver, pool_size: usize) -> Result<Self> {
-        let mut pool = LruCache::unbounded();
-        if let Some(size) = NonZero::new(pool_size).filter(|_| driver.role() != Role::Scheduler) {
-            pool.resize(size);
-        }
-        // A shard has a connection for each worker that it serves.
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-        rustix::process::setrlimit(
-            rustix::process::Resource::Nofile,
-            rustix::process::Rlimit { current: limit.maximum, ..limit },
-        )?;
-        Ok(Self { driver, tls: Tls::new(driver.plan(), driver.index())?, pool: Mutex::new(pool) })
-    }
-
     async fn find_connection(&self, peer: NodeIndex) -> Result<http2::SendRequest<Body>> {
         let connection = {
             let mut pool = self.pool.lock();
@@ -92,8 +78,24 @@ impl Grpc {
     }
 }
 
-impl System for Grpc {
+impl Transport for Grpc {
     const IS_DEPLOYABLE: bool = true;
+
+    /// A scheduler keeps all its connections, as one on Tercet keeps its sessions.
+    async fn create(driver: &'static Driver) -> Result<Self> {
+        let Some(Baseline::Grpc { pool_size }) = driver.plan().baseline else { bail!("the plan is not one for gRPC") };
+        let mut pool = LruCache::unbounded();
+        if let Some(size) = NonZero::new(pool_size).filter(|_| driver.role() != Role::Scheduler) {
+            pool.resize(size);
+        }
+        // A shard has a connection for each worker that it serves.
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        rustix::process::setrlimit(
+            rustix::process::Resource::Nofile,
+            rustix::process::Rlimit { current: limit.maximum, ..limit },
+        )?;
+        Ok(Self { driver, tls: Tls::new(driver.plan(), driver.index())?, pool: Mutex::new(pool) })
+    }
 
     fn serve(&'static self, server: &'static Server) -> Result<()> {
         tcp::serve_connections(self.driver, move |stream| async move {

@@ -12,10 +12,7 @@ use tokio::{
 };
 
 use super::GiftCertificate;
-use crate::{
-    node::{driver::Driver, link::create_service_uri},
-    plan::NodeIndex,
-};
+use crate::{harness::driver::Driver, node::link::create_service_uri, plan::NodeIndex};
 
 /// The longest time for which an abandoned connection stays open.
 const ABANDONED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);

@@ -19,11 +19,17 @@ use tokio::{
     time::timeout,
 };
 
-use crate::node::{
-    driver::Driver,
-    history::ReferenceHistory,
-    interface::{Capability, Gift, Method},
-    schedule::{CallShape, Job},
+use crate::{
+    harness::{
+        driver::Driver,
+        history::ReferenceHistory,
+        message::Method,
+        schedule::{CallShape, Job},
+    },
+    node::{
+        instance::get_node,
+        interface::{Capability, Gift},
+    },
 };
 
 /// The longest wait for a connection, or for space in its send buffer.
@@ -65,7 +71,7 @@ struct WriteOnlyPeer {
 
 impl WriteOnlyPeer {
     fn new(driver: &'static Driver) -> Result<Self> {
-        let config = Config { paths: Paths::TcpOnly, ..driver.config.clone() };
+        let config = Config { paths: Paths::TcpOnly, ..get_node().config().clone() };
         let endpoint =
             Endpoint::new(driver.plan().get_key(driver.index()), Vec::new(), config, rand::random(), Time::ZERO)?;
         Ok(Self { driver, endpoint, connections: HashMap::new(), references: Vec::new() })
@@ -73,9 +79,9 @@ impl WriteOnlyPeer {
 
     async fn redeem_gift(&mut self, gift: &Gift) {
         let Capability::Certificate(certificate) = &gift.capability else { return };
-        let history = ReferenceHistory::receive(self.driver, gift);
+        let history = ReferenceHistory::receive(self.driver, gift.id, gift.object);
         let (reference, handoff_timeout) =
-            (self.endpoint.redeem(*certificate.clone()), self.driver.config.handoff_timeout);
+            (self.endpoint.redeem(*certificate.clone()), get_node().config().handoff_timeout);
         let is_confirmed =
             matches!(timeout(handoff_timeout, self.wait_for_confirmation(reference)).await, Ok(Some(Ok(()))));
         self.driver.record(Event::Settle { gift: gift.id, confirmed: is_confirmed });

@@ -5,7 +5,6 @@
 mod handshake;
 mod ignored_replies;
 mod presentation;
-mod reading;
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,15 +18,12 @@ use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
 
 use self::presentation::Accomplice;
-pub use self::reading::throttle_download;
 use super::{
-    driver::Driver,
-    history::record_object_event,
     interface::{Capability, Gift},
-    schedule::Job,
-    traffic::ScoredReference,
+    reference::ScoredReference,
 };
 use crate::{
+    harness::{driver::Driver, history::record_object_event, schedule::Job},
     measure::ObjectEvent,
     plan::{NodeIndex, Plan},
     workload::{Behavior, Recipients},
@@ -86,11 +82,11 @@ impl Misbehavior {
     /// Acts on the arrival of `job`. Returns `gifts` if the worker is to run the job as usual.
     pub async fn intercept_job(&'static self, job: Job, gifts: Vec<Gift>) -> Option<Vec<Gift>> {
         let (driver, rng) = (self.driver, &mut job.create_rng("behavior"));
-        let (delay, certificates) = (draw_delay(self.spec, rng), extract_certificates(driver, &gifts));
+        let (delay, certificates) = (self.spec.draw_delay(rng), extract_certificates(driver, &gifts));
         match self.spec.behavior {
             Behavior::SlowReader | Behavior::StopReading | Behavior::NeverRelease | Behavior::GiftFlood => {}
             Behavior::NeverRedeem => return None,
-            Behavior::DelayedRedeem => sleep_within_load(driver, delay).await?,
+            Behavior::DelayedRedeem => driver.sleep_within_load(delay).await?,
             Behavior::Crash => self.schedule_crash(delay),
             Behavior::Pause => self.count_assignment(delay),
             Behavior::Replay => self.spawn_action(async move {
@@ -145,7 +141,7 @@ impl Misbehavior {
     fn schedule_crash(&self, delay: Duration) {
         let driver = self.driver;
         driver.spawn(async move {
-            if sleep_within_load(driver, delay).await.is_some() {
+            if driver.sleep_within_load(delay).await.is_some() {
                 driver.process.crash(CRASH_RESTART_DELAY);
             }
         });
@@ -223,15 +219,4 @@ fn extract_certificates(driver: &Driver, gifts: &[Gift]) -> Vec<GiftCertificate>
         }
     }
     certificates
-}
-
-fn draw_delay(spec: &Recipients, rng: &mut impl Rng) -> Duration {
-    Duration::from_secs_f64(spec.delay_s.as_ref().map_or(0.0, |delay_s| delay_s.sample(rng)))
-}
-
-/// Sleeps for `delay`, or returns `None` when the load ends first.
-async fn sleep_within_load(driver: &Driver, delay: Duration) -> Option<()> {
-    let end = driver.now() + delay;
-    driver.sleep_until(end.min(driver.load_end())).await;
-    (end < driver.load_end()).then_some(())
 }

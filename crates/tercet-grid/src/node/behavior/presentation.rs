@@ -10,8 +10,9 @@ use tercet_check::{Event, GiftId, NodeName, Recorder};
 
 use super::GiftCertificate;
 use crate::{
+    harness::driver::Driver,
     layout::HISTORY_DIRECTORY,
-    node::{driver::Driver, interface::ObjectRef},
+    node::{instance::get_node, interface::ObjectRef},
 };
 
 /// The longest that a job waits for the refusal of an earlier presentation. A host need not answer one.
@@ -19,7 +20,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Presents `used` on this worker's own node.
 pub fn present_again(driver: &'static Driver, used: &GiftCertificate) -> impl Future<Output = ()> + use<> {
-    present(driver.node(), used.gift, used.certificate.clone()).map(|event| driver.record(event))
+    present(get_node(), used.gift, used.certificate.clone()).map(|event| driver.record(event))
 }
 
 /// Presents `used` from a new incarnation of this worker's node.
@@ -75,7 +76,7 @@ fn present(node: &Node, gift: GiftId, certificate: Certificate) -> impl Future<O
 }
 
 async fn start_extra_node(driver: &Driver, key: NodeKey) -> Result<Node> {
-    Ok(Node::builder().key(key).listen(driver.ephemeral_address()).config(driver.config.clone()).start().await?)
+    Ok(Node::builder().key(key).listen(driver.ephemeral_address()).config(get_node().config().clone()).start().await?)
 }
 
 fn replace_recipient(certificate: &Certificate, recipient: NodeId) -> Certificate {

@@ -9,7 +9,8 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::Scheduler;
 use crate::{
-    node::{interface::Hop, reference::RecordedReference, regift, schedule::Assignment},
+    harness::schedule::Assignment,
+    node::{interface::Hop, reference::RecordedReference, regift},
     plan::NodeIndex,
     workload::NextHolder,
 };

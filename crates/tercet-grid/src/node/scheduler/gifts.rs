@@ -9,13 +9,17 @@ use tercet_check::{Event, GiftId, ObjectId};
 
 use super::Scheduler;
 use crate::{
+    harness::{
+        driver::Driver,
+        message::{Method, ObjectDescriptor},
+        schedule::{Assignment, CallShape, Handoff},
+        system::ObjectReference,
+    },
     node::{
         behavior,
-        driver::Driver,
-        interface::{Capability, Gift, Method, ObjectDescriptor, ObjectRef, Peer},
+        interface::{Capability, Gift, ObjectRef, Peer},
         link::Connection,
         reference::RecordedReference,
-        schedule::{Assignment, CallShape, Handoff},
     },
     plan::NodeIndex,
 };

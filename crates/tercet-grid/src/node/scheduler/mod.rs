@@ -2,6 +2,7 @@
 
 mod chain;
 mod gifts;
+mod volume_pair;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -20,13 +21,15 @@ use tercet::{Call, CallError, ReferenceState, Remote};
 
 use self::gifts::Revocation;
 use super::{
-    driver::Driver,
+    instance::get_node,
     interface::{Peer, ServiceRef},
     link::Link,
-    probe,
-    schedule::{Assignment, WorkRates, draw_assignments},
 };
 use crate::{
+    harness::{
+        driver::Driver,
+        schedule::{Assignment, WorkRates, draw_assignments},
+    },
     measure::{AssignmentOutcome, AssignmentStart, Class},
     plan::NodeIndex,
     workload::Trigger,
@@ -64,7 +67,7 @@ impl Scheduler {
         let workers = if plan.is_base_node(index) { plan.get_scheduler_workers(index) } else { Vec::new() };
         let mut objects: BTreeMap<_, BTreeSet<u32>> = workers.iter().map(|&worker| (worker, BTreeSet::new())).collect();
         for assignment in
-            draw_assignments(plan, index).chain(probe::list_volume_assignments(driver).into_iter().flatten())
+            draw_assignments(plan, index).chain(volume_pair::list_volume_assignments(driver).into_iter().flatten())
         {
             objects.entry(assignment.worker).or_default();
             for handoff in assignment.handoffs {
@@ -95,7 +98,7 @@ impl Scheduler {
             driver.sleep_until(assignment.job.start()).await;
             driver.spawn(self.run_job(assignment));
         }
-        probe::measure_volume_pair(self).await;
+        volume_pair::measure_volume_pair(self).await;
     }
 
     /// Sends `assignment` and waits for its first calls. With `awaits_completion`, also asks for the job's end.
@@ -195,7 +198,7 @@ impl Scheduler {
 
     /// Waits, for at most `handoff_timeout`, until the shards of `assignment` are healthy at the same time.
     async fn wait_for_shards(&self, assignment: &Assignment) {
-        let deadline = tokio::time::Instant::now() + self.driver.config.handoff_timeout;
+        let deadline = tokio::time::Instant::now() + get_node().config().handoff_timeout;
         let find_unhealthy_link = || {
             let mut links = assignment.handoffs.iter().map(|handoff| &self.links[&handoff.shard]);
             links.find(|link| link.get_connection().is_none())

@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::SmallRng};
-use tercet::{Config, Node};
 use tercet_check::{Event, HEARTBEAT_INTERVAL, NodeName, Recorder};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -24,7 +23,6 @@ use tokio_util::task::TaskTracker;
 use super::timer::Timer;
 use crate::{
     launch::{NodeProcess, RunClock, StopReason},
-    layout::{BASELINE_HISTORY_DIRECTORY, HISTORY_DIRECTORY},
     measure::{Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
     workload::{Trigger, Workload},
@@ -33,16 +31,14 @@ use crate::{
 /// The time that the node gets to transmit a gift before `kill_giver` ends the process.
 const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
 
-/// The node of this process, with its recorders and its clock. It lives as long as the process.
+/// The recorders and the clock of this process. It lives as long as the process.
 pub struct Driver {
     pub process: NodeProcess,
-    /// `None` in a baseline.
-    node: Option<Node>,
-    pub config: Config,
     /// Has a token for each fresh object that this node hosts.
     pub fresh_objects: TaskTracker,
     /// The tasks that still have something to record.
     tasks: TaskTracker,
+    read_gauges: fn() -> Gauges,
     recorder: Recorder,
     timer: Arc<Timer>,
     id_count: AtomicU64,
@@ -50,31 +46,11 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Starts the history and the node.
-    pub async fn start(process: NodeProcess) -> Result<&'static Self> {
-        let (plan, address) = (&process.plan, process.address);
-        let config = plan.workload.override_config(Config::default())?;
-        let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config.clone());
-        let node = crate::monitoring::start_node(builder, &process).await;
-        let node = node.with_context(|| format!("cannot start {} on {address}", process.name))?;
-        Self::create(process, Some(node), config, HISTORY_DIRECTORY)
-    }
-
-    /// Starts the process of a baseline, whose history is written but not checked.
-    pub fn start_without_node(process: NodeProcess) -> Result<&'static Self> {
-        Self::create(process, None, Config::default(), BASELINE_HISTORY_DIRECTORY)
-    }
-
-    fn create(
-        process: NodeProcess,
-        node: Option<Node>,
-        config: Config,
-        history_directory: &str,
-    ) -> Result<&'static Self> {
+    /// Starts the history in the subdirectory `history_directory`.
+    pub fn start(process: NodeProcess, history_directory: &str, read_gauges: fn() -> Gauges) -> Result<&'static Self> {
         let name = NodeName { identity: process.index, incarnation: process.generation };
         let driver: &Self = Box::leak(Box::new(Self {
-            node,
-            config,
+            read_gauges,
             fresh_objects: TaskTracker::new(),
             tasks: TaskTracker::new(),
             recorder: Recorder::create(&process.directory.join(history_directory), name)?,
@@ -108,20 +84,13 @@ impl Driver {
         }
     }
 
-    /// Ends the records and stops the node.
-    pub async fn exit(&self) {
-        self.meter().finish(self.read_gauges());
+    /// Ends the history and the measurements.
+    pub fn end_records(&self) {
+        self.meter().finish((self.read_gauges)());
         match self.tasks.len() {
             0 => self.record(Event::Exit),
             task_count => self.log(format_args!("{task_count} tasks outlasted `drain_s`")),
         }
-        if let Some(node) = &self.node {
-            node.shutdown().await;
-        }
-    }
-
-    pub fn node(&self) -> &Node {
-        self.node.as_ref().expect("a baseline does not use Tercet")
     }
 
     pub fn plan(&self) -> &Plan {
@@ -196,6 +165,13 @@ impl Driver {
         }
     }
 
+    /// Sleeps for `delay`, or returns `None` when the load ends first.
+    pub async fn sleep_within_load(&self, delay: Duration) -> Option<()> {
+        let end = self.now() + delay;
+        self.sleep_until(end.min(self.load_end())).await;
+        (end < self.load_end()).then_some(())
+    }
+
     /// Call it after sending a gift. If a `kill_giver` fault is due, lets the node transmit and kills the process.
     pub async fn trigger_kill_after_send(&self) {
         if self.process.is_kill_giver_due(Trigger::AfterSend) {
@@ -239,21 +215,14 @@ impl Driver {
         SmallRng::from_rng(&mut self.plan().create_rng(label, self.compose_id(self.name(), 0)))
     }
 
-    pub fn read_gauges(&self) -> Gauges {
-        let statistics = self.node.as_ref().map(Node::statistics).unwrap_or_default();
-        let socket_bytes = statistics.counters.bytes_sent + statistics.counters.bytes_received;
-        Gauges { peer_count: statistics.session_count as u64, socket_bytes }
-    }
-
     /// The only periodic task of an idle worker. It lets the checker tell a pause from a missed deadline.
     async fn record_heartbeats(&self) {
         loop {
             self.recorder.record_heartbeat();
-            if let Some(node) = &self.node {
-                self.recorder.record(Event::Refuse { call_count: node.statistics().counters.calls_refused });
-            }
+            let gauges = (self.read_gauges)();
+            self.recorder.record(Event::Refuse { call_count: gauges.refused_call_count });
             if let Some((_, meter)) = self.started.get() {
-                meter.sample_gauges(|| self.read_gauges());
+                meter.sample_gauges(gauges);
             }
             self.sleep_for(HEARTBEAT_INTERVAL).await;
         }

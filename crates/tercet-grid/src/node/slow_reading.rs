@@ -6,9 +6,8 @@ use futures_util::TryStreamExt;
 use rand::{SeedableRng, rngs::SmallRng};
 use tercet::ByteStream;
 
-use super::{draw_delay, sleep_within_load};
 use crate::{
-    node::{artifact::Artifact, driver::Driver},
+    harness::{artifact::Artifact, driver::Driver},
     workload::Behavior,
 };
 
@@ -22,7 +21,7 @@ pub fn throttle_download(driver: &'static Driver, artifact: Artifact, stream: By
             delay_chunks(driver, stream, move |length| Some(Duration::from_secs_f64(length as f64 / bytes_per_s)))
         }
         (Behavior::StopReading, _) => {
-            let (mut delay, mut offset) = (Some(draw_delay(spec, rng)), 0);
+            let (mut delay, mut offset) = (Some(spec.draw_delay(rng)), 0);
             delay_chunks(driver, stream, move |length| {
                 offset += length as u64;
                 delay.take_if(|_| offset >= artifact.byte_count / 2)
@@ -42,7 +41,7 @@ fn delay_chunks(
         let delay = compute_delay(chunk.len());
         async move {
             if let Some(delay) = delay {
-                sleep_within_load(driver, delay).await.ok_or_else(|| io::Error::other("the load has ended"))?;
+                driver.sleep_within_load(delay).await.ok_or_else(|| io::Error::other("the load has ended"))?;
             }
             Ok(chunk)
         }

@@ -9,7 +9,7 @@ use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Outcome, Reference
 use super::{
     artifact::generate_bytes,
     driver::Driver,
-    interface::{Gift, Method, ObjectDescriptor, Reply, Request},
+    message::{Method, ObjectDescriptor, Reply, Request},
     schedule::CallShape,
 };
 use crate::measure::ObjectEvent;
@@ -46,8 +46,8 @@ impl ReferenceHistory {
     }
 
     /// Records the start of the redemption of `gift`.
-    pub fn receive(driver: &'static Driver, gift: &Gift) -> Arc<Self> {
-        Self::start(driver, gift.object, |reference| Event::Receive { gift: gift.id, reference })
+    pub fn receive(driver: &'static Driver, gift: GiftId, object: ObjectDescriptor) -> Arc<Self> {
+        Self::start(driver, object, |reference| Event::Receive { gift, reference })
     }
 
     fn start(driver: &'static Driver, object: ObjectDescriptor, describe: impl Fn(ReferenceId) -> Event) -> Arc<Self> {

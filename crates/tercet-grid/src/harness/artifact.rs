@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tercet::ByteStream;
 use twox_hash::XxHash3_64;
 
-use super::interface::{Request, TransferOutcome};
+use super::message::{Request, TransferOutcome};
 
 /// Takes about 10 us to generate and hash, which is the longest that a call waits for it.
 pub const CHUNK_BYTES: usize = 128 << 10;

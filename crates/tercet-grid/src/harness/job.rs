@@ -1,0 +1,113 @@
+//! A job on a worker: its first calls, and the work that the schedule draws for it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::join_all};
+use rand::rngs::SmallRng;
+use tokio::sync::oneshot;
+
+use super::{
+    driver::Driver,
+    schedule::{Activity, CallShape, Job, Operation, WorkRates},
+    system::ObjectReference,
+    traffic::{OperationGroup, ScoredReference},
+};
+use crate::measure::JobTiming;
+
+pub struct RunningJob<R> {
+    pub group: Arc<OperationGroup>,
+    job: Job,
+    used_references: Vec<Arc<ScoredReference<R>>>,
+    unused_references: Vec<Arc<ScoredReference<R>>>,
+    rng: SmallRng,
+}
+
+impl<R: ObjectReference> RunningJob<R> {
+    pub fn new(driver: &'static Driver, job: Job) -> Self {
+        let (group, rng) = (OperationGroup::new(driver, job.class), job.create_rng("worker"));
+        Self { group, job, used_references: Vec::new(), unused_references: Vec::new(), rng }
+    }
+
+    /// Keeps `reference`. If it `is_used`, makes its first call, and returns a future of the time of the result.
+    pub fn add_reference(
+        &mut self,
+        reference: Arc<ScoredReference<R>>,
+        is_used: bool,
+    ) -> Option<impl Future<Output = Option<Duration>> + Send + use<R>> {
+        let first_call = is_used.then(|| self.make_first_call(&reference));
+        if is_used { &mut self.used_references } else { &mut self.unused_references }.push(reference);
+        first_call
+    }
+
+    /// Runs `first_calls` in the background. The result ends with them, and is `None` if one failed.
+    pub fn spawn_first_calls<F: Future<Output = Option<Duration>> + Send + 'static>(
+        &self,
+        first_calls: Vec<F>,
+    ) -> impl Future<Output = Option<JobTiming>> + use<R, F> {
+        let (driver, (sender, receiver)) = (self.group.driver, oneshot::channel());
+        self.group.spawn(join_all(first_calls).map(|times| {
+            let is_success = !times.contains(&None);
+            sender.send(times).is_ok() && is_success
+        }));
+        receiver.map(move |times| summarize_first_calls(times.ok()?, driver.now()))
+    }
+
+    pub fn list_references(&self) -> impl Iterator<Item = &Arc<ScoredReference<R>>> {
+        self.used_references.iter().chain(&self.unused_references)
+    }
+
+    /// Returns when the job's time is over. Its last operations may still be in progress.
+    ///
+    /// The job's schedule counts from `arrival_time`, because the scheduler's clock can be another machine's.
+    pub async fn run_schedule(&mut self, rates: &WorkRates, arrival_time: Duration) {
+        let (driver, job) = (self.group.driver, self.job);
+        let end = (arrival_time + job.duration()).min(driver.load_end());
+        for work in rates.draw_work(driver.workload(), job, self.used_references.len()) {
+            let scheduled = arrival_time + work.offset;
+            if scheduled >= end {
+                break;
+            }
+            driver.sleep_until(scheduled).await;
+            let reference = &self.used_references[work.reference_index];
+            match work.operation {
+                _ if reference.recorded.is_superseded(self.group.has_failed()) => {}
+                Operation::Burst { call_count } => reference.start_burst(scheduled, call_count, &mut self.rng),
+                Operation::Transfer(transfer) => drop(reference.start_transfer(scheduled, transfer)),
+            }
+        }
+        driver.sleep_until(end).await;
+        for reference in &self.used_references {
+            if reference.recorded.is_superseded(self.group.has_failed()) {
+                // The checker verifies that this call does not run if the revocation came first.
+                self.group.spawn(reference.recorded.query_unscored(CallShape::default()));
+            } else if job.activity == Activity::Idle {
+                reference.start_burst(end, 1, &mut self.rng);
+            }
+        }
+        self.group.close();
+    }
+
+    fn make_first_call(
+        &mut self,
+        reference: &Arc<ScoredReference<R>>,
+    ) -> impl Future<Output = Option<Duration>> + Send + use<R> {
+        let driver = self.group.driver;
+        let shape = CallShape::draw(&driver.workload().calls, &mut self.rng);
+        let transfers: Vec<_> =
+            self.job.activity.list_transfers().map(|transfer| (reference.clone(), transfer)).collect();
+        reference.recorded.query_unscored(shape).map(move |is_success| {
+            let now = driver.now();
+            for (reference, transfer) in transfers {
+                reference.start_transfer(now, transfer);
+            }
+            is_success.then(|| now.saturating_sub(shape.service_time))
+        })
+    }
+}
+
+fn summarize_first_calls(result_times: Vec<Option<Duration>>, replied: Duration) -> Option<JobTiming> {
+    let times: Vec<Duration> = result_times.into_iter().collect::<Option<_>>()?;
+    // A job that uses no reference is ready on arrival.
+    let [first_result, all_ready] = [times.iter().min(), times.iter().max()].map(|time| *time.unwrap_or(&replied));
+    Some(JobTiming { first_result, all_ready, replied })
+}

@@ -1,0 +1,72 @@
+//! An object of a shard, which records each call that it runs.
+
+use parking_lot::Mutex;
+use tercet_check::{Event, NodeName, ObjectId};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::{
+    artifact::generate_bytes,
+    driver::Driver,
+    history::record_object_event,
+    message::{ObjectDescriptor, Reply, Request},
+};
+use crate::measure::ObjectEvent;
+
+/// Describes long-lived object `index` of the process `host`. A holder derives the ID instead of trusting the host.
+pub fn describe_shared_object(driver: &Driver, host: NodeName, index: u32) -> ObjectDescriptor {
+    ObjectDescriptor { id: ObjectId(driver.compose_id(host, index.into())), host: host.identity, is_fresh: false }
+}
+
+pub struct HostedObject {
+    driver: &'static Driver,
+    descriptor: ObjectDescriptor,
+    /// Locked until the run is recorded, so that the history has the order of the indexes.
+    execution_count: Mutex<u64>,
+    _drain_token: Option<TaskTrackerToken>,
+}
+
+impl HostedObject {
+    pub fn create(
+        driver: &'static Driver,
+        descriptor: ObjectDescriptor,
+        drain_token: Option<TaskTrackerToken>,
+    ) -> Self {
+        driver.record(Event::Create { object: descriptor.id });
+        record_object_event(driver, descriptor, ObjectEvent::Created);
+        Self { driver, descriptor, execution_count: Mutex::new(0), _drain_token: drain_token }
+    }
+
+    /// Records that `request` runs, and returns its reply with `reply_bytes` of data.
+    pub fn execute_request(&self, request: &Request, reply_bytes: usize) -> Reply {
+        let (object, digest) = (self.descriptor.id, request.compute_digest());
+        let mut execution_count = self.execution_count.lock();
+        let reply = Reply {
+            reference: request.reference,
+            position: request.position,
+            object,
+            execution_index: *execution_count,
+            data: generate_bytes(digest.into(), reply_bytes).into(),
+        };
+        let reply_digest = Some(reply.compute_digest());
+        self.driver.record(Event::Run { call: request.call(), object, digest, reply_digest });
+        *execution_count += 1;
+        reply
+    }
+
+    /// Runs `request`, and returns its reply after the service time.
+    pub async fn answer_query(&self, request: Request) -> Reply {
+        let reply = self.execute_request(&request, request.byte_count as usize);
+        if request.service_us > 0 {
+            // Boxing keeps the future of the other calls small.
+            Box::pin(self.driver.sleep_for(request.service_time())).await;
+        }
+        reply
+    }
+}
+
+impl Drop for HostedObject {
+    fn drop(&mut self) {
+        self.driver.record(Event::Drop { object: self.descriptor.id });
+        record_object_event(self.driver, self.descriptor, ObjectEvent::Dropped);
+    }
+}

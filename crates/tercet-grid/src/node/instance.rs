@@ -1,0 +1,30 @@
+//! The one Tercet node of this process.
+
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result};
+use tercet::{Config, Node, Statistics};
+
+use crate::{launch::NodeProcess, measure::Gauges};
+
+static NODE: OnceLock<Node> = OnceLock::new();
+
+pub async fn start_node(process: &NodeProcess) -> Result<()> {
+    let (plan, address) = (&process.plan, process.address);
+    let config = plan.workload.override_config(Config::default())?;
+    let builder = Node::builder().key(plan.get_key(process.index)).listen(address).config(config);
+    let node = super::monitoring::start_node(builder, process).await;
+    let node = node.with_context(|| format!("cannot start {} on {address}", process.name))?;
+    NODE.set(node).ok().context("this process already has a node")
+}
+
+pub fn get_node() -> &'static Node {
+    NODE.get().expect("`start_node` precedes every task that uses the node")
+}
+
+/// Returns zeros until the node has started.
+pub fn read_gauges() -> Gauges {
+    let Statistics { session_count, counters, .. } = NODE.get().map(Node::statistics).unwrap_or_default();
+    let socket_bytes = counters.bytes_sent + counters.bytes_received;
+    Gauges { peer_count: session_count as u64, socket_bytes, refused_call_count: counters.calls_refused }
+}
