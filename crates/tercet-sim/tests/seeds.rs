@@ -1,10 +1,16 @@
-//! A quick batch of seeds. `docs/testing.md` describes how to run more.
+//! A batch of seeds that grows with the machine. `docs/testing.md` describes how to run more.
 
-const SEED_COUNT: u64 = 400;
+use std::num::NonZeroUsize;
+
+const SEEDS_PER_THREAD: usize = 200;
+/// The seeds of this many threads reach every expected outcome.
+const MIN_THREAD_COUNT: usize = 2;
 
 #[test]
 fn seeded_batch_passes_and_reaches_rare_outcomes() {
-    let report = tercet_sim::run_seeds(0..SEED_COUNT, 2, 1, tercet_sim::run_seed);
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).max(MIN_THREAD_COUNT);
+    let seeds = 0..(thread_count * SEEDS_PER_THREAD) as u64;
+    let report = tercet_sim::run_seeds(seeds, thread_count, 1, tercet_sim::run_seed);
     assert!(report.failures.is_empty(), "reproduce with `tercet-sim trace SEED`: {:#?}", report.failures);
     for expected in [
         "call: Ok",
