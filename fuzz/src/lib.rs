@@ -157,7 +157,7 @@ impl Node {
             }
             while let Some(event) = self.endpoint.poll_io_event() {
                 match event {
-                    IoEvent::Connect { connection, .. } => self.endpoint.handle_disconnected(connection),
+                    IoEvent::Connect { connection, .. } => self.endpoint.connection(connection).handle_disconnected(),
                     IoEvent::Resolve { session, .. } => self.endpoint.handle_resolved(session, Vec::new()),
                     _ => {}
                 }
@@ -176,7 +176,7 @@ impl Node {
             let message = match self.endpoint.poll_request() {
                 Some(request) => {
                     self.requests.push(request.id);
-                    self.endpoint.mark_started(request.id);
+                    self.endpoint.request(request.id).mark_started();
                     request.message
                 }
                 None => match self.endpoint.poll_event() {
@@ -193,10 +193,13 @@ impl Node {
 
     fn release_all(&mut self) {
         let endpoint = &mut self.endpoint;
-        self.references.drain(..).for_each(|id| endpoint.release_reference(id));
-        self.requests.drain(..).for_each(|id| endpoint.finish_request(id, Err(RequestError::UnknownMethod)));
+        self.references.drain(..).for_each(|id| endpoint.reference(id).release());
+        self.requests.drain(..).for_each(|id| endpoint.request(id).finish(Err(RequestError::UnknownMethod)));
         self.revokers.drain(..).for_each(|id| endpoint.release_revoker(id));
-        self.incoming_streams.drain(..).chain(self.outgoing_streams.drain(..)).for_each(|id| endpoint.close_stream(id));
+        self.incoming_streams
+            .drain(..)
+            .chain(self.outgoing_streams.drain(..))
+            .for_each(|id| endpoint.stream(id).close());
         if self.handle_events() {
             self.release_all();
         }

@@ -161,19 +161,19 @@ impl Partition {
                 match segment {
                     Segment::Established => {
                         connection.is_write_open = true;
-                        endpoint.handle_connected(id);
+                        endpoint.connection(id).handle_connected();
                     }
                     Segment::Data(bytes) => {
                         world.timeline.write_trace(self.node, format_args!("  tcp: {} bytes from {id:?}", bytes.len()));
                         connection.reader.prepare_buffer().extend_from_slice(&bytes);
                         connection.reader.decrypt();
-                        endpoint.handle_records(id, &mut connection.reader);
+                        endpoint.connection(id).handle_records(&mut connection.reader);
                     }
                     Segment::End | Segment::Reset | Segment::Refused => {
                         world.timeline.write_trace(self.node, format_args!("  tcp: {id:?} disconnected"));
                         match segment {
-                            Segment::Refused => endpoint.handle_dial_refused(id),
-                            _ => endpoint.handle_disconnected(id),
+                            Segment::Refused => endpoint.connection(id).handle_dial_refused(),
+                            _ => endpoint.connection(id).handle_disconnected(),
                         }
                         world.network.close_socket(&mut world.timeline, connection.socket);
                         return false;
@@ -189,7 +189,7 @@ impl Partition {
         let mut has_written = false;
         for (&id, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.is_write_open) {
             while connection.has_records && world.network.is_writable(connection.socket) {
-                let Some(record) = self.application.endpoint.poll_record(id) else {
+                let Some(record) = self.application.endpoint.connection(id).poll_record() else {
                     connection.has_records = false;
                     break;
                 };

@@ -160,7 +160,7 @@ impl UntypedCall {
         let mut call =
             Self { node, stage: Stage::Ended, pipelined: None, timeout, parent, observation, cancels_on_drop };
         call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| {
-            call.node.shared().lock().endpoint.start_refusal(target.id());
+            call.node.shared().lock().endpoint.reference(target.id()).start_refusal();
             Stage::Refused(Box::new((target.clone(), reason)))
         });
         call
@@ -174,7 +174,7 @@ impl UntypedCall {
     ) -> Result<Stage, RejectReason> {
         let (node, shared) = (target.node(), target.node().shared());
         let metadata = self.observation.as_mut().map(|observation| observation.start_call()).transpose()?;
-        let find_callee = || shared.lock().endpoint.callee_id(target.id());
+        let find_callee = || shared.lock().endpoint.reference(target.id()).callee_id();
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
         if self.parent.as_deref().is_some_and(ParentWatch::has_ended) {
@@ -194,7 +194,7 @@ impl UntypedCall {
                 metadata: metadata.unwrap_or_default(),
                 tracks_error: true,
             };
-            let (id, pipelined) = state.endpoint.start_call(target.id(), call)?;
+            let (id, pipelined) = state.endpoint.reference(target.id()).start_call(call)?;
             Ok::<_, RejectReason>((id, state.waiters.calls.insert(id), pipelined))
         });
         if let Some(attachments) = attachments {
@@ -213,13 +213,13 @@ impl UntypedCall {
 
     fn update_timeout(&self) {
         if let (Stage::Pending { id, .. }, Some(timeout)) = (&self.stage, self.compute_timeout()) {
-            self.node.shared().update(|state| state.endpoint.set_call_timeout(*id, timeout));
+            self.node.shared().update(|state| state.endpoint.call(*id).set_timeout(timeout));
         }
     }
 
     fn cancel(&self) {
         if let Stage::Pending { id, .. } = self.stage {
-            self.node.shared().update(|state| state.endpoint.cancel_call(id));
+            self.node.shared().update(|state| state.endpoint.call(id).cancel());
         }
     }
 
@@ -238,11 +238,11 @@ impl UntypedCall {
         };
         let mut state = self.node.shared().lock();
         if mem::take(is_unpolled) {
-            state.endpoint.mark_call_awaited(id);
+            state.endpoint.call(id).mark_awaited();
         }
         let outcome = state.waiters.calls.take_outcome(slot_index, context.waker());
         if matches!(outcome, Ok(Err(_))) {
-            state.endpoint.mark_error_read(id);
+            state.endpoint.call(id).mark_error_read();
         }
         drop(state);
         let Ok(outcome) = outcome else { return Poll::Pending };
@@ -273,16 +273,16 @@ impl UntypedCall {
             Stage::Ended => return None,
             Stage::Refused(refusal) => {
                 let ((target, reason), is_read) = (*refusal, reads_refusal || self.cancels_on_drop);
-                shared.update(|state| state.endpoint.end_refusal(target.id(), is_read));
+                shared.update(|state| state.endpoint.reference(target.id()).end_refusal(is_read));
                 reads_refusal.then_some(CallError::NotExecuted(reason))
             }
             Stage::Pending { id, slot_index, .. } => {
                 let (outcome, refusal) = shared.update(|state| {
-                    let refusal = if reads_refusal { state.endpoint.take_refusal(id) } else { None };
+                    let refusal = if reads_refusal { state.endpoint.call(id).take_refusal() } else { None };
                     match refusal {
                         Some(_) => {}
-                        None if self.cancels_on_drop => state.endpoint.cancel_call(id),
-                        None => state.endpoint.detach_call(id),
+                        None if self.cancels_on_drop => state.endpoint.call(id).cancel(),
+                        None => state.endpoint.call(id).detach(),
                     }
                     (state.waiters.calls.remove(slot_index), refusal)
                 });

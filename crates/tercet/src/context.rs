@@ -80,7 +80,7 @@ impl Context {
         let (mut state, now) = self.node.shared().lock_and_set_time();
         let now = self.node.shared().to_instant(now).into_std();
         let is_late = self.deadline().is_some_and(|deadline| deadline - now <= min_time_remaining);
-        state.endpoint.check_start(self.request_id, is_late)
+        state.endpoint.request(self.request_id).check_start(is_late)
     }
 
     /// Returns the node that hosts the object, for example to host another object.

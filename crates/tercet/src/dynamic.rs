@@ -150,7 +150,7 @@ impl Reference {
 impl Context {
     /// Lets later calls on the reference start while this one runs. See [`DynamicObject::DEFERS_START`].
     pub fn unblock_queue(&self) {
-        self.node.shared().update(|state| state.endpoint.unblock_queue(self.request_id));
+        self.node.shared().update(|state| state.endpoint.request(self.request_id).unblock_queue());
     }
 }
 

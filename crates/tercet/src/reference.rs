@@ -136,7 +136,7 @@ impl Reference {
     /// Waits until the host has confirmed a lookup, and checks the object's interface.
     pub(crate) async fn finish_lookup<R: Remote>(self) -> Result<R, ReferenceError> {
         self.ready().await?;
-        if let Some(actual) = self.node().shared().lock().endpoint.interface(self.id()) {
+        if let Some(actual) = self.node().shared().lock().endpoint.reference(self.id()).interface() {
             InterfaceSummary(R::__SUMMARY).check_compatibility(InterfaceSummary(actual))?;
         }
         Ok(R::from_reference(self))
@@ -145,14 +145,14 @@ impl Reference {
     /// Starts the handoff of a lazy gift.
     pub(crate) fn activate(&self) {
         let shared = self.node().shared();
-        if shared.lock().endpoint.poll_reference(self.id()).is_pending() {
-            shared.update(|state| state.endpoint.activate_reference(self.id()));
+        if shared.lock().endpoint.reference(self.id()).poll_ready().is_pending() {
+            shared.update(|state| state.endpoint.reference(self.id()).activate());
         }
     }
 
     pub(crate) async fn wait_for_capacity(&self) {
         let _first_in_queue = self.handle.capacity_queue.get_or_init(Box::default).lock().await;
-        self.wait_until(Endpoint::poll_capacity).await;
+        self.wait_until(|endpoint, id| endpoint.reference(id).poll_capacity()).await;
     }
 
     /// Computes a certificate for `gift` once this reference is confirmed.
@@ -199,7 +199,7 @@ impl fmt::Debug for Reference {
 impl Drop for Handle {
     fn drop(&mut self) {
         let waiters = self.node.shared().update(|state| {
-            state.endpoint.release_reference(self.id);
+            state.endpoint.reference(self.id).release();
             state.waiters.references.remove(&self.id)
         });
         // A pipelined reference shares its ID with the call's result, whose waiters must register again.

@@ -36,7 +36,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     fn ready(&self) -> impl Future<Output = Result<(), ReferenceError>> + Send {
         let reference = self.as_reference();
         reference.activate();
-        reference.wait_until(|endpoint, id| endpoint.poll_reference(id))
+        reference.wait_until(|endpoint, id| endpoint.reference(id).poll_ready())
     }
 
     /// Waits until the reference breaks, and returns the cause. A broken reference never recovers.
@@ -47,7 +47,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// # });
     /// ```
     fn closed(&self) -> impl Future<Output = ReferenceError> + Send {
-        self.as_reference().wait_until(|endpoint, id| match endpoint.poll_reference(id) {
+        self.as_reference().wait_until(|endpoint, id| match endpoint.reference(id).poll_ready() {
             Poll::Ready(Err(error)) => Poll::Ready(error),
             _ => Poll::Pending,
         })
@@ -63,7 +63,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// ```
     fn state(&self) -> ReferenceState {
         let reference = self.as_reference();
-        reference.node().shared().lock().endpoint.reference_state(reference.id())
+        reference.node().shared().lock().endpoint.reference(reference.id()).watch_state()
     }
 
     /// Waits until `condition` holds for the [`state`](Self::state), or the reference has failed or is broken, and
@@ -85,10 +85,11 @@ pub trait Remote: Clone + Send + Sync + 'static {
             let mut state = Remote::state(self);
             // `condition` is user code, which must not run under the node's lock.
             while !matches!(state, ReferenceState::Failed(_) | ReferenceState::Broken(_)) && !condition(&state) {
-                let changed = self.as_reference().wait_until(|endpoint, id| match endpoint.reference_state(id) {
-                    current if current == state => Poll::Pending,
-                    current => Poll::Ready(current),
-                });
+                let changed =
+                    self.as_reference().wait_until(|endpoint, id| match endpoint.reference(id).watch_state() {
+                        current if current == state => Poll::Pending,
+                        current => Poll::Ready(current),
+                    });
                 state = changed.await;
             }
             state
@@ -147,7 +148,7 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// It can be `None` until [`ready`](Self::ready) succeeds.
     fn object_id(&self) -> Option<ObjectId> {
         let reference = self.as_reference();
-        reference.node().shared().lock().endpoint.object_id(reference.id())
+        reference.node().shared().lock().endpoint.reference(reference.id()).object_id()
     }
 
     /// Creates a certificate that `recipient` can [`redeem`](crate::Node::redeem) once, within

@@ -139,7 +139,7 @@ impl Shared {
 
     pub(crate) fn close_stream(self: &Arc<Self>, id: StreamId) {
         self.update(|state| {
-            state.endpoint.close_stream(id);
+            state.endpoint.stream(id).close();
             state.stream_wakers.remove(&id)
         });
     }

@@ -43,14 +43,14 @@ libfuzzer_sys::fuzz_target!(|injections: Vec<Injection>| {
             }
             reader.prepare_buffer().extend(packet);
             reader.decrypt();
-            endpoint.handle_records(connection, &mut reader);
+            endpoint.connection(connection).handle_records(&mut reader);
             reader.prepare_buffer();
         }
         pair.advance_time(Duration::ZERO);
     }
     let client = &mut pair.nodes[Side::Client as usize];
-    assert_eq!(client.endpoint.poll_reference(client.references[0]), Poll::Ready(Ok(())));
-    client.endpoint.start_call(client.references[0], OutgoingCall::default()).expect("the reference works");
+    assert_eq!(client.endpoint.reference(client.references[0]).poll_ready(), Poll::Ready(Ok(())));
+    client.endpoint.reference(client.references[0]).start_call(OutgoingCall::default()).expect("the reference works");
     pair.advance_time(Duration::from_secs(1));
     assert_eq!(pair.nodes.each_ref().map(|node| node.requests.len()), [1, 0]);
     pair.assert_tables_drain();

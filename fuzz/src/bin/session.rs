@@ -73,33 +73,33 @@ fn apply_operation(pair: &mut Pair, side: Side, operation: Operation) -> Option<
         Operation::StartCall { reference, message, returns_reference, is_cancelled, is_detached } => {
             let target = select_entry(&node.references, reference)?;
             let call = OutgoingCall { message: build_message(node, message), returns_reference, ..Default::default() };
-            let (id, promise) = node.endpoint.start_call(target, call).ok()?;
+            let (id, promise) = node.endpoint.reference(target).start_call(call).ok()?;
             node.references.extend(promise);
             if is_cancelled {
-                node.endpoint.cancel_call(id);
+                node.endpoint.call(id).cancel();
             } else if is_detached {
-                node.endpoint.detach_call(id);
+                node.endpoint.call(id).detach();
             }
         }
         Operation::FinishRequest { request, message } => {
             let (id, message) = (remove_entry(&mut node.requests, request)?, build_message(node, message));
-            node.endpoint.finish_request(id, Ok(message));
+            node.endpoint.request(id).finish(Ok(message));
         }
-        Operation::UnblockQueue(request) => endpoint.unblock_queue(select_entry(&node.requests, request)?),
-        Operation::ReleaseReference(index) => endpoint.release_reference(remove_entry(&mut node.references, index)?),
+        Operation::UnblockQueue(request) => endpoint.request(select_entry(&node.requests, request)?).unblock_queue(),
+        Operation::ReleaseReference(index) => endpoint.reference(remove_entry(&mut node.references, index)?).release(),
         Operation::RevokeGifts(revoker) => endpoint.revoke(select_entry(&node.revokers, revoker)?),
         Operation::WriteStream { stream, length, is_last } => {
             let id = select_entry(&node.outgoing_streams, stream)?;
-            let _ = endpoint.write_stream(id, &mut vec![0; length.into()].into());
+            let _ = endpoint.stream(id).write(&mut vec![0; length.into()].into());
             if is_last {
-                endpoint.finish_stream(id, Ok(()));
-                endpoint.close_stream(remove_entry(&mut node.outgoing_streams, stream)?);
+                endpoint.stream(id).finish(Ok(()));
+                endpoint.stream(remove_entry(&mut node.outgoing_streams, stream)?).close();
             }
         }
         Operation::ReadStream { stream, is_last } => {
-            let _ = endpoint.read_stream(select_entry(&node.incoming_streams, stream)?);
+            let _ = endpoint.stream(select_entry(&node.incoming_streams, stream)?).read();
             if is_last {
-                endpoint.close_stream(remove_entry(&mut node.incoming_streams, stream)?);
+                endpoint.stream(remove_entry(&mut node.incoming_streams, stream)?).close();
             }
         }
         Operation::StartDrain => endpoint.start_drain(),

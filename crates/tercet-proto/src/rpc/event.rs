@@ -93,15 +93,15 @@ pub struct OutgoingCall {
     /// At most 8 KiB that the host receives beside the arguments.
     pub metadata: Box<[u8]>,
     /// The program may read an error later than [`Event::CallEnded`], or never. The driver then owes
-    /// [`Endpoint::mark_error_read`](crate::Endpoint::mark_error_read) or
-    /// [`Endpoint::detach_call`](crate::Endpoint::detach_call).
+    /// [`CallHandle::mark_error_read`](crate::CallHandle::mark_error_read) or
+    /// [`CallHandle::detach`](crate::CallHandle::detach).
     pub tracks_error: bool,
 }
 
 /// A call whose handler must start now.
 #[derive(Debug)]
 pub struct Request {
-    /// The ID to pass to [`Endpoint::finish_request`](crate::Endpoint::finish_request).
+    /// The ID to pass to [`RequestHandle::finish`](crate::RequestHandle::finish).
     pub id: RequestId,
     /// The called object.
     pub object: ObjectKey,
@@ -159,7 +159,7 @@ pub enum Event {
     RequestCancelled(RequestId),
     /// The caller of a running handler has changed its timeout. This replaces [`Request::deadline`].
     RequestDeadlineChanged(RequestId, Option<Time>),
-    /// [`Endpoint::poll_reply_capacity`](crate::Endpoint::poll_reply_capacity) may be ready.
+    /// [`RequestHandle::poll_reply_capacity`](crate::RequestHandle::poll_reply_capacity) may be ready.
     RequestResumed(RequestId),
     /// This node dropped or refused an incoming call. Enabled by `Endpoint::report_dropped_calls`.
     #[doc(hidden)]

@@ -1,7 +1,7 @@
 //! The names that the crate exports from the RPC layer.
 
 pub use super::certificate::Certificate;
-pub use super::endpoint::Endpoint;
+pub use super::endpoint::{CallHandle, ConnectionHandle, Endpoint, ReferenceHandle, RequestHandle, StreamHandle};
 pub use super::event::*;
 pub use super::grant::Grant;
 pub use super::holder::ForeignGift;

@@ -51,7 +51,7 @@ impl Application {
         let Some(call_count) = self.floods.remove(&id) else { return };
         let index = self.references.iter().position(|held| held.id == id).expect("a release ends the flood");
         for remaining_count in (1..=call_count).rev() {
-            if self.endpoint.poll_capacity(id).is_pending() {
+            if self.endpoint.reference(id).poll_capacity().is_pending() {
                 self.floods.insert(id, remaining_count);
                 return;
             }
@@ -76,7 +76,7 @@ impl Application {
             if let Some(unread_error) = self.unpolled_calls.get_mut(&id) {
                 return *unread_error = Some(error.clone());
             }
-            self.endpoint.mark_error_read(id);
+            self.endpoint.call(id).mark_error_read();
         }
         if result.as_ref().is_ok_and(|message| message.payload.is_empty()) {
             assert!(detached_deadline.is_some(), "the result of {call} has no payload");
@@ -93,7 +93,7 @@ impl Application {
             }
             if find_description(world, &message.payload).pipelined_reference.is_some() {
                 // This is a second handle of the pipelined reference.
-                self.endpoint.release_reference(message.references.remove(0));
+                self.endpoint.reference(message.references.remove(0)).release();
             }
             self.receive_attachments(world, message, Role::Result);
         }
@@ -105,9 +105,9 @@ impl Application {
         let (is_unpolled, unread_error) = (unpolled_call.is_some(), unpolled_call.flatten());
         let is_pending = self.calls.contains_key(&id);
         match call_use {
-            CallUse::Await => self.endpoint.mark_call_awaited(id),
+            CallUse::Await => self.endpoint.call(id).mark_awaited(),
             CallUse::Cancel => {
-                self.endpoint.cancel_call(id);
+                self.endpoint.call(id).cancel();
                 self.handle_ready_events(world);
             }
             CallUse::ShortenTimeout => {
@@ -115,15 +115,15 @@ impl Application {
                     world.ledger.permit_failure(Operation::Start(call));
                     world.record_event(self.node, Event::Shorten { call, remaining_us: 0 });
                 }
-                self.endpoint.set_call_timeout(id, world.random.draw_delay(Duration::from_millis(500)));
+                self.endpoint.call(id).set_timeout(world.random.draw_delay(Duration::from_millis(500)));
             }
             _ if !is_pending && unread_error.is_none() => {}
-            CallUse::Detach { .. } if self.endpoint.take_refusal(id).is_some() => {}
+            CallUse::Detach { .. } if self.endpoint.call(id).take_refusal().is_some() => {}
             CallUse::Detach { deadline } | CallUse::Drop { deadline } => {
                 let is_strict = is_unpolled && matches!(call_use, CallUse::Detach { .. });
                 world.record_event(self.node, if is_strict { Event::Detach { call } } else { Event::Abandon { call } });
                 self.detached_calls.extend(is_pending.then_some((call, deadline)));
-                self.endpoint.detach_call(id);
+                self.endpoint.call(id).detach();
                 if unread_error.is_some() && deadline <= world.timeline.now {
                     world.ledger.permit_failure(Operation::Handoff(call.reference));
                 } else if unread_error.is_some() {
@@ -132,7 +132,7 @@ impl Application {
             }
         }
         if let Some(error) = unread_error {
-            self.endpoint.mark_error_read(id);
+            self.endpoint.call(id).mark_error_read();
             self.record_end(world, call, Err(&error));
         }
     }
@@ -148,7 +148,7 @@ impl Application {
             world.record_event(self.node, Event::Abandon { call });
             world.ledger.permit_failure(Operation::Handoff(call.reference));
         }
-        self.endpoint.end_refusal(target, is_read);
+        self.endpoint.reference(target).end_refusal(is_read);
         self.record_end(world, call, Err(&CallError::NotExecuted(RejectReason::Refused(String::new()))));
     }
 
@@ -169,13 +169,13 @@ impl Application {
         if world.random.draw_bool(program.deliberate_failure) {
             self.release_adopted_references();
             streams.into_iter().for_each(|stream| self.close_stream(world, stream));
-            self.endpoint.start_refusal(target.id);
+            self.endpoint.reference(target.id).start_refusal();
             world.ledger.refused_calls.insert(name);
             world.ledger.permit_failure(Operation::Call(name));
             world.ledger.permit_failure(Operation::Start(name));
             return self.schedule_task(world, compute_preemption(world), Task::EndRefusal(target.id, name));
         }
-        let result = self.endpoint.start_call(target.id, call);
+        let result = self.endpoint.reference(target.id).start_call(call);
         self.release_adopted_references();
         let (id, pipelined_id) = match result {
             Ok(ids) => ids,

@@ -65,7 +65,7 @@ impl Application {
     }
 
     pub(super) fn release_adopted_references(&mut self) {
-        self.adopted_references.drain(..).for_each(|id| self.endpoint.release_reference(id));
+        self.adopted_references.drain(..).for_each(|id| self.endpoint.reference(id).release());
     }
 
     /// Records the arrival of a gift, and usually uses it at once.
@@ -139,10 +139,10 @@ impl Application {
 
     pub(super) fn update_presentations(&mut self, world: &mut World) {
         self.presentations.retain(|&Presentation { id, name }| {
-            let Poll::Ready(result) = self.endpoint.poll_reference(id) else { return true };
+            let Poll::Ready(result) = self.endpoint.reference(id).poll_ready() else { return true };
             world.timeline.count_variant("improper presentation", &result);
             world.record_event(self.node, Event::Present { gift: to_gift_id(name), accepted: result.is_ok() });
-            self.endpoint.release_reference(id);
+            self.endpoint.reference(id).release();
             false
         });
     }

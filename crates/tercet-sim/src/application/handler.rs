@@ -31,13 +31,13 @@ impl Application {
         world.ledger.refused_calls.insert(call);
         world.ledger.permit_failure(Operation::Call(call));
         world.ledger.permit_failure(Operation::Start(call));
-        request.message.references.into_iter().for_each(|id| self.endpoint.release_reference(id));
-        request.message.streams.into_iter().for_each(|id| self.endpoint.close_stream(id));
+        request.message.references.into_iter().for_each(|id| self.endpoint.reference(id).release());
+        request.message.streams.into_iter().for_each(|id| self.endpoint.stream(id).close());
         let error = match request.is_refusable {
             true => RequestError::Overloaded { delay: Duration::from_millis(20) },
             false => RequestError::InvalidArguments(String::new()),
         };
-        self.endpoint.finish_request(request.id, Err(error));
+        self.endpoint.request(request.id).finish(Err(error));
     }
 
     /// Notes a refusal. The checker needs no help with a call that is dropped at its deadline.
@@ -59,7 +59,7 @@ impl Application {
         let mut pipelined_reference = description.pipelined_reference;
         if let Some(name) = pipelined_reference.take_if(|_| world.random.draw_bool(program.deliberate_failure)) {
             world.ledger.permit_failure(Operation::Handoff(name));
-            self.endpoint.fail_pipeline(request.id);
+            self.endpoint.request(request.id).fail_pipeline();
         }
         let reply = create_message(world, call, pipelined_reference, true);
         bind_uri_reference(world, call.reference, object);
@@ -83,8 +83,10 @@ impl Application {
         );
         self.resume_handler(world, request.id);
         match self.handlers.contains_key(&request.id) {
-            true if world.random.draw_bool(program.concurrent_handler) => self.endpoint.unblock_queue(request.id),
-            true => self.endpoint.mark_started(request.id),
+            true if world.random.draw_bool(program.concurrent_handler) => {
+                self.endpoint.request(request.id).unblock_queue()
+            }
+            true => self.endpoint.request(request.id).mark_started(),
             false => {}
         }
     }
@@ -98,7 +100,7 @@ impl Application {
         } else if world.random.draw_bool(world.scenario.program.deliberate_failure) {
             world.timeline.write_trace(self.node, format_args!("{} panics", handler.call));
             world.ledger.permit_failure(Operation::Call(handler.call));
-            self.endpoint.finish_request(id, Err(RequestError::HandlerPanicked("simulated panic".to_owned())));
+            self.endpoint.request(id).finish(Err(RequestError::HandlerPanicked("simulated panic".to_owned())));
         } else {
             self.send_reply(world, id, handler);
         }
@@ -130,7 +132,7 @@ impl Application {
         record_large_payload(world, call, &reply.payload);
         world.record_progress(call);
         let streams = reply.streams.clone();
-        self.endpoint.finish_request(id, Ok(reply));
+        self.endpoint.request(id).finish(Ok(reply));
         self.release_adopted_references();
         if let Some(index) = temporary_index {
             self.release_reference(world, index);

@@ -50,7 +50,10 @@ impl Application {
         let (index, object) = self.create_object(world);
         let id = self.references[index].id;
         self.endpoint.publish(PUBLISHED_NAME, id.into()).expect("a local object can be published");
-        world.ledger.published_objects.insert(self.endpoint.object_id(id).expect("the object is local"), object);
+        world
+            .ledger
+            .published_objects
+            .insert(self.endpoint.reference(id).object_id().expect("the object is local"), object);
         self.release_reference(world, index);
     }
 
@@ -122,24 +125,24 @@ impl Application {
             world.record_event(self.node, Event::Settle { gift: to_gift_id(reference.name), confirmed: false });
             world.ledger.mark_incomplete(self.node, Detail::Confirmation(reference.name));
         }
-        self.endpoint.release_reference(reference.id);
+        self.endpoint.reference(reference.id).release();
     }
 
-    pub(super) fn find_host(&self, world: &World, id: ReferenceId) -> Option<usize> {
-        world.scenario.find_node(self.endpoint.object_id(id)?.host())
+    pub(super) fn find_host(&mut self, world: &World, id: ReferenceId) -> Option<usize> {
+        world.scenario.find_node(self.endpoint.reference(id).object_id()?.host())
     }
 
     /// Records the confirmation or the failure of the reference `id`.
     pub(super) fn update_reference(&mut self, world: &mut World, id: ReferenceId) {
         let Some(reference) = self.references.iter_mut().find(|reference| reference.id == id) else { return };
         let HeldReference { name, origin, state: previous, .. } = *reference;
-        let Poll::Ready(result) = self.endpoint.poll_reference(id) else {
+        let Poll::Ready(result) = self.endpoint.reference(id).poll_ready() else {
             return assert_eq!(previous, State::Pending, "reference {name} became pending again");
         };
         reference.state = if result.is_ok() { State::Confirmed } else { State::Broken };
         match (previous, reference.state) {
             (State::Pending, _) => {
-                let confirmed = !matches!(self.endpoint.reference_state(id), ReferenceState::Failed(_));
+                let confirmed = !matches!(self.endpoint.reference(id).watch_state(), ReferenceState::Failed(_));
                 // A promise whose call has an unknown outcome is broken, but neither confirmed nor definitely failed.
                 // So is a handoff that the holder's shutdown interrupts.
                 let may_be_indefinite =
@@ -149,7 +152,8 @@ impl Application {
                 {
                     world.record_event(self.node, Event::Settle { gift: to_gift_id(name), confirmed });
                 } else if origin == Origin::Uri && result.is_ok() {
-                    let object_id = self.endpoint.object_id(id).expect("a confirmed reference has an object ID");
+                    let object_id =
+                        self.endpoint.reference(id).object_id().expect("a confirmed reference has an object ID");
                     bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
                 }
                 self.record_outcome(world, Operation::Handoff(name), result);

@@ -91,7 +91,7 @@ impl Application {
     }
 
     pub(super) fn close_stream(&mut self, world: &mut World, id: StreamId) {
-        self.endpoint.close_stream(id);
+        self.endpoint.stream(id).close();
         if let Some(Stream { direction: Direction::Incoming { handler: Some(handler) }, .. }) = self.streams.remove(&id)
         {
             self.resume_handler(world, handler);
@@ -106,20 +106,20 @@ impl Stream {
         id: StreamId,
         max_length: usize,
     ) -> Poll<Result<Progress, StreamError>> {
-        ready!(endpoint.poll_stream_capacity(id))?;
+        ready!(endpoint.stream(id).poll_capacity())?;
         if self.remaining.is_empty() {
-            endpoint.finish_stream(id, Ok(()));
+            endpoint.stream(id).finish(Ok(()));
             return Poll::Ready(Ok(Progress::End));
         }
         let length = max_length.min(self.remaining.len());
         let mut chunk = self.remaining.slice(..length);
-        let result = endpoint.write_stream(id, &mut chunk);
+        let result = endpoint.stream(id).write(&mut chunk);
         self.remaining.advance(length - chunk.len());
         result.map_ok(|()| Progress::Chunk)
     }
 
     fn read_chunk(&mut self, endpoint: &mut Endpoint, id: StreamId) -> Poll<Result<Progress, StreamError>> {
-        let Some(chunk) = ready!(endpoint.read_stream(id))? else {
+        let Some(chunk) = ready!(endpoint.stream(id).read())? else {
             assert!(self.remaining.is_empty(), "a stream of {} ended {} bytes early", self.call, self.remaining.len());
             return Poll::Ready(Ok(Progress::End));
         };

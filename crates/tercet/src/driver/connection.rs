@@ -75,15 +75,15 @@ impl Connection {
         }
         self.shared.update(|state| {
             match result.map_err(|error| error.kind()) {
-                Err(io::ErrorKind::ConnectionRefused) => state.endpoint.handle_dial_refused(self.id),
-                _ => state.endpoint.handle_disconnected(self.id),
+                Err(io::ErrorKind::ConnectionRefused) => state.endpoint.connection(self.id).handle_dial_refused(),
+                _ => state.endpoint.connection(self.id).handle_disconnected(),
             }
             state.connections.remove(&self.id)
         });
     }
 
     async fn serve(&self, socket: &dyn StreamSocket, reader: RecordReader) -> io::Result<()> {
-        self.shared.update(|state| state.endpoint.handle_connected(self.id));
+        self.shared.update(|state| state.endpoint.connection(self.id).handle_connected());
         tokio::try_join!(self.read_records(socket, reader), self.write_records(socket)).map(drop)
     }
 
@@ -96,7 +96,7 @@ impl Connection {
                 Ok(0) => break,
                 Ok(length) => {
                     reader.decrypt();
-                    self.shared.update(|state| state.endpoint.handle_records(self.id, &mut reader));
+                    self.shared.update(|state| state.endpoint.connection(self.id).handle_records(&mut reader));
                     budget.record_operation(length);
                     if budget.is_exhausted() {
                         reader.shrink();
@@ -134,7 +134,7 @@ impl Connection {
             budget.acquire().await;
             let (record, is_shutdown_requested) = self.shared.update(|state| {
                 let is_shutdown_requested = state.connections.get(&self.id).is_none_or(|own| own.is_shutdown_requested);
-                (state.endpoint.poll_record(self.id), is_shutdown_requested)
+                (state.endpoint.connection(self.id).poll_record(), is_shutdown_requested)
             });
             if record.is_some() || is_shutdown_requested {
                 return record;

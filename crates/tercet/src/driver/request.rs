@@ -101,7 +101,7 @@ fn poll_reply_capacity(shared: &Shared, id: RequestId, waker: &Waker) -> Poll<()
         return Poll::Ready(());
     }
     let (mut state, _) = shared.lock_and_set_time();
-    if state.phase >= Phase::Closing || state.endpoint.poll_reply_capacity(id).is_ready() {
+    if state.phase >= Phase::Closing || state.endpoint.request(id).poll_reply_capacity().is_ready() {
         return Poll::Ready(());
     }
     state.handlers.throttled.insert(id, waker.clone());
@@ -115,9 +115,9 @@ impl Outcome {
             Self::Finished(reply) => reply.submit(state).map(Continuation::StartStreams),
             Self::Suspended { id, handler, lifetime } => {
                 notifications.extend(state.handlers.suspend(id, lifetime));
-                state.endpoint.mark_started(id);
+                state.endpoint.request(id).mark_started();
                 if handler.is_concurrent {
-                    state.endpoint.unblock_queue(id);
+                    state.endpoint.request(id).unblock_queue();
                 }
                 Some(Continuation::SpawnHandler(id, handler.future))
             }
@@ -133,14 +133,14 @@ impl Reply {
         let (message, attachments) = match self.result {
             Ok(encoded) => encoded.into_message(&mut state.endpoint),
             Err(error) => {
-                state.endpoint.finish_request(self.id, Err(error));
+                state.endpoint.request(self.id).finish(Err(error));
                 return None;
             }
         };
         if !message.references.is_empty() && attachments.as_ref().is_some_and(|value| !value.is_pipeline_target) {
-            state.endpoint.fail_pipeline(self.id);
+            state.endpoint.request(self.id).fail_pipeline();
         }
-        state.endpoint.finish_request(self.id, Ok(message));
+        state.endpoint.request(self.id).finish(Ok(message));
         attachments
     }
 }

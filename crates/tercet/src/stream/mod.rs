@@ -272,8 +272,9 @@ struct Receiver {
 impl Receiver {
     fn poll_chunk(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let budget = ready!(coop::poll_proceed(context));
-        let result =
-            ready!(self.node.shared().poll_stream(self.id, context.waker(), |endpoint| endpoint.read_stream(self.id)));
+        let result = ready!(
+            self.node.shared().poll_stream(self.id, context.waker(), |endpoint| endpoint.stream(self.id).read())
+        );
         budget.made_progress();
         Poll::Ready(result.map_err(convert_error))
     }
@@ -283,7 +284,7 @@ impl Receiver {
         progress.clock_read_count += 1;
         if shared.now() >= progress.reported_at + PROGRESS_INTERVAL {
             *progress = Progress { reported_at: shared.now(), ..Progress::default() };
-            shared.update(|state| state.endpoint.record_stream_progress(self.id));
+            shared.update(|state| state.endpoint.stream(self.id).record_progress());
         } else if progress.clock_read_count == MAX_CLOCK_READS {
             progress.timer = Some(shared.spawn(async { tokio::time::sleep(PROGRESS_INTERVAL).await }));
         }

@@ -19,7 +19,7 @@ use crate::shared::Shared;
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
 pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
     if let Some(length) = source.find_length() {
-        shared.lock().endpoint.set_expected_stream_length(id, length);
+        shared.lock().endpoint.stream(id).set_expected_length(length);
     }
     let mut sender =
         Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
@@ -67,9 +67,9 @@ impl Sender {
             let progress = ready!(coop::poll_proceed(context));
             let capacity = ready!(shared.poll_stream(id, context.waker(), |endpoint| {
                 if !unsent.is_empty() {
-                    ready!(endpoint.write_stream(id, unsent))?;
+                    ready!(endpoint.stream(id).write(unsent))?;
                 }
-                if source.is_exhausted() { Poll::Ready(Ok(0)) } else { endpoint.poll_stream_capacity(id) }
+                if source.is_exhausted() { Poll::Ready(Ok(0)) } else { endpoint.stream(id).poll_capacity() }
             }))?;
             if budget.is_exhausted() && capacity > 0 {
                 return Poll::Ready(Ok(ControlFlow::Continue(())));
@@ -77,7 +77,7 @@ impl Sender {
             let Poll::Ready(chunk) = source.poll_chunk(context, capacity) else {
                 // Only a file's read keeps its buffer while it is pending.
                 let held_bytes = if matches!(source, Source::File(_)) { capacity } else { 0 };
-                shared.update(|state| state.endpoint.reserve_stream_capacity(id, held_bytes));
+                shared.update(|state| state.endpoint.stream(id).reserve_capacity(held_bytes));
                 return Poll::Pending;
             };
             match chunk {
@@ -87,7 +87,7 @@ impl Sender {
                 }
                 end => {
                     let result = end.map(drop).map_err(|error| error.to_string());
-                    shared.update(|state| state.endpoint.finish_stream(id, result));
+                    shared.update(|state| state.endpoint.stream(id).finish(result));
                     return Poll::Ready(Ok(ControlFlow::Break(())));
                 }
             }

@@ -95,7 +95,7 @@ impl WriteOnlyPeer {
     async fn wait_for_confirmation(&mut self, reference: ReferenceId) -> Option<Result<(), ReferenceError>> {
         loop {
             self.transmit().await;
-            if let Poll::Ready(result) = self.endpoint.poll_reference(reference) {
+            if let Poll::Ready(result) = self.endpoint.reference(reference).poll_ready() {
                 return Some(result);
             }
             if self.connections.is_empty() {
@@ -106,7 +106,7 @@ impl WriteOnlyPeer {
             });
             let (id, result) = select_all(reads).await.0;
             match result {
-                Ok(1..) => self.endpoint.handle_records(id, &mut self.connections.get_mut(&id)?.1),
+                Ok(1..) => self.endpoint.connection(id).handle_records(&mut self.connections.get_mut(&id)?.1),
                 _ => self.disconnect(id),
             }
         }
@@ -122,7 +122,7 @@ impl WriteOnlyPeer {
             (Method::Query.name().into(), OutgoingMessage { payload, ..OutgoingMessage::default() });
         let call = OutgoingCall { method, message, ..OutgoingCall::default() };
         // A refusal is ignored like any other outcome.
-        let _ = self.endpoint.start_call(*reference, call);
+        let _ = self.endpoint.reference(*reference).start_call(call);
         Ok(())
     }
 
@@ -145,10 +145,10 @@ impl WriteOnlyPeer {
     async fn serve_connection(&mut self, id: ConnectionId, event: IoEvent) -> Result<()> {
         if let IoEvent::Connect { address, .. } = event {
             self.connections.insert(id, (self.driver.connect_tcp(address).await?, RecordReader::default()));
-            self.endpoint.handle_connected(id);
+            self.endpoint.connection(id).handle_connected();
         }
         let (stream, _) = self.connections.get_mut(&id).context("the connection is closed")?;
-        while let Some(record) = self.endpoint.poll_record(id) {
+        while let Some(record) = self.endpoint.connection(id).poll_record() {
             stream.write_all(record.seal(&mut Vec::new())).await?;
         }
         Ok(())
@@ -156,7 +156,7 @@ impl WriteOnlyPeer {
 
     fn disconnect(&mut self, id: ConnectionId) {
         self.connections.remove(&id);
-        self.endpoint.handle_disconnected(id);
+        self.endpoint.connection(id).handle_disconnected();
     }
 }
 

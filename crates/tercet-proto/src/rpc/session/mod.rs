@@ -27,9 +27,9 @@ mod wormholes;
 
 pub(super) use self::active::ActiveSession;
 pub(super) use self::call_queue::SpareQueues;
-use self::context::{Context, StreamOwner};
-use self::exports::Exports;
-pub(super) use self::exports::{Redemption, Reply};
+pub(super) use self::context::Context;
+use self::context::StreamOwner;
+pub(super) use self::exports::{Exports, Redemption, Reply};
 pub(super) use self::forks::{Confirmation, Fork};
 use self::imports::Imports;
 use self::issuer::CertificateIssuer;

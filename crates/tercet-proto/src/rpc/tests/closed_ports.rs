@@ -19,13 +19,13 @@ fn keep_references_and_calls_through_a_short_rejection() {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
         network.rejected = Some(HOST);
-        network.endpoints[CALLER].start_call(reference, create_call(vec![1])).unwrap();
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1])).unwrap();
         network.run_for(duration_ms * MILLISECOND);
         network.rejected = None;
         network.run_for(500 * MILLISECOND);
         assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
         assert_eq!(network.take_call_error(CALLER), None, "duration_ms={duration_ms}");
-        assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Healthy);
+        assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Healthy);
     }
 }
 
@@ -34,7 +34,7 @@ fn end_calls_to_a_killed_process_within_two_seconds_and_keep_the_reference() {
     for running_ms in (0..1500).step_by(50) {
         let mut network = Network::new(&Config::default());
         let reference = network.obtain_reference(CALLER, HOST);
-        network.endpoints[CALLER].start_call(reference, create_call(vec![1])).unwrap();
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1])).unwrap();
         network.run_for(running_ms * MILLISECOND);
         network.rejected = Some(HOST);
         for call_index in 0..3 {
@@ -45,11 +45,13 @@ fn end_calls_to_a_killed_process_within_two_seconds_and_keep_the_reference() {
             });
             assert!(elapsed < 2000 * MILLISECOND, "running_ms={running_ms} call_index={call_index} {elapsed:?}");
             assert!(matches!(error, Some(CallError::OutcomeUnknown(UnknownReason::PortClosed(_)))), "{error:?}");
-            network.endpoints[CALLER].start_call(reference, create_call(vec![2])).unwrap();
+            network.endpoints[CALLER].reference(reference).start_call(create_call(vec![2])).unwrap();
         }
-        assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Suspect);
+        assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Suspect);
         network.rejected = None;
-        network.run_until(|network| network.endpoints[CALLER].reference_state(reference) == ReferenceState::Healthy);
+        network.run_until(|network| {
+            network.endpoints[CALLER].reference(reference).watch_state() == ReferenceState::Healthy
+        });
     }
 }
 
@@ -63,15 +65,16 @@ fn start_no_call_after_a_closed_port_has_failed_its_handoff() {
         }
         let certificate = network.issue_certificate(reference);
         let gift = network.endpoints[CALLEE].redeem(certificate);
-        network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+        network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
         // The first copy passes the firewall, and is delayed until the handoff has failed.
         let mut datagram = Vec::new();
         network.endpoints[CALLEE].poll_event();
         network.endpoints[CALLEE].run_handshakes();
         network.endpoints[CALLEE].poll_datagram(&mut datagram, 1).unwrap();
         network.rejected = Some(HOST);
-        network
-            .run_until(|network| matches!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(_)));
+        network.run_until(|network| {
+            matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Failed(_))
+        });
 
         network.rejected = None;
         network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut datagram);

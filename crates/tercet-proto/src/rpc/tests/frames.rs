@@ -9,7 +9,8 @@ fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
     let mut network = Network::new(&Config::default());
     let (result, (promise, request)) = (network.obtain_reference(CALLEE, HOST), network.create_promise());
     let caller = &mut network.endpoints[CALLER];
-    let expected = [1, 2, 3].map(|byte| (caller.start_call(promise, create_call(vec![byte])).unwrap().0, vec![byte]));
+    let expected =
+        [1, 2, 3].map(|byte| (caller.reference(promise).start_call(create_call(vec![byte])).unwrap().0, vec![byte]));
     network.run_for(Duration::ZERO);
 
     let reference = network.find_route(promise).number;
@@ -17,10 +18,11 @@ fn ignore_a_reply_to_a_call_on_an_unresolved_promise() {
     let reply = ImportFrame::Reply { call, resolves_promise: false, message: create_message(0) };
     network.send_frame(CALLEE, request.id.session, &reply);
     network.endpoints[CALLEE]
-        .finish_request(request.id, Ok(OutgoingMessage { references: vec![result.into()], ..Default::default() }));
+        .request(request.id)
+        .finish(Ok(OutgoingMessage { references: vec![result.into()], ..Default::default() }));
     while let Some(Request { id, message, .. }) = network.take_request(HOST) {
         let echo = OutgoingMessage { payload: message.payload, ..OutgoingMessage::default() };
-        network.endpoints[HOST].finish_request(id, Ok(echo));
+        network.endpoints[HOST].request(id).finish(Ok(echo));
     }
     let results = network.take_events(CALLER).into_iter().filter_map(|event| match event {
         Event::CallEnded { call, result: Ok(message) } if message.references.is_empty() => {
@@ -42,7 +44,7 @@ fn refuse_a_stream_on_an_unresolved_promise() {
     let callee = &mut network.endpoints[CALLEE];
     let revoker = callee.create_revoker();
     let gift = Gift { revokers: vec![revoker], ..callee.create_object().1.into() };
-    callee.finish_request(request.id, Ok(OutgoingMessage { references: vec![gift], ..Default::default() }));
+    callee.request(request.id).finish(Ok(OutgoingMessage { references: vec![gift], ..Default::default() }));
     network.run_for(Duration::ZERO);
     network.endpoints[CALLEE].revoke(revoker);
     network.run_for(Duration::ZERO);
@@ -65,7 +67,7 @@ fn refuse_all_streams_of_a_message_in_one_frame() {
 fn reject_a_certificate_with_an_oversized_wormhole() {
     let mut network = Network::new(&Config { max_wormhole_bytes: 65_536, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);
-    network.endpoints[CALLER].start_call(reference, create_call(vec![0; 65_510])).unwrap();
+    network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; 65_510])).unwrap();
     let mut certificate = network.issue_certificate(reference);
     assert!(certificate.wormhole.len() > 65_536);
     assert!(Certificate::from_bytes(&certificate.to_bytes()).is_ok());

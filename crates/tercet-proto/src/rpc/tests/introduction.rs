@@ -11,7 +11,7 @@ const REKEY_TIME: Duration = Duration::from_secs(3);
 /// Lets `CALLEE` redeem `certificate` with a call.
 fn redeem_at_busy_host(network: &mut Network, certificate: Certificate) -> ReferenceId {
     let gift = network.endpoints[CALLEE].redeem(certificate);
-    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
     deliver_to_busy_host(network);
     assert_call_runs(network, 1);
     gift
@@ -33,7 +33,7 @@ fn deliver_to_busy_host(network: &mut Network) {
 fn assert_call_runs(network: &mut Network, expected_byte: u8) {
     let request = network.take_request(HOST).unwrap();
     assert_eq!(request.message.payload, [expected_byte]);
-    network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
     network.run_for(Duration::from_millis(100));
 }
 
@@ -70,7 +70,7 @@ fn give_back(network: &mut Network, gift: ReferenceId) -> Certificate {
 fn redeem_at_caller(network: &mut Network, certificate: Certificate) -> Poll<Result<(), ReferenceError>> {
     let reference = network.endpoints[CALLER].redeem(certificate);
     network.run_for(Duration::from_millis(100));
-    network.endpoints[CALLER].poll_reference(reference)
+    network.endpoints[CALLER].reference(reference).poll_ready()
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn rekey_an_introduced_session_also_after_an_outage() {
         network.isolated = None;
         network.run_for(Config::default().lease_duration * 2);
         assert_eq!(list_provisional_sides(&network), [false; 2]);
-        network.endpoints[CALLEE].start_call(gift, create_call(vec![2])).unwrap();
+        network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![2])).unwrap();
         assert_call_runs(&mut network, 2);
     }
 }
@@ -167,11 +167,11 @@ fn send_an_introduction_only_under_forward_secret_keys() {
     let send_gift = |network: &mut Network, target| {
         let mut call = OutgoingCall::default();
         call.message.references.push(Gift { is_lazy: true, ..object.into() });
-        network.endpoints[CALLEE].start_call(target, call).unwrap();
+        network.endpoints[CALLEE].reference(target).start_call(call).unwrap();
     };
     let receive_introduction = |network: &mut Network| {
         let request = network.take_request(HOST).unwrap();
-        network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
         let (tables, id) = (&mut network.endpoints[HOST].0.tables, request.message.references[0]);
         tables.references.activate(&mut tables.outbox, id);
         match tables.references[id].capability() {

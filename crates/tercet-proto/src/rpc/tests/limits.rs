@@ -34,13 +34,13 @@ fn close_a_session_whose_control_frames_exceed_its_limit() {
 fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut Network)) {
     let references: Vec<_> = (0..count).map(|_| network.obtain_reference(CALLEE, HOST)).collect();
     for reference in references {
-        network.endpoints[CALLEE].start_call(reference, OutgoingCall::default()).unwrap();
+        network.endpoints[CALLEE].reference(reference).start_call(OutgoingCall::default()).unwrap();
     }
     network.run_for(Duration::from_millis(100));
     prepare(network);
     for request in std::mem::take(&mut network.requests[HOST]) {
         let result = OutgoingMessage { payload: vec![0; 60 * KIB], ..OutgoingMessage::default() };
-        network.endpoints[HOST].finish_request(request.id, Ok(result));
+        network.endpoints[HOST].request(request.id).finish(Ok(result));
     }
     let is_result = |event: &&Event| matches!(event, Event::CallEnded { result: Ok(_), .. });
     assert_eq!(network.take_events(CALLEE).iter().filter(is_result).count(), count);
@@ -80,12 +80,12 @@ fn wake_every_reference_that_has_capacity_although_the_first_make_no_call() {
     let mut network = Network::with_configs([config, Config::default(), Config::default()]);
     let [long, first, second, waiters @ ..] = [(); 203].map(|()| network.obtain_reference(CALLER, HOST));
     for (reference, length) in [(long, 0), (first, 60 * KIB), (second, 10 * KIB)] {
-        network.endpoints[CALLER].start_call(reference, create_call(vec![0; length])).unwrap();
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; length])).unwrap();
     }
-    assert!(waiters.iter().all(|&waiter| network.endpoints[CALLER].poll_capacity(waiter).is_pending()));
+    assert!(waiters.iter().all(|&waiter| network.endpoints[CALLER].reference(waiter).poll_capacity().is_pending()));
     network.take_request(HOST).unwrap();
     while let Some(request) = network.take_request(HOST) {
-        network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
     }
     network.run_for(Duration::from_secs(2));
     let events = network.take_events(CALLER);
@@ -114,7 +114,7 @@ fn measure_teardown_step(release: fn(&mut Network, Vec<ReferenceId>)) -> usize {
 fn free_exports_in_bounded_steps() {
     let step_sizes = [
         measure_teardown_step(|network, ids| {
-            ids.into_iter().for_each(|id| network.endpoints[CALLER].release_reference(id))
+            ids.into_iter().for_each(|id| network.endpoints[CALLER].reference(id).release())
         }),
         measure_teardown_step(|network, _| network.endpoints[CALLER].close()),
         measure_teardown_step(|network, _| network.isolated = Some(CALLER)),
@@ -131,9 +131,11 @@ fn admit_references_in_place_of_those_whose_release_is_queued() {
     let (uri, mut references) = (network.publish_object(HOST), Vec::new());
     for _ in 0..2 {
         let caller = &mut network.endpoints[CALLER];
-        references.into_iter().for_each(|id| caller.release_reference(id));
+        references.into_iter().for_each(|id| caller.reference(id).release());
         references = (0..1000).map(|_| caller.connect(&uri)).collect();
         network.run_for(Duration::from_secs(1));
-        assert!(references.iter().all(|&id| network.endpoints[CALLER].poll_reference(id) == Poll::Ready(Ok(()))));
+        assert!(
+            references.iter().all(|&id| network.endpoints[CALLER].reference(id).poll_ready() == Poll::Ready(Ok(())))
+        );
     }
 }

@@ -17,7 +17,7 @@ impl Network {
     fn redeem_and_release(&mut self, certificate: Certificate) {
         let gift = self.endpoints[CALLEE].redeem(certificate);
         self.run_for(SECOND / 20);
-        self.endpoints[CALLEE].release_reference(gift);
+        self.endpoints[CALLEE].reference(gift).release();
         self.run_for(SECOND / 20);
     }
 
@@ -25,7 +25,7 @@ impl Network {
     fn give_reference(&mut self, reference: ReferenceId) -> ReferenceId {
         let (inbox, mut call) = (self.obtain_reference(CALLER, CALLEE), OutgoingCall::default());
         call.message.references.push(reference.into());
-        self.endpoints[CALLER].start_call(inbox, call).unwrap();
+        self.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
         self.take_request(CALLEE).unwrap().message.references[0]
     }
 
@@ -42,9 +42,12 @@ fn learn_from_a_recipient_that_the_host_has_restarted() {
     network.run_for(SECOND);
     network.restart_host(vec![create_address(HOST).into()]);
     let gift = network.give_reference(reference);
-    assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(ReferenceError::HostRestarted));
+    assert_eq!(
+        network.endpoints[CALLEE].reference(gift).watch_state(),
+        ReferenceState::Failed(ReferenceError::HostRestarted)
+    );
     let expected = ReferenceState::Broken(ReferenceError::Session(SessionError::Reset));
-    assert_eq!(network.endpoints[CALLER].reference_state(reference), expected);
+    assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), expected);
 }
 
 #[test]
@@ -54,14 +57,14 @@ fn suspect_a_silent_host_within_three_seconds_of_giving_it_out() {
     network.run_for(SECOND);
     network.isolated = Some(HOST);
     network.give_reference(reference);
-    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Healthy);
+    assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Healthy);
     network.run_for(Duration::from_millis(2800));
     assert!(matches!(network.take_events(CALLER)[..], [Event::ReferenceChanged(id)] if id == reference));
-    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Suspect);
+    assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Suspect);
 
     network.isolated = None;
     network.run_for(5 * SECOND);
-    assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Healthy);
+    assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Healthy);
 }
 
 #[test]
@@ -74,7 +77,7 @@ fn move_a_lookup_from_a_silent_session_to_a_new_one() {
     network.run_for(2 * SECOND);
     assert_ne!(network.find_route(lookup).session, network.find_route(reference).session);
 
-    network.endpoints[CALLER].release_reference(lookup);
+    network.endpoints[CALLER].reference(lookup).release();
     network.run_for(Duration::ZERO);
     assert_eq!(network.endpoints[CALLER].statistics().session_count, 1, "the unused handshake continues");
 }
@@ -102,11 +105,11 @@ fn redeem_in_the_session_of_a_host_that_cannot_be_dialled() {
     network.obtain_reference(HOST, CALLEE);
     let (inbox, mut call) = (network.obtain_reference(HOST, CALLER), OutgoingCall::default());
     call.message.references.push(network.endpoints[HOST].create_object().1.into());
-    network.endpoints[HOST].start_call(inbox, call).unwrap();
+    network.endpoints[HOST].reference(inbox).start_call(call).unwrap();
     let reference = network.take_request(CALLER).unwrap().message.references[0];
 
     let gift = network.give_reference(reference);
-    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
 
@@ -119,13 +122,13 @@ fn drain_until_each_issued_certificate_is_released_or_expired() {
         let certificate = network.issue_certificate(reference);
         network.endpoints[HOST].start_drain();
         network.run_for(config.certificate_ttl / 2);
-        assert_eq!(network.endpoints[CALLER].reference_state(reference), ReferenceState::Draining);
+        assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Draining);
         assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
         if is_redeemed {
             let gift = network.endpoints[CALLEE].redeem(certificate);
             network.run_for(SECOND);
-            assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Draining);
-            network.endpoints[CALLEE].release_reference(gift);
+            assert_eq!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Draining);
+            network.endpoints[CALLEE].reference(gift).release();
         } else {
             network.run_for(config.certificate_ttl / 2);
         }
@@ -188,20 +191,23 @@ fn keep_a_revocation_until_a_certificate_from_a_fast_clock_expires() {
 
     let gift = network.endpoints[CALLEE].redeem(certificate);
     network.run_for(SECOND);
-    assert_eq!(network.endpoints[CALLEE].reference_state(gift), ReferenceState::Failed(ReferenceError::Revoked));
+    assert_eq!(
+        network.endpoints[CALLEE].reference(gift).watch_state(),
+        ReferenceState::Failed(ReferenceError::Revoked)
+    );
 }
 
 #[test]
 fn exclude_the_wait_behind_a_giver_from_the_queueing_delay() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
-    network.endpoints[CALLER].start_call(reference, create_call(vec![1])).unwrap();
+    network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1])).unwrap();
     let (blocker, gift) = (network.take_request(HOST).unwrap(), network.give_reference(reference));
-    network.endpoints[CALLEE].start_call(gift, create_call(vec![2])).unwrap();
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![2])).unwrap();
     assert!(network.take_request(HOST).is_none());
 
     let expected = network.now;
-    network.endpoints[HOST].finish_request(blocker.id, Ok(OutgoingMessage::default()));
+    network.endpoints[HOST].request(blocker.id).finish(Ok(OutgoingMessage::default()));
     assert_eq!(network.take_request(HOST).unwrap().arrived_at, expected);
 }
 
@@ -214,12 +220,13 @@ fn hand_off_at_once_after_a_suspend_has_stopped_the_hosts_clock() {
     (network.isolated, network.clock_lags[HOST]) = (Some(HOST), 50 * SECOND);
     network.run_for(50 * SECOND);
     network.isolated = None;
-    network.run_until(|network| network.endpoints[CALLER].reference_state(reference) == ReferenceState::Healthy);
+    network
+        .run_until(|network| network.endpoints[CALLER].reference(reference).watch_state() == ReferenceState::Healthy);
 
     let certificate = network.issue_certificate(reference);
     assert_eq!(certificate.claims.issued_at - network.endpoints[HOST].0.transport.now(), Duration::ZERO);
     let gift = network.endpoints[CALLEE].redeem(certificate);
-    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
 
@@ -233,7 +240,7 @@ fn drain_until_a_gift_that_has_no_certificate_yet_is_redeemed() {
     assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
     let certificate = network.issue_certificate(reference);
     let adopted = network.endpoints[CALLER].adopt_gift(unsent_gift);
-    network.endpoints[CALLER].release_reference(adopted);
+    network.endpoints[CALLER].reference(adopted).release();
     network.run_for(SECOND);
     assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
     network.redeem_and_release(certificate);

@@ -22,12 +22,12 @@ fn give_promise() -> PromiseGift {
     let mut network = Network::new(&Config::default());
     let (store, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
     let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
-    let promise = network.endpoints[CALLER].start_call(store, call).unwrap().1.unwrap();
+    let promise = network.endpoints[CALLER].reference(store).start_call(call).unwrap().1.unwrap();
     let request = network.take_request(HOST).unwrap().id;
     let call = OutgoingCall { message: create_result(promise), ..OutgoingCall::default() };
-    network.endpoints[CALLER].start_call(inbox, call).unwrap();
+    network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
     let gift = network.take_request(CALLEE).unwrap().message.references[0];
-    let (call, _) = network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    let (call, _) = network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
     network.run_for(SECOND / 10);
     assert_eq!(network.endpoints[HOST].queued_call_count(), 1);
     PromiseGift { session: network.find_route(inbox).session, network, store, request, call }
@@ -43,7 +43,7 @@ fn finish_requests(network: &mut Network, call: CallId) -> (Vec<usize>, Result<(
     for index in [HOST, CALLER, CALLEE].repeat(3) {
         network.run_for(SECOND);
         while let Some(request) = network.take_request(index) {
-            network.endpoints[index].finish_request(request.id, Ok(OutgoingMessage::default()));
+            network.endpoints[index].request(request.id).finish(Ok(OutgoingMessage::default()));
             hosts.push(index);
         }
     }
@@ -73,7 +73,7 @@ fn run_a_call_once_whatever_the_giver_resolves_its_promise_to() {
         // The host runs the call, and its confirmation is delayed until the giver's answer has arrived.
         network.isolated = Some(HOST);
         let (_, child) = network.endpoints[HOST].create_object();
-        network.endpoints[HOST].finish_request(request, Ok(create_result(child)));
+        network.endpoints[HOST].request(request).finish(Ok(create_result(child)));
         network.send_frame(CALLER, session, &ImportFrame::Resolve { placeholder: PlaceholderNumber(0), descriptor });
         network.run_for(SECOND / 10);
         network.isolated = None;
@@ -86,7 +86,7 @@ fn send_the_call_to_the_real_host_once_the_callee_has_refused_it() {
     for real_host in [CALLER, CALLEE] {
         let PromiseGift { mut network, request, call, .. } = give_promise();
         let result = network.obtain_reference(HOST, real_host);
-        network.endpoints[HOST].finish_request(request, Ok(create_result(result)));
+        network.endpoints[HOST].request(request).finish(Ok(create_result(result)));
         // The callee's refusal is lost at first, and its reply reaches the giver.
         network.cut = Some([HOST, CALLEE]);
         network.run_for(SECOND / 10);

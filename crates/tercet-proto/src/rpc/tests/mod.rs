@@ -133,7 +133,7 @@ impl Network {
             if let IoEvent::Connect { connection, address } = event
                 && self.rejected.map(create_address) == Some(address)
             {
-                self.endpoints[index].handle_dial_refused(connection);
+                self.endpoints[index].connection(connection).handle_dial_refused();
             }
         }
     }
@@ -182,7 +182,7 @@ impl Network {
     fn create_promise(&mut self) -> (ReferenceId, Request) {
         let target = self.obtain_reference(CALLER, CALLEE);
         let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
-        let (_, promise) = self.endpoints[CALLER].start_call(target, call).unwrap();
+        let (_, promise) = self.endpoints[CALLER].reference(target).start_call(call).unwrap();
         (promise.unwrap(), self.take_request(CALLEE).unwrap())
     }
 }

@@ -20,18 +20,18 @@ fn start_tracked_call(payload_length: usize) -> (Network, ReferenceId, CallId) {
     let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
     let reference = network.obtain_reference(CALLER, HOST);
     let call = OutgoingCall { tracks_error: true, timeout: Some(SECOND), ..create_call(vec![0; payload_length]) };
-    let (id, _) = network.endpoints[CALLER].start_call(reference, call).unwrap();
+    let (id, _) = network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
     (network, reference, id)
 }
 
 /// Sends two calls. The host refuses the first, and has not sent its answer yet.
 fn refuse_first_call(refusal: Option<RequestError>) -> (Network, ReferenceId, CallId) {
     let (mut network, reference, id) = start_tracked_call(if refusal.is_none() { 1025 } else { 1 });
-    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap();
     network.poll_endpoint(CALLER);
     if let Some(error) = refusal {
         let request = network.endpoints[HOST].poll_request().unwrap();
-        network.endpoints[HOST].finish_request(request.id, Err(error));
+        network.endpoints[HOST].request(request.id).finish(Err(error));
     }
     assert!(network.endpoints[HOST].poll_request().is_none());
     (network, reference, id)
@@ -41,16 +41,16 @@ fn give_reference(network: &mut Network, reference: ReferenceId) -> Poll<Result<
     let certificate = network.issue_certificate(reference);
     let gift = network.endpoints[CALLEE].redeem(certificate);
     network.run_for(SECOND);
-    network.endpoints[CALLEE].poll_reference(gift)
+    network.endpoints[CALLEE].reference(gift).poll_ready()
 }
 
 #[test]
 fn run_nothing_behind_a_call_that_is_detached_after_the_host_refused_it() {
     for refusal in list_refusals() {
         let (mut network, reference, id) = refuse_first_call(refusal);
-        network.endpoints[CALLER].detach_call(id);
+        network.endpoints[CALLER].call(id).detach();
         assert!(matches!(give_reference(&mut network, reference), Poll::Ready(Err(_))));
-        assert!(matches!(network.endpoints[CALLER].poll_reference(reference), Poll::Ready(Err(_))));
+        assert!(matches!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Err(_))));
         assert!(network.take_request(HOST).is_none());
         assert_eq!(network.endpoints[HOST].queued_call_count(), 0);
     }
@@ -65,7 +65,7 @@ fn fail_gifts_until_the_program_has_read_the_refusal() {
             assert_eq!(give_reference(&mut network, reference), Poll::Ready(Err(ReferenceError::CallDropped)));
         }
         assert!(network.take_request(HOST).is_some());
-        network.endpoints[CALLER].mark_error_read(id);
+        network.endpoints[CALLER].call(id).mark_error_read();
         assert_eq!(give_reference(&mut network, reference), Poll::Ready(Ok(())));
     }
 }
@@ -74,18 +74,21 @@ fn fail_gifts_until_the_program_has_read_the_refusal() {
 fn break_the_reference_if_a_refusal_is_discarded_unread() {
     let (mut network, reference, id) = refuse_first_call(None);
     network.run_for(SECOND);
-    network.endpoints[CALLER].detach_call(id);
+    network.endpoints[CALLER].call(id).detach();
     network.run_for(SECOND);
-    assert_eq!(network.endpoints[CALLER].poll_reference(reference), Poll::Ready(Err(ReferenceError::CallDropped)));
+    assert_eq!(
+        network.endpoints[CALLER].reference(reference).poll_ready(),
+        Poll::Ready(Err(ReferenceError::CallDropped))
+    );
 }
 
 #[test]
 fn run_no_call_that_follows_the_detachment_of_an_awaited_call_which_the_host_has_skipped() {
     let (mut network, reference, id) = start_tracked_call(1025);
-    network.endpoints[CALLER].mark_call_awaited(id);
+    network.endpoints[CALLER].call(id).mark_awaited();
     network.poll_endpoint(CALLER);
-    network.endpoints[CALLER].detach_call(id);
-    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLER].call(id).detach();
+    network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap();
     network.poll_endpoint(CALLER);
     assert!(network.endpoints[HOST].poll_request().is_none());
 }
@@ -94,7 +97,7 @@ fn run_no_call_that_follows_the_detachment_of_an_awaited_call_which_the_host_has
 fn return_a_refusal_whose_event_has_not_been_polled() {
     let (mut network, _, id) = refuse_first_call(None);
     network.poll_endpoint(HOST);
-    assert!(matches!(network.endpoints[CALLER].take_refusal(id), Some(CallError::NotExecuted(_))));
+    assert!(matches!(network.endpoints[CALLER].call(id).take_refusal(), Some(CallError::NotExecuted(_))));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn keep_an_unconfirmed_session_that_has_started_a_call() {
     let reference = network.obtain_reference(CALLER, HOST);
     let certificate = network.issue_certificate(reference);
     let gift = network.endpoints[CALLEE].redeem(certificate);
-    network.endpoints[CALLEE].start_call(gift, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
     let first_message = take_first_message(&mut network.endpoints[CALLEE]);
     deliver_to_host(&mut network, CALLEE, first_message);
     assert_eq!(network.requests[HOST].len(), 1);
@@ -40,7 +40,7 @@ fn keep_an_unconfirmed_session_that_has_started_a_call() {
     let uri = network.publish_object(HOST);
     replay_lookups(&mut network, &uri, 100);
     network.run_for(Duration::from_secs(2));
-    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Ok(())));
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
     assert_eq!(network.endpoints[HOST].statistics().session_count, 1 + Config::default().max_sessions_per_peer);
 }
 
@@ -48,7 +48,7 @@ fn keep_an_unconfirmed_session_that_has_started_a_call() {
 fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
     let mut network = Network::new(&Config { max_sessions: 16, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);
-    network.endpoints[CALLER].release_reference(reference);
+    network.endpoints[CALLER].reference(reference).release();
     network.run_for(Duration::from_secs(1));
     let uri = network.publish_object(HOST);
     replay_lookups(&mut network, &uri, 14);
@@ -56,7 +56,7 @@ fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
     assert_eq!(network.endpoints[CALLER].statistics().session_count, 1);
 
     let reference = network.endpoints[CALLEE].connect(&uri);
-    network.endpoints[CALLEE].start_call(reference, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLEE].reference(reference).start_call(OutgoingCall::default()).unwrap();
     network.run_for(Duration::from_secs(2));
     assert_eq!(network.endpoints[CALLER].statistics().session_count, 0);
 }

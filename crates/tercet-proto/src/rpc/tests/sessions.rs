@@ -17,20 +17,20 @@ fn keep_a_confirmed_gift_when_its_giver_aborts_a_later_large_call() {
 fn check_gift_after_interrupted_call(interrupt: fn(&mut Network, SessionKey)) {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
-    network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap();
     let certificate = network.issue_certificate(reference);
     let gift = network.endpoints[CALLEE].redeem(certificate);
     let earlier_request = network.take_request(HOST).unwrap();
-    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Ok(())));
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
 
-    let (call, _) = network.endpoints[CALLER].start_call(reference, create_call(vec![0; 8 << 20])).unwrap();
-    network.endpoints[CALLER].detach_call(call);
+    let (call, _) = network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; 8 << 20])).unwrap();
+    network.endpoints[CALLER].call(call).detach();
     network.run_for(Duration::ZERO);
     let session = network.find_route(reference).session;
     interrupt(&mut network, session);
     network.run_for(Duration::from_secs(2));
-    network.endpoints[HOST].finish_request(earlier_request.id, Ok(OutgoingMessage::default()));
-    network.endpoints[CALLEE].start_call(gift, create_call(vec![1])).unwrap();
+    network.endpoints[HOST].request(earlier_request.id).finish(Ok(OutgoingMessage::default()));
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
 
@@ -43,13 +43,13 @@ fn serve_a_reference_while_others_saturate_a_limit_of_the_session() {
         let mut network = Network::with_configs([Config::default(), Config::default(), config.clone()]);
         let [reference, busy_references @ ..] = [(); 9].map(|()| network.obtain_reference(CALLER, HOST));
         for busy_reference in busy_references.repeat(200) {
-            network.endpoints[CALLER].start_call(busy_reference, create_call(vec![0; 500])).unwrap();
+            network.endpoints[CALLER].reference(busy_reference).start_call(create_call(vec![0; 500])).unwrap();
         }
-        network.endpoints[CALLER].start_call(reference, create_call(vec![1; 20_000])).unwrap();
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1; 20_000])).unwrap();
         let has_started = (0..20).any(|_| {
             network.run_for(Duration::from_millis(100));
             std::mem::take(&mut network.requests[HOST]).into_iter().any(|request| {
-                network.endpoints[HOST].finish_request(request.id, Ok(OutgoingMessage::default()));
+                network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
                 request.message.payload[0] == 1
             })
         });
@@ -62,12 +62,12 @@ fn cancel_the_running_and_queued_calls_of_an_ended_session() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
     for _ in 0..2 {
-        network.endpoints[CALLER].start_call(reference, OutgoingCall::default()).unwrap();
+        network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap();
     }
     let running = network.take_request(HOST).filter(|request| !request.is_cancelled).unwrap();
     network.endpoints[HOST].evict(running.caller);
     assert!(matches!(network.take_events(HOST)[..], [Event::RequestCancelled(id)] if id == running.id));
-    network.endpoints[HOST].finish_request(running.id, Ok(OutgoingMessage::default()));
+    network.endpoints[HOST].request(running.id).finish(Ok(OutgoingMessage::default()));
     assert!(network.take_request(HOST).unwrap().is_cancelled);
 }
 
@@ -94,7 +94,7 @@ fn retain_a_released_reference_for_at_most_the_hosts_certificate_ttl() {
     let (route, certificates) =
         (network.find_route(reference), IssuedCertificates { count: 1, last_expiry: Time::MAX });
     network.send_frame(CALLER, route.session, &ExportFrame::Release { reference: route.number, certificates });
-    network.endpoints[CALLER].release_reference(reference);
+    network.endpoints[CALLER].reference(reference).release();
     for expected_retained_count in [1, 0] {
         network.run_for(config.certificate_ttl * 3 / 5);
         assert_eq!(network.endpoints[HOST].statistics().retained_session_count, expected_retained_count);
@@ -109,7 +109,7 @@ fn redeem_a_certificate_while_the_handshake_of_an_invalid_one_is_pending() {
     let invalid = Certificate { mac: [0; 32], ..valid.clone() };
     let gifts = [invalid, valid].map(|certificate| network.endpoints[CALLEE].redeem(certificate));
     network.run_for(Duration::from_secs(1));
-    let results = gifts.map(|gift| network.endpoints[CALLEE].poll_reference(gift));
+    let results = gifts.map(|gift| network.endpoints[CALLEE].reference(gift).poll_ready());
     assert_eq!(results, [Err(ReferenceError::InvalidCertificate), Ok(())].map(Poll::Ready));
 }
 
@@ -134,16 +134,16 @@ fn attach_a_wormhole_soon_after_a_large_reply_to_the_host() {
     let target = network.obtain_reference(CALLER, HOST);
     let (mut call, (_, callback)) = (OutgoingCall::default(), network.endpoints[CALLER].create_object());
     call.message.references.push(callback.into());
-    network.endpoints[CALLER].start_call(target, call).unwrap();
+    network.endpoints[CALLER].reference(target).start_call(call).unwrap();
     let callback = network.take_request(HOST).unwrap().message.references[0];
 
-    network.endpoints[HOST].start_call(callback, OutgoingCall::default()).unwrap();
+    network.endpoints[HOST].reference(callback).start_call(OutgoingCall::default()).unwrap();
     network.run_for(Duration::ZERO);
     let request = network.requests[CALLER].pop_front().unwrap();
-    network.endpoints[CALLER].finish_request(request.id, Ok(create_call(vec![0; 1200]).message));
+    network.endpoints[CALLER].request(request.id).finish(Ok(create_call(vec![0; 1200]).message));
     network.run_for(Duration::from_millis(20));
 
-    network.endpoints[CALLER].start_call(target, OutgoingCall::default()).unwrap();
+    network.endpoints[CALLER].reference(target).start_call(OutgoingCall::default()).unwrap();
     assert!(!network.issue_certificate(target).wormhole.is_empty());
 }
 
@@ -153,14 +153,15 @@ fn fail_a_gift_behind_a_refused_detached_call_and_a_skipped_one() {
     let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
     let reference = network.obtain_reference(CALLER, HOST);
     let giver = &mut network.endpoints[CALLER];
-    let (refused_call, _) = giver.start_call(reference, create_call(vec![0; 2000])).unwrap();
-    giver.detach_call(refused_call);
+    let (refused_call, _) = giver.reference(reference).start_call(create_call(vec![0; 2000])).unwrap();
+    giver.call(refused_call).detach();
     giver
-        .start_call(reference, OutgoingCall { timeout: Some(Duration::ZERO), ..create_call(vec![0; 9 << 20]) })
+        .reference(reference)
+        .start_call(OutgoingCall { timeout: Some(Duration::ZERO), ..create_call(vec![0; 9 << 20]) })
         .unwrap();
     giver.handle_timeout();
     let certificate = network.issue_certificate(reference);
     let gift = network.endpoints[CALLEE].redeem(certificate);
     network.run_for(Duration::from_secs(1));
-    assert_eq!(network.endpoints[CALLEE].poll_reference(gift), Poll::Ready(Err(ReferenceError::CallDropped)));
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Err(ReferenceError::CallDropped)));
 }

@@ -10,7 +10,7 @@ fn run_slow_call(timeout: Option<Duration>, argument_bytes: usize, result_bytes:
     let mut network = Network::new(&Config { call_timeout: SECOND, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);
     let (start, call) = (network.now, OutgoingCall { timeout, ..create_call(vec![0; argument_bytes]) });
-    network.endpoints[CALLER].start_call(reference, call).unwrap();
+    network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
     loop {
         network.poll_endpoint(CALLER);
         if let Some(Event::CallEnded { result, .. }) = network.events[CALLER].pop() {
@@ -19,7 +19,7 @@ fn run_slow_call(timeout: Option<Duration>, argument_bytes: usize, result_bytes:
         network.poll_endpoint(HOST);
         if let Some(request) = network.requests[HOST].pop_front() {
             let result = OutgoingMessage { payload: vec![0; result_bytes], ..OutgoingMessage::default() };
-            network.endpoints[HOST].finish_request(request.id, Ok(result));
+            network.endpoints[HOST].request(request.id).finish(Ok(result));
         }
         network.set_time(network.now + SECOND / 4);
     }

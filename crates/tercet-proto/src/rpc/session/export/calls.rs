@@ -155,7 +155,7 @@ impl Export {
         self.stream_count += count;
     }
 
-    /// See [`Endpoint::check_start`](crate::Endpoint::check_start).
+    /// See [`RequestHandle::check_start`](crate::RequestHandle::check_start).
     pub fn check_start(&self, position: Position, now: Time, is_late: bool) -> Result<(), crate::RequestError> {
         if let Some(error @ (ReferenceError::Revoked | ReferenceError::GiftExpired)) = self.error() {
             return Err(crate::RequestError::Refused(error.to_string()));

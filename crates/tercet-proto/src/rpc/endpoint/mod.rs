@@ -1,17 +1,24 @@
 //! The public interface of a partition.
 
+mod call;
+mod connection;
+mod reference;
+mod request;
+mod stream;
+
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
-use bytes::Bytes;
-
+pub use self::call::CallHandle;
+pub use self::connection::ConnectionHandle;
+pub use self::reference::ReferenceHandle;
+pub use self::request::RequestHandle;
+pub use self::stream::StreamHandle;
 use super::holder::Capability;
 use super::ids::Fence;
-use super::message::check_message;
 use super::node::NodeState;
-use super::partition::{Partition, Phase, Tables, Task, apply_to_stream, giving};
+use super::partition::{Partition, Phase, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::prefetch::prefetch_value;
 use crate::transport::{SessionKey, Transport};
@@ -159,38 +166,6 @@ impl Endpoint {
         self.0.tables.references.create_failed(error)
     }
 
-    /// Gives up one handle. Calls that were made on the reference are still delivered.
-    pub fn release_reference(&mut self, id: ReferenceId) {
-        self.0.tables.references.release(&mut self.0.tables.outbox, id);
-    }
-
-    /// Starts the handoff of a lazy gift.
-    pub fn activate_reference(&mut self, id: ReferenceId) {
-        self.0.tables.references.activate(&mut self.0.tables.outbox, id);
-    }
-
-    /// Returns whether the host has confirmed the reference, or why it is broken.
-    pub fn poll_reference(&self, id: ReferenceId) -> Poll<Result<(), ReferenceError>> {
-        self.0.tables.references[id].poll_ready()
-    }
-
-    /// Returns the reference's state. [`Event::ReferenceChanged`] follows its next change.
-    pub fn reference_state(&mut self, id: ReferenceId) -> ReferenceState {
-        let state = self.0.tables.references.watch(id);
-        let session = self.0.sessions.get(self.0.tables.references[id].peer());
-        session.filter(|_| state == ReferenceState::Healthy).map_or(state, |session| session.imports().host_state())
-    }
-
-    /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
-    pub fn object_id(&self, id: ReferenceId) -> Option<ObjectId> {
-        self.0.tables.references[id].object()
-    }
-
-    /// Returns [`ObjectOptions::interface`], for a reference that was obtained through a URI.
-    pub fn interface(&self, id: ReferenceId) -> Option<&str> {
-        self.0.tables.references[id].interface()
-    }
-
     /// Computes a certificate for `recipient`, once the reference is confirmed.
     pub fn issue_certificate(&mut self, gift: &Gift, recipient: NodeId) -> Poll<Result<Certificate, ReferenceError>> {
         giving::poll_certificate(&mut self.0, gift, recipient)
@@ -207,11 +182,6 @@ impl Endpoint {
         let mut gift = self.lend_gift(gift);
         giving::prepare_certificate(&mut self.0, &mut gift, recipient);
         gift
-    }
-
-    /// Returns the node that calls on the reference are sent to now, if there is one.
-    pub fn callee_id(&self, id: ReferenceId) -> Option<NodeId> {
-        Some(self.0.sessions.get(self.0.tables.references[id].route()?.session)?.peer().node_id())
     }
 
     /// Returns a reference that stands for `gift` in one outgoing message, without further restrictions. The caller
@@ -237,103 +207,40 @@ impl Endpoint {
     }
 }
 
-/// Outgoing calls. The methods that change a call ignore one that has ended.
+/// The operations on what has an ID.
 impl Endpoint {
-    /// Gives a call the next position on `target`; exactly one [`Event::CallEnded`] follows. A refused call takes no
-    /// position.
-    ///
-    /// With `returns_reference`, also returns a pipelined reference. The first reference of the result is then another
-    /// handle to the same ID.
-    pub fn start_call(
-        &mut self,
-        target: ReferenceId,
-        mut call: OutgoingCall,
-    ) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
-        let peer = self.0.tables.references[target].peer();
-        let charge = self.admit_call(target, peer, &call).inspect_err(|_| {
-            self.0.tables.calls.record_refusal();
-            call.message.streams.iter().for_each(|&stream| self.0.fail_stream(stream, StreamError::Stopped));
-        })?;
-        // Fences are taken first, so that they exclude the call that carries them.
-        let gifts = self.0.tables.attach_message(&mut call.message);
-        let Tables { references, calls, outbox, .. } = &mut self.0.tables;
-        references.activate(outbox, target);
-        let promise = call.returns_reference.then(|| references.create(peer)).inspect(|&id| references.retain(id));
-        let id = calls.insert(outbox, (target, peer), call, charge, gifts, promise);
-        self.0.charge_outgoing_calls(peer);
-        Ok((id, promise))
+    /// Selects a reference.
+    #[inline]
+    pub fn reference(&mut self, id: ReferenceId) -> ReferenceHandle<'_> {
+        ReferenceHandle { partition: &mut self.0, id }
     }
 
-    /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
-    pub fn poll_capacity(&mut self, id: ReferenceId) -> Poll<()> {
-        let peer = self.0.tables.references[id].peer();
-        let (has_memory, tables) = (self.0.check_memory(peer, 0).is_ok(), &mut self.0.tables);
-        if tables.calls.poll_capacity(tables.outbox.config(), id, peer, has_memory) {
-            Poll::Ready(())
-        } else {
-            Poll::Pending
-        }
+    /// Selects a call.
+    #[inline]
+    pub fn call(&mut self, id: CallId) -> CallHandle<'_> {
+        CallHandle { partition: &mut self.0, id }
     }
 
-    /// Changes the time without progress after which the call and its streams fail.
-    pub fn set_call_timeout(&mut self, id: CallId, timeout: Duration) {
-        self.0.tables.calls.set_timeout(&mut self.0.tables.outbox, id, timeout);
+    /// Selects a request.
+    #[inline]
+    pub fn request(&mut self, id: RequestId) -> RequestHandle<'_> {
+        RequestHandle { partition: &mut self.0, id }
     }
 
-    /// Declares that the program awaits the call, so that the host need not ask before it skips the call.
-    pub fn mark_call_awaited(&mut self, id: CallId) {
-        self.0.tables.calls.mark_awaited(id);
+    /// Selects a stream.
+    #[inline]
+    pub fn stream(&mut self, id: StreamId) -> StreamHandle<'_> {
+        StreamHandle { partition: &mut self.0, id }
     }
 
-    /// Declares that nobody reads the call's outcome. If the call cannot start, its reference breaks. A large result
-    /// is not delivered.
-    pub fn detach_call(&mut self, id: CallId) {
-        self.0.tables.calls.detach(&mut self.0.tables.outbox, id);
-    }
-
-    /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.
-    pub fn mark_error_read(&mut self, id: CallId) {
-        self.0.tables.calls.take_unread_error(id);
-    }
-
-    /// Returns the call's unread error and marks it as read, if later calls may run without the call. The error is
-    /// available before its [`Event::CallEnded`] is polled.
-    pub fn take_refusal(&mut self, id: CallId) -> Option<CallError> {
-        self.0.tables.calls.take_refusal(id)
-    }
-
-    /// Declares that a call on `target` was refused before it took a position. Gifts of `target` fail until
-    /// [`Endpoint::end_refusal`].
-    pub fn start_refusal(&mut self, target: ReferenceId) {
-        self.0.tables.calls.add_unread_drop(target);
-    }
-
-    /// Declares that the program has read such a refusal, or else has discarded it, which breaks `target`.
-    pub fn end_refusal(&mut self, target: ReferenceId, is_read: bool) {
-        match is_read {
-            true => self.0.tables.calls.remove_unread_drop(target),
-            false => self.0.tables.outbox.push(Task::BreakReference(target, Box::new(ReferenceError::CallDropped))),
-        }
-    }
-
-    /// Stops waiting for a call and signals its handler. The call can start until its deadline.
-    pub fn cancel_call(&mut self, id: CallId) {
-        self.0.tables.calls.cancel(&mut self.0.tables.outbox, id);
-        self.mark_error_read(id);
-    }
-
-    fn admit_call(&self, target: ReferenceId, peer: SessionKey, call: &OutgoingCall) -> Result<usize, RejectReason> {
-        let Tables { references, calls, outbox, .. } = &self.0.tables;
-        if let Some(error) = references[target].error() {
-            return Err(RejectReason::BrokenReference(error.clone()));
-        }
-        let charge = calls.admit(outbox.config(), target, peer, call)?;
-        self.0.check_memory(peer, charge)?;
-        Ok(charge)
+    /// Selects a connection.
+    #[inline]
+    pub fn connection(&mut self, id: ConnectionId) -> ConnectionHandle<'_> {
+        ConnectionHandle { partition: &mut self.0, id }
     }
 }
 
-/// Objects and incoming calls.
+/// Objects, incoming calls and streams.
 impl Endpoint {
     /// Registers an object and returns its first reference. [`Event::ObjectReleased`] ends its life.
     pub fn create_object(&mut self) -> (ObjectKey, ReferenceId) {
@@ -372,118 +279,19 @@ impl Endpoint {
         self.0.sessions.totals().queued_call_count
     }
 
-    /// Reports that a handler which did not finish at once has started. A revocation of its reference waits for this.
-    pub fn mark_started(&mut self, id: RequestId) {
-        self.0.update_session(id.session, |session| session.exports.mark_started(&mut session.context, id.call, true));
-    }
-
-    /// Like [`Endpoint::mark_started`], and lets later calls on the reference start while the handler is running.
-    pub fn unblock_queue(&mut self, id: RequestId) {
-        self.0.update_session(id.session, |session| session.exports.mark_started(&mut session.context, id.call, false));
-    }
-
-    /// Checks again that a request which has waited for an executor may start. `is_late` says that it would miss its
-    /// deadline. After an error, the request must be finished with that error.
-    pub fn check_start(&mut self, id: RequestId, is_late: bool) -> Result<(), RequestError> {
-        let result = self
-            .0
-            .update_session(id.session, |session| session.exports.check_start(id.call, session.context.now(), is_late));
-        result.flatten().unwrap_or_else(|| Err(RequestError::Refused("the host has stopped".into())))
-    }
-
-    /// Whether any session has so many unacknowledged replies that [`Endpoint::poll_reply_capacity`] may be pending.
+    /// Whether any session has so many unacknowledged replies that [`RequestHandle::poll_reply_capacity`] may be pending.
     pub fn has_reply_backlog(&self) -> bool {
         self.0.sessions.totals().congested_count > 0
-    }
-
-    /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
-    pub fn poll_reply_capacity(&mut self, id: RequestId) -> Poll<()> {
-        let poll = self
-            .0
-            .update_session(id.session, |session| session.exports.poll_reply_capacity(&mut session.context, id.call));
-        poll.unwrap_or(Poll::Ready(()))
-    }
-
-    /// Declares that the result is an application error, so that a reference inside it does not become the target of
-    /// pipelined calls.
-    pub fn fail_pipeline(&mut self, id: RequestId) {
-        self.0.update_session(id.session, |session| session.exports.fail_pipeline(&mut session.context, id.call));
-    }
-
-    /// Ends a request. Each request needs exactly one such call.
-    pub fn finish_request(&mut self, id: RequestId, mut result: Result<OutgoingMessage, RequestError>) {
-        let (mut reply, mut error) = (None, None);
-        match result {
-            Ok(ref mut message) => match check_message(message, self.0.tables.outbox.config()) {
-                Ok(()) => reply = Some(giving::create_reply(&mut self.0, id.session, message)),
-                Err(cause) => {
-                    message.streams.iter().for_each(|&stream| self.0.fail_stream(stream, StreamError::Stopped));
-                    error = Some(RequestError::InvalidResult(cause.to_string()));
-                }
-            },
-            Err(cause) => error = Some(cause),
-        }
-        self.0.update_session(id.session, |session| {
-            session.exports.finish_call(&mut session.context, id.call, &mut reply, error)
-        });
     }
 
     fn create_uri(&self, name: &str) -> Uri {
         let transport = &self.0.transport;
         Uri::new(transport.node_key(), name, transport.addresses().to_vec())
     }
-}
 
-/// Byte streams.
-impl Endpoint {
     /// Creates the sending end of a stream, to be put into one message.
     pub fn create_stream(&mut self) -> StreamId {
         self.0.tables.streams.create()
-    }
-
-    /// Tells the transfer schedulers of both nodes how many bytes an outgoing stream will probably have.
-    pub fn set_expected_stream_length(&mut self, id: StreamId, length: u64) {
-        self.0.tables.streams.set_expected_length(id, length);
-    }
-
-    /// Returns how many bytes [`Endpoint::write_stream`] accepts now. Other streams of the session wait for that write, or
-    /// for [`Endpoint::reserve_stream_capacity`].
-    pub fn poll_stream_capacity(&mut self, id: StreamId) -> Poll<Result<usize, StreamError>> {
-        apply_to_stream!(self.0, poll_capacity(id))
-    }
-
-    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
-    pub fn reserve_stream_capacity(&mut self, id: StreamId, byte_count: usize) {
-        self.0.update_stream_session(id, |session| {
-            session.context.with_streams(|streams, context| streams.reserve(context, id, byte_count));
-        });
-    }
-
-    /// Sends a prefix of `chunk` without copying it. Ready once `chunk` is empty.
-    pub fn write_stream(&mut self, id: StreamId, chunk: &mut Bytes) -> Poll<Result<(), StreamError>> {
-        apply_to_stream!(self.0, write(id, chunk))
-    }
-
-    /// Ends a stream after its last byte, or aborts it with the source's error.
-    pub fn finish_stream(&mut self, id: StreamId, result: Result<(), String>) {
-        apply_to_stream!(self.0, finish(id, result));
-    }
-
-    /// Returns the next bytes, or `None` after the last one.
-    pub fn read_stream(&mut self, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
-        apply_to_stream!(self.0, read(id))
-    }
-
-    /// Records that the application has used part of a chunk that it read earlier.
-    pub fn record_stream_progress(&mut self, id: StreamId) {
-        self.0.update_stream_session(id, |session| {
-            session.context.with_streams(|streams, context| streams.record_progress(context, id));
-        });
-    }
-
-    /// Gives up a stream. An unfinished outgoing stream is aborted.
-    pub fn close_stream(&mut self, id: StreamId) {
-        apply_to_stream!(self.0, close(id));
     }
 }
 
@@ -633,11 +441,6 @@ impl Endpoint {
         self.0.transport.handle_datagram_error(destination, error);
     }
 
-    /// Reports that the peer's machine refused the dial of [`IoEvent::Connect`].
-    pub fn handle_dial_refused(&mut self, connection: ConnectionId) {
-        self.0.transport.handle_dial_refused(connection);
-    }
-
     /// Reports that the process has no free file descriptor.
     pub fn handle_descriptor_shortage(&mut self) {
         self.0.transport.handle_descriptor_shortage();
@@ -688,28 +491,6 @@ impl Endpoint {
     /// no other, and call again after [`IoEvent::AcceptReady`].
     pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
         self.0.transport.accept_connection(source)
-    }
-
-    /// Reports that [`IoEvent::Connect`] succeeded.
-    pub fn handle_connected(&mut self, connection: ConnectionId) {
-        self.0.transport.handle_connected(connection);
-    }
-
-    /// Reports a failed dial, an I/O error or the end of a connection.
-    pub fn handle_disconnected(&mut self, connection: ConnectionId) {
-        self.0.transport.handle_disconnected(connection);
-    }
-
-    /// Handles the complete packets in a connection's reader.
-    pub fn handle_records(&mut self, connection: ConnectionId, reader: &mut RecordReader) {
-        while self.0.transport.handle_record(connection, reader) {
-            self.0.run_tasks();
-        }
-    }
-
-    /// Returns the next packets of a connection. Call it only once the previous ones are written.
-    pub fn poll_record(&mut self, connection: ConnectionId) -> Option<Record> {
-        self.0.transport.poll_record(connection)
     }
 
     /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.

@@ -1,0 +1,68 @@
+//! The driver's operations on a request.
+
+use std::task::Poll;
+
+use crate::rpc::ids::CallName;
+use crate::rpc::message::check_message;
+use crate::rpc::partition::{Partition, giving};
+use crate::rpc::session::{Context, Exports};
+use crate::*;
+
+/// The operations on one incoming call whose handler may start or has started.
+pub struct RequestHandle<'a> {
+    pub(super) partition: &'a mut Partition,
+    pub(super) id: RequestId,
+}
+
+impl RequestHandle<'_> {
+    /// Reports that a handler which did not finish at once has started. A revocation of its reference waits for this.
+    pub fn mark_started(&mut self) {
+        self.update_exports(|exports, context, call| exports.mark_started(context, call, true));
+    }
+
+    /// Like [`RequestHandle::mark_started`], and lets later calls on the reference start while the handler is running.
+    pub fn unblock_queue(&mut self) {
+        self.update_exports(|exports, context, call| exports.mark_started(context, call, false));
+    }
+
+    /// Checks again that a request which has waited for an executor may start. `is_late` says that it would miss its
+    /// deadline. After an error, the request must be finished with that error.
+    pub fn check_start(&mut self, is_late: bool) -> Result<(), RequestError> {
+        let result = self.update_exports(|exports, context, call| exports.check_start(call, context.now(), is_late));
+        result.flatten().unwrap_or_else(|| Err(RequestError::Refused("the host has stopped".into())))
+    }
+
+    /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
+    pub fn poll_reply_capacity(&mut self) -> Poll<()> {
+        let poll = self.update_exports(|exports, context, call| exports.poll_reply_capacity(context, call));
+        poll.unwrap_or(Poll::Ready(()))
+    }
+
+    /// Declares that the result is an application error, so that a reference inside it does not become the target of
+    /// pipelined calls.
+    pub fn fail_pipeline(&mut self) {
+        self.update_exports(|exports, context, call| exports.fail_pipeline(context, call));
+    }
+
+    /// Ends a request. Each request needs exactly one such call.
+    pub fn finish(&mut self, mut result: Result<OutgoingMessage, RequestError>) {
+        let (mut reply, mut error) = (None, None);
+        match result {
+            Ok(ref mut message) => match check_message(message, self.partition.tables.outbox.config()) {
+                Ok(()) => reply = Some(giving::create_reply(self.partition, self.id.session, message)),
+                Err(cause) => {
+                    message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
+                    error = Some(RequestError::InvalidResult(cause.to_string()));
+                }
+            },
+            Err(cause) => error = Some(cause),
+        }
+        self.update_exports(|exports, context, call| exports.finish_call(context, call, &mut reply, error));
+    }
+
+    #[inline]
+    fn update_exports<T>(&mut self, change: impl FnOnce(&mut Exports, &mut Context<'_>, CallName) -> T) -> Option<T> {
+        let RequestId { session, call } = self.id;
+        self.partition.update_session(session, |session| change(session.exports, &mut session.context, call))
+    }
+}
