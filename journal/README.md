@@ -32,6 +32,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [repair-order](repair-order.md) | A repair precedes new bytes. |
 | [sockets-and-names](sockets-and-names.md) | A dynamic platform trait has no measurable cost. |
 | [secrets](secrets.md) | Secrets come from no generator in the process. |
+| [review-of-the-introduced-handshake](review-of-the-introduced-handshake.md) | A model's review: the construction holds, but its time bounds, documented losses and tests need corrections. |
 
 ## Streams and memory
 
