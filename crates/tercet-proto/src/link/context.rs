@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub mapped_addresses: MappedAddresses,
     pub inputs: VecDeque<Input>,
     pub(super) link_count: u32,
+    /// When any link last received a fresh datagram.
+    pub(super) last_datagram_at: Time,
     /// The size of all out-of-order segments.
     pub(super) reassembly_bytes: usize,
     /// For jitter and ping tokens, never for keys.
@@ -67,6 +69,7 @@ impl Context {
             partition_count: Arc::new(1.into()),
             mapped_addresses: MappedAddresses::default(),
             link_count: 0,
+            last_datagram_at: now,
             reassembly_bytes: 0,
             rng,
             round_trip: RoundTripEstimator::default(),

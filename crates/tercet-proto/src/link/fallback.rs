@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::Context;
-use super::acks::MAX_ACK_DELAY;
 use super::liveness::PROBE_INTERVAL;
 use super::path_set::PathSet;
 use crate::Time;
@@ -36,7 +35,7 @@ impl ProbeBudget {
         self.0.fetch_update(Relaxed, Relaxed, take).is_ok()
     }
 
-    /// A probe that found datagrams blocked refills the budget, so the rate grows while probes help.
+    /// A probe that helped a node which receives no datagrams at all refills the budget.
     fn refill(&self) {
         self.0.store(0, Relaxed);
     }
@@ -80,7 +79,7 @@ impl PathSet {
 
     pub fn start_silence(&mut self, context: &mut Context) {
         let start = context.now;
-        let delay = draw_probe_delay(context, self.datagram.peer_link_count_log2);
+        let delay = context.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2));
         self.silence = Some(Box::new(Silence { start, step: Step::Backoff, step_end: start + delay }));
         self.datagram.reduce_datagram_size();
         self.connection.set_peer_signal(None);
@@ -88,7 +87,7 @@ impl PathSet {
 
     /// Starts the next step if it is due. A probe of a port that was reported closed neither waits nor ends.
     pub fn advance_silence(&mut self, context: &mut Context, round_trip: Duration, is_port_closed: bool) {
-        let now = context.now;
+        let (now, ping_timeout) = (context.now, self.compute_ping_timeout(context, round_trip));
         let Some(silence) = &mut self.silence else { return };
         if now < silence.step_end && !(is_port_closed && matches!(silence.step, Step::Backoff | Step::DatagramPing)) {
             return;
@@ -97,19 +96,25 @@ impl PathSet {
         let probe_timeout = PROBE_INTERVAL / 2 + 2 * round_trip;
         let (step, duration) = match silence.step {
             Step::Comparison => {
-                context.probe_budget.refill();
+                // An overloaded node loses datagrams too, and more connections would only add to its load.
+                if context.last_datagram_at < silence.start {
+                    context.probe_budget.refill();
+                }
                 self.silence = None;
                 return self.datagram.set_blocked(true);
             }
             _ if is_port_closed => (Step::TcpProbe, probe_timeout),
-            Step::Backoff => (Step::DatagramPing, compute_ping_timeout(context, round_trip)),
+            Step::Backoff => (Step::DatagramPing, ping_timeout),
             Step::DatagramPing if self.connection.is_connected() || context.probe_budget.take_token(now) => {
                 (Step::TcpProbe, probe_timeout)
             }
             Step::TcpProbe if self.connection.is_queued() => (Step::TcpProbe, probe_timeout),
             Step::DatagramPing | Step::TcpProbe => {
                 let interval = PROBE_INTERVAL.max((now - silence.start) / 2).min(context.config.lease_duration / 8);
-                (Step::Backoff, interval + draw_probe_delay(context, self.datagram.peer_link_count_log2))
+                (
+                    Step::Backoff,
+                    interval + context.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2)),
+                )
             }
         };
         (silence.step, silence.step_end) = (step, now + duration);
@@ -123,16 +128,19 @@ impl PathSet {
 
     /// Records a fresh packet on the connection. A closed port shortens the comparison, since no queue explains it.
     pub fn compare_paths(&mut self, context: &Context, round_trip: Duration, is_port_closed: bool) {
+        let timeout = if is_port_closed { 2 * round_trip } else { self.compute_ping_timeout(context, round_trip) };
         if let Some(silence) = self.silence.as_mut().filter(|silence| silence.step != Step::Comparison) {
-            let timeout = if is_port_closed { 2 * round_trip } else { compute_ping_timeout(context, round_trip) };
             (silence.step, silence.step_end) = (Step::Comparison, context.now + timeout);
             self.datagram.request_ping();
         }
     }
 
-    /// Whether a pong shows that datagrams work. One for a small ping does not while larger datagrams are being lost.
-    pub fn is_pong_proof(&self, has_overdue_data: bool) -> bool {
-        self.silence.is_none() || !has_overdue_data || self.is_in_step(Step::Comparison)
+    /// Returns whether a pong shows that datagrams work. One for a small ping does not while data is overdue, and only gives
+    /// its retransmission time to be acknowledged.
+    pub fn record_pong(&mut self, context: &Context, round_trip: Duration, has_overdue_data: bool) -> bool {
+        let deadline = context.now + self.compute_ping_timeout(context, round_trip);
+        let silence = self.silence.as_mut().filter(|silence| has_overdue_data && silence.step != Step::Comparison);
+        silence.map(|silence| silence.step_end = silence.step_end.max(deadline)).is_none()
     }
 
     /// Records that datagrams reach the peer. Returns whether they had been failing.
@@ -143,17 +151,18 @@ impl PathSet {
         was_failing
     }
 
+    /// A ping can wait behind a datagram from each peer of either node.
+    fn compute_ping_timeout(&self, context: &Context, round_trip: Duration) -> Duration {
+        let link_count_log2 = self.datagram.peer_link_count_log2.max(context.count_node_links().ilog2() as u8);
+        2 * round_trip + compute_spread(context, link_count_log2) / 8
+    }
+
     fn is_in_step(&self, step: Step) -> bool {
         self.silence.as_ref().is_some_and(|silence| silence.step == step)
     }
 }
 
-fn draw_probe_delay(context: &mut Context, peer_link_count_log2: u8) -> Duration {
-    let spread = PROBE_SPREAD_PER_LINK * (1 << peer_link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
-    context.draw_delay(spread.min(context.config.lease_duration / 8))
-}
-
-/// The node's other links show how long datagrams wait in its own queues.
-fn compute_ping_timeout(context: &Context, round_trip: Duration) -> Duration {
-    context.compute_initial_timeout().max(2 * round_trip + MAX_ACK_DELAY)
+fn compute_spread(context: &Context, link_count_log2: u8) -> Duration {
+    let spread = PROBE_SPREAD_PER_LINK * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
+    spread.min(context.config.lease_duration / 8)
 }

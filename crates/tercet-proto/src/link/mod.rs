@@ -57,7 +57,7 @@ use self::round_trip::RoundTripEstimator;
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::io::SessionKey;
-use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, Source};
+use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
 use crate::prefetch::prefetch_value;
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
@@ -342,7 +342,7 @@ impl Link {
     }
 
     #[cfg(any(test, feature = "fuzzing"))]
-    pub fn forge_packet(&mut self, header: SealedHeader, plaintext: &[u8]) -> Vec<u8> {
+    pub fn forge_packet(&mut self, header: crate::packet::SealedHeader, plaintext: &[u8]) -> Vec<u8> {
         self.cipher.forge_packet(header, plaintext)
     }
 }

@@ -72,6 +72,7 @@ impl<'a> PacketReader<'a> {
             self.link.recovery.expire_backoff(self.context.now);
         }
         if source.connection.is_none() {
+            self.context.last_datagram_at = self.context.now;
             self.link.paths.connection.set_peer_signal(None);
             self.link.liveness.set_keep_alive_interval(None);
             (self.link.is_peer_congested, self.link.paths.datagram.peer_link_count_log2) = (false, 0);
@@ -160,7 +161,11 @@ impl<'a> PacketReader<'a> {
                 let was_proven = self.link.paths.datagram.is_proven() && self.link.paths.silence.is_none();
                 if self.link.paths.datagram.handle_pong(self.context, token) && !was_proven {
                     self.link.recovery.expire_backoff(self.context.now);
-                    if self.link.paths.is_pong_proof(self.link.recovery.has_overdue_data()) {
+                    if self.link.paths.record_pong(
+                        self.context,
+                        self.link.min_round_trip(),
+                        self.link.recovery.has_overdue_data(),
+                    ) {
                         PathController::new(self.link, self.context).restore_datagrams();
                     }
                 }

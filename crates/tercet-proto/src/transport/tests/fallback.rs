@@ -124,3 +124,47 @@ fn mark_only_datagrams_to_silent_peers_as_droppable() {
     network.run_for(1000);
     assert_eq!(network.silent_datagram_count, network.datagram_count);
 }
+
+#[test]
+fn keep_to_the_probe_budget_while_other_datagrams_arrive() {
+    let mut network = Network::create_star(&Config::default(), 200);
+    for client in 2..=200 {
+        network.nodes[client].udp = Firewall::Drop;
+        network.link(HOST, client).probe();
+    }
+    (0..300).for_each(|_| network.call_and_run(10));
+    assert!((20..=55).contains(&network.dial_count), "dial_count={}", network.dial_count);
+}
+
+#[test]
+fn stay_on_datagrams_that_answer_shortly_after_the_connection() {
+    let mut network = Network::create_pair(100);
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.statistics(HOST).connection_count == 1);
+    network.nodes[HOST].udp = Firewall::Accept;
+    network.run_for(100);
+    assert_eq!((network.nodes[CLIENT].message_bytes, network.statistics(CLIENT).counters.path_fallbacks), (100, 0));
+}
+
+#[test]
+fn cancel_a_probe_before_the_kernel_repeats_its_syn() {
+    let mut network = Network::create_pair(100);
+    network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.dial_count == 1);
+    assert!(network.run_until(|network| network.statistics(CLIENT).connection_count == 0) < 1000);
+}
+
+#[test]
+fn wait_longer_for_the_datagrams_of_a_host_with_many_sessions() {
+    let mut network = Network::create_star(&Config::default(), 1024);
+    network.run_for(100);
+    network.call_and_run(100);
+    network.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.dial_count == 1);
+    let elapsed_ms = network.run_until(|network| !network.peer_statistics(CLIENT, HOST).uses_datagrams);
+    assert!((128..150).contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
+}
