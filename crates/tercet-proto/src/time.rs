@@ -5,10 +5,6 @@ use std::num::NonZeroU64;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// The most timers of sessions, and the most releases of exports, that one `handle_timeout` handles. The others stay
-/// due, so that other peers are served in between.
-pub(crate) const MAX_STEP_SIZE: usize = 256;
-
 /// A reading of one node's monotonic clock. Arithmetic saturates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(

@@ -220,8 +220,9 @@ impl Transport {
         .min()
     }
 
-    pub fn handle_timeout(&mut self) {
-        for _ in 0..crate::time::MAX_STEP_SIZE {
+    /// Leaves the timers of links beyond `step_size` due.
+    pub fn handle_timeout(&mut self, step_size: usize) {
+        for _ in 0..step_size {
             let Some(key) = self.sessions.pop_expired(self.now()) else { break };
             if let Some(Err(error)) = self.sessions.schedule(key).map(|link| link.handle_timeout(&mut self.context)) {
                 self.end_session(key, error);

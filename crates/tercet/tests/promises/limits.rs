@@ -119,21 +119,6 @@ async fn unread_result_streams_are_limited() {
     assert_eq!(verify_stream(store.download(10).await.unwrap()).await.unwrap(), 10);
 }
 
-#[test]
-fn lookups_behind_a_stalled_resolver_end_with_their_handoffs() {
-    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
-    let (_resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
-    runtime.spawn_blocking(move || resume_receiver.recv());
-    runtime.block_on(async {
-        let config = Config { handoff_timeout: std::time::Duration::from_millis(50), ..Config::default() };
-        let node = tercet::Node::builder().config(config).start().await.unwrap();
-        let create_uri = |_| tercet::Uri::new(&tercet::NodeKey::generate(), "", ["localhost:0".parse().unwrap()]);
-        let uris: Vec<_> = (0..300).map(create_uri).collect();
-        futures_util::future::join_all(uris.iter().map(|uri| node.connect::<tercet::Reference>(uri))).await;
-        wait_until("the waiting lookups end", || runtime.metrics().num_alive_tasks() < 100).await;
-    });
-}
-
 #[tokio::test]
 async fn concurrent_handlers_create_no_more_results_than_their_caller_has_room_for() {
     let [host, caller] = Peer::start_configured_group(create_config()).await;

@@ -28,5 +28,6 @@ mod pool;
 mod random_faults;
 mod refusals;
 mod replays;
+mod resolver;
 mod store;
 mod wormhole;

@@ -91,7 +91,7 @@ impl Endpoint {
 
     /// States when the following packets reached this machine, until the next [`Endpoint::set_time`].
     pub fn set_arrival_time(&mut self, time: Time) {
-        self.0.tables.arrival_time = time.min(self.0.tables.outbox.now());
+        self.0.tables.set_arrival_time(time);
     }
 
     /// Returns the next call whose handler must start now. Sessions are served round-robin, by time.
@@ -358,8 +358,7 @@ impl Endpoint {
 
     /// Tells the peers that this node will shut down, and refuses further lookups.
     pub fn start_drain(&mut self) {
-        if self.0.tables.phase == Phase::Running {
-            self.0.tables.phase = Phase::Draining;
+        if self.0.tables.enter_phase(Phase::Draining) {
             self.0.update_all_sessions(|session| session.exports.announce_drain(&mut session.context));
         }
     }
@@ -373,7 +372,7 @@ impl Endpoint {
     /// Like [`Endpoint::start_drain`], and also refuses further calls and redemptions from peers.
     pub fn start_shutdown(&mut self) {
         self.start_drain();
-        self.0.tables.phase = self.0.tables.phase.max(Phase::ShuttingDown);
+        self.0.tables.enter_phase(Phase::ShuttingDown);
     }
 
     /// Whether no call, stream or placeholder is under way. False until [`Endpoint::poll_event`] is drained.
@@ -384,8 +383,8 @@ impl Endpoint {
     /// Releases and breaks every reference, and closes every session.
     pub fn close(&mut self) {
         self.0.run_tasks();
-        let Tables { references, streams, node, outbox, phase, .. } = &mut self.0.tables;
-        *phase = Phase::Closed;
+        self.0.tables.enter_phase(Phase::Closed);
+        let Tables { references, streams, node, outbox, .. } = &mut self.0.tables;
         node.publications.remove_all().for_each(|gift| outbox.release_foreign_gift(gift));
         streams.fail_unsent(&StreamError::Broken(ReferenceError::Session(SessionError::LocalShutdown)));
         references.ids().for_each(|id| outbox.schedule_reference(id));
@@ -396,13 +395,13 @@ impl Endpoint {
 
     /// Whether, after [`Endpoint::close`], every peer was told or given up on.
     pub fn is_closed(&self) -> bool {
-        self.0.tables.phase == Phase::Closed && self.0.transport.is_empty()
+        self.0.tables.phase() == Phase::Closed && self.0.transport.is_empty()
     }
 
     /// Enables [`Event::CallDropped`].
     #[doc(hidden)]
     pub fn report_dropped_calls(&mut self, is_enabled: bool) {
-        self.0.tables.reports_dropped_calls = is_enabled;
+        self.0.tables.set_dropped_call_reports(is_enabled);
     }
 
     /// Walks the tables, and compares each counter and memory account with what it counts.
@@ -453,7 +452,7 @@ impl Endpoint {
 
     /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
     pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
-        while let Some(key) = self.0.tables.unsealed_sessions.pop() {
+        while let Some(key) = self.0.tables.unsealed_sessions().pop() {
             self.0.update_session(key, |session| session.imports.complete_first_message(&mut session.context));
         }
         self.0.transport.poll_handshake()

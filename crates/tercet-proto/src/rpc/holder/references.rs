@@ -7,17 +7,17 @@ use slotmap::SlotMap;
 
 use super::{Capability, DeferredGift, Offer};
 use crate::rpc::ids::{PlaceholderNumber, Route};
-use crate::rpc::partition::{Outbox, SessionMessage, Task};
-use crate::time::{Timer, TimerSet};
+use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage, Task};
+use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{Certificate, Event, ForeignGift, NodeId, ObjectId, ReferenceError, ReferenceId, ReferenceState, Time};
 
 /// A recipient that has waited this long for a confirmation tells the giver, which then probes the host.
 const SILENT_HOST_DELAY: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(in crate::rpc) struct References {
     entries: SlotMap<ReferenceId, Reference>,
-    timers: TimerSet<ReferenceId>,
 }
 
 pub(in crate::rpc) struct Reference {
@@ -162,10 +162,6 @@ impl std::ops::Index<ReferenceId> for References {
 }
 
 impl References {
-    pub fn new() -> Self {
-        Self { entries: SlotMap::default(), timers: TimerSet::new() }
-    }
-
     /// Creates an unresolved reference with one handle.
     pub fn create(&mut self, peer: SessionKey) -> ReferenceId {
         self.entries.insert(Reference {
@@ -268,7 +264,8 @@ impl References {
         if matches!(reference.status, Status::Promised | Status::Lazy) {
             let deadline = outbox.now() + outbox.config().handoff_timeout;
             reference.status = Status::Unconfirmed { deadline };
-            self.timers.arm(&mut reference.timer, id, deadline.min(outbox.now() + SILENT_HOST_DELAY));
+            let due_at = deadline.min(outbox.now() + SILENT_HOST_DELAY);
+            outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
         }
         outbox.schedule_reference(id);
     }
@@ -301,8 +298,9 @@ impl References {
         (reference.giver, reference.target) = (giver, Target::Capability(Capability::Certificate(certificate)));
         if is_lazy && !reference.is_used {
             reference.status = Status::Lazy;
-            self.timers.disarm(&mut reference.timer, id);
-            self.timers.arm(&mut reference.timer, id, outbox.now() + ttl / 2);
+            outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
+            let due_at = outbox.now() + ttl / 2;
+            outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
         } else {
             self.start_handoff(outbox, id);
         }
@@ -383,7 +381,7 @@ impl References {
             (_, Some(time)) if time <= outbox.now() => self.settle(outbox, id, Status::Failed(error)),
             (_, Some(time)) => {
                 self.settle(outbox, id, Status::Failing(error));
-                self.timers.arm(&mut self.entries[id].timer, id, time);
+                outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Reference(id), time);
             }
         }
     }
@@ -413,27 +411,21 @@ impl References {
             .then(|| std::mem::take(&mut reference.deferred_gifts))
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
-    }
-
-    pub fn handle_timeout(&mut self, outbox: &mut Outbox) {
-        while let Some(id) = self.timers.pop_expired(outbox.now()) {
-            let reference = &mut self.entries[id];
-            reference.timer = Timer::default();
-            match reference.status {
-                Status::Lazy => self.start_handoff(outbox, id),
-                Status::Unconfirmed { deadline } if deadline <= outbox.now() => outbox.push(Task::ExpireHandoff(id)),
-                Status::Unconfirmed { deadline } => {
-                    self.timers.arm(&mut reference.timer, id, deadline);
-                    self.report_host_failure(outbox, id);
-                }
-                Status::Failing(ref error) => {
-                    let status = Status::Failed(error.clone());
-                    self.settle(outbox, id, status);
-                }
-                _ => {}
+    pub fn handle_timeout(&mut self, outbox: &mut Outbox, id: ReferenceId) {
+        let reference = &mut self.entries[id];
+        reference.timer = Timer::default();
+        match reference.status {
+            Status::Lazy => self.start_handoff(outbox, id),
+            Status::Unconfirmed { deadline } if deadline <= outbox.now() => outbox.push(Task::ExpireHandoff(id)),
+            Status::Unconfirmed { deadline } => {
+                outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), deadline);
+                self.report_host_failure(outbox, id);
             }
+            Status::Failing(ref error) => {
+                let status = Status::Failed(error.clone());
+                self.settle(outbox, id, status);
+            }
+            _ => {}
         }
     }
 
@@ -450,7 +442,7 @@ impl References {
         if matches!(reference.target, Target::Capability(_)) {
             reference.target = Target::None;
         }
-        self.timers.disarm(&mut reference.timer, id);
+        outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
         if let Some((giver, number)) = reference.placeholder.take() {
             outbox.post_local(giver, SessionMessage::RemovePlaceholder(number));
         }

@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 
 use crate::rpc::ids::RevokerId;
-use crate::rpc::partition::{Outbox, SessionMessage};
-use crate::time::{Timer, TimerSet};
+use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage};
+use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{Event, ReferenceError, Time};
 
 pub(in crate::rpc) struct Revokers {
     entries: BTreeMap<RevokerId, Revoker>,
     last_id: RevokerId,
-    timers: TimerSet<RevokerId>,
 }
 
 struct Revoker {
@@ -27,7 +26,7 @@ struct Revoker {
 
 impl Revokers {
     pub fn new() -> Self {
-        Self { entries: BTreeMap::new(), last_id: RevokerId(0), timers: TimerSet::new() }
+        Self { entries: BTreeMap::new(), last_id: RevokerId(0) }
     }
 
     pub fn create(&mut self) -> RevokerId {
@@ -62,7 +61,7 @@ impl Revokers {
             for &(session, _) in revoker.hosts.iter().filter(|_| !revoker.is_revoked) {
                 outbox.post_local(session, SessionMessage::ReleaseRevoker(id));
             }
-            self.timers.disarm(&mut revoker.timer, id);
+            outbox.timers().disarm(&mut revoker.timer, HolderTimer::Revoker(id));
             self.entries.remove(&id);
         }
     }
@@ -93,26 +92,21 @@ impl Revokers {
                 outbox.post_local(session, SessionMessage::SendRevocation { revoker: id, last_expiry });
             }
         }
-        self.timers.arm(&mut revoker.timer, id, outbox.now() + outbox.config().handoff_timeout);
+        let due_at = outbox.now() + outbox.config().handoff_timeout;
+        outbox.timers().arm(&mut revoker.timer, HolderTimer::Revoker(id), due_at);
         self.report_result(outbox, id);
     }
 
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
-    }
-
-    pub fn handle_timeout(&mut self, outbox: &mut Outbox) {
-        while let Some(id) = self.timers.pop_expired(outbox.now()) {
-            self.entries.entry(id).and_modify(|revoker| revoker.timer = Timer::default());
-            let error = ReferenceError::RevocationTimeout { timeout: outbox.config().handoff_timeout };
-            outbox.emit(Event::Revoked { revoker: id, result: Err(error) });
-        }
+    pub fn handle_timeout(&mut self, outbox: &mut Outbox, id: RevokerId) {
+        self.entries.entry(id).and_modify(|revoker| revoker.timer = Timer::default());
+        let error = ReferenceError::RevocationTimeout { timeout: outbox.config().handoff_timeout };
+        outbox.emit(Event::Revoked { revoker: id, result: Err(error) });
     }
 
     fn report_result(&mut self, outbox: &mut Outbox, id: RevokerId) {
         let Some(revoker) = self.entries.get_mut(&id) else { return };
         if revoker.hosts.is_empty() && revoker.timer.deadline().is_some() {
-            self.timers.disarm(&mut revoker.timer, id);
+            outbox.timers().disarm(&mut revoker.timer, HolderTimer::Revoker(id));
             outbox.emit(Event::Revoked { revoker: id, result: revoker.result.clone() });
         }
     }

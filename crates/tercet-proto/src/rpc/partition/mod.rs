@@ -9,12 +9,13 @@ mod sessions;
 mod tables;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::message::Message;
 pub use self::message::PartitionMessage;
 pub(super) use self::message::{ExportMessage, HolderMessage, SessionMessage};
 use self::outbox::Work;
-pub(super) use self::outbox::{Outbox, Task};
+pub(super) use self::outbox::{HolderTimer, Outbox, Task};
 use self::sessions::Sessions;
 pub(super) use self::tables::{Phase, Tables, TimerKey};
 use super::frame::ExportFrame;
@@ -22,7 +23,6 @@ use super::holder::Evidence;
 use super::ids::{CallName, Route};
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Peer, Session};
-use crate::time::MAX_STEP_SIZE;
 use crate::transport::{SessionInfo, SessionKey, Transport, TransportEvent};
 use crate::{
     Config, Event, LimitError, NodeId, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
@@ -31,11 +31,18 @@ use crate::{
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
 const MAX_UNCHARGED_BYTES: usize = 64 * crate::config::KIB;
+/// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
+/// peers are served in between.
+pub(super) const MIN_STEP_SIZE: usize = 256;
+/// A late step handles one more for each such time, so that a driver which gets few turns still keeps up.
+const SESSION_TIMER_COST: Duration = Duration::from_micros(10);
 
 pub(super) struct Partition {
     pub transport: Transport,
     pub sessions: Sessions,
     pub tables: Tables,
+    /// The last result of `poll_timeout`.
+    next_step_at: Option<Time>,
 }
 
 /// Applies a stream operation to the stream's session, or to the table if it has none.
@@ -68,7 +75,7 @@ impl Partition {
         let info = SessionInfo { remote_session: SessionId(index.into()), ..transport.create_loopback_info() };
         let loopback = Session::new(Peer::new(node.id, &node.quota), None);
         let tables = Tables::new(Outbox::new(now, config, index, count), node);
-        let mut partition = Self { transport, sessions: Sessions::default(), tables };
+        let mut partition = Self { transport, sessions: Sessions::default(), tables, next_step_at: None };
         partition.insert_session(SessionKey::LOOPBACK, loopback);
         partition.update_session(SessionKey::LOOPBACK, |session| session.handle_established(Box::new(info)));
         partition
@@ -77,7 +84,7 @@ impl Partition {
     pub fn set_time(&mut self, now: Time) {
         self.transport.set_time(now);
         self.tables.outbox.set_time(now);
-        self.tables.arrival_time = self.tables.outbox.now();
+        self.tables.set_arrival_time(Time::MAX);
     }
 
     /// Applies `change` to a session if it exists, and schedules its bookkeeping.
@@ -166,33 +173,39 @@ impl Partition {
     }
 
     pub fn poll_timeout(&mut self) -> Option<Time> {
-        if self.is_pending() || self.transport.has_work() || self.sessions.has_runnable() {
-            return Some(self.tables.outbox.now());
-        }
-        let Tables { references, calls, revokers, timers, .. } = &mut self.tables;
-        let deadlines =
-            [references.next_deadline(), calls.next_deadline(), revokers.next_deadline(), timers.next_deadline()];
-        // A timer that an earlier step has left is not late.
-        Some(deadlines.into_iter().flatten().chain(self.transport.next_deadline()).min()?.max(self.tables.outbox.now()))
+        let now = self.tables.outbox.now();
+        self.next_step_at = if self.is_pending() || self.transport.has_work() || self.sessions.has_runnable() {
+            Some(now)
+        } else {
+            // A timer that an earlier step has left is not late.
+            self.tables
+                .next_deadline()
+                .into_iter()
+                .chain(self.transport.next_deadline())
+                .min()
+                .map(|time| time.max(now))
+        };
+        self.next_step_at
     }
 
     pub fn handle_timeout(&mut self) {
         self.run_tasks();
-        self.tables.teardown_budget = MAX_STEP_SIZE;
-        for _ in 0..MAX_STEP_SIZE {
-            let Some(key) = self.tables.timers.pop_expired(self.tables.outbox.now()) else { break };
-            match key {
-                TimerKey::Session(key) => self.update_session(key, |session| session.handle_timeout()),
-                TimerKey::Export(key, number) => {
+        let now = self.tables.outbox.now();
+        let lateness = self.next_step_at.map_or(Duration::ZERO, |time| now - time);
+        let step_size = MIN_STEP_SIZE + lateness.div_duration_f64(SESSION_TIMER_COST) as usize;
+        self.tables.start_step(step_size);
+        for _ in 0..step_size {
+            match self.tables.timers().pop_expired(now) {
+                Some(TimerKey::Session(key)) => self.update_session(key, |session| session.handle_timeout()),
+                Some(TimerKey::Export(key, number)) => {
                     self.update_session(key, |session| session.handle_export_timeout(number))
                 }
+                None => break,
             };
         }
-        self.tables.references.handle_timeout(&mut self.tables.outbox);
-        self.tables.revokers.handle_timeout(&mut self.tables.outbox);
-        self.tables.calls.handle_timeout(&mut self.tables.outbox);
+        self.tables.handle_holder_timeouts();
         self.run_tasks();
-        self.transport.handle_timeout();
+        self.transport.handle_timeout(step_size);
     }
 
     /// Compares each counter and account with what it counts, except where bookkeeping is due.
@@ -339,10 +352,11 @@ impl Partition {
     /// Does whatever the reference's state now allows.
     fn advance_reference(&mut self, id: ReferenceId) {
         let Some(reference) = self.tables.references.get(id) else { return };
+        let is_closed = self.tables.phase() == Phase::Closed;
         let (calls, peer) = (&mut self.tables.calls, reference.peer());
         match reference.error() {
             Some(error) => calls.fail_unsent(&mut self.tables.outbox, id, error),
-            None if self.tables.phase == Phase::Closed => {
+            None if is_closed => {
                 return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
             }
             None if reference.capability().is_some() && (!reference.is_unused() || calls.has_calls(id)) => {

@@ -11,8 +11,12 @@ use super::{ExportMessage, HolderMessage, PartitionMessage, SessionMessage};
 use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::{Evidence, FencedGift};
 use crate::rpc::ids::{ExportAddress, Position, SessionAddress};
+use crate::time::TimerSet;
 use crate::transport::SessionKey;
-use crate::{Config, Event, ForeignGift, IncomingMessage, ReferenceError, ReferenceId, StreamError, StreamId, Time};
+use crate::{
+    CallId, Config, Event, ForeignGift, IncomingMessage, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId,
+    Time,
+};
 
 pub(in crate::rpc) struct Outbox {
     now: Time,
@@ -25,6 +29,15 @@ pub(in crate::rpc) struct Outbox {
     references: UniqueQueue<ReferenceId>,
     sessions: UniqueQueue<SessionKey>,
     events: VecDeque<Event>,
+    timers: TimerSet<HolderTimer>,
+}
+
+/// The owner of a timeout that the application awaits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::rpc) enum HolderTimer {
+    Reference(ReferenceId),
+    Revoker(RevokerId),
+    Call(CallId),
 }
 
 /// An effect on a reference or a stream, whose session the sender does not know.
@@ -54,7 +67,7 @@ pub(super) enum Work {
 
 impl Outbox {
     pub(super) fn new(now: Time, config: Arc<Config>, partition: u8, partition_count: u8) -> Self {
-        let (tasks, local_messages, remote_messages, references, sessions, events) = Default::default();
+        let (tasks, local_messages, remote_messages, references, sessions, events, timers) = Default::default();
         Self {
             now,
             config,
@@ -66,6 +79,7 @@ impl Outbox {
             references,
             sessions,
             events,
+            timers,
         }
     }
 
@@ -90,6 +104,11 @@ impl Outbox {
     #[inline]
     pub fn emit(&mut self, event: Event) {
         self.events.push_back(event);
+    }
+
+    #[inline]
+    pub fn timers(&mut self) -> &mut TimerSet<HolderTimer> {
+        &mut self.timers
     }
 
     pub fn push(&mut self, task: Task) {

@@ -44,7 +44,7 @@ pub(super) fn admit_session(
     node_id: NodeId,
     info: &SessionInfo,
 ) -> Result<(), SessionError> {
-    if partition.tables.phase == Phase::Closed {
+    if partition.tables.phase() == Phase::Closed {
         return Err(SessionError::Shutdown);
     }
     let Config { max_sessions, max_sessions_per_peer, .. } = *partition.tables.outbox.config();
@@ -108,7 +108,7 @@ fn close_idle_session(partition: &mut Partition, max_live_count: usize) {
 }
 
 fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selection> {
-    let Partition { transport, sessions, tables } = partition;
+    let Partition { transport, sessions, tables, .. } = partition;
     let capability = tables.references[id].capability()?;
     if capability.host() == tables.node.id {
         return Some(Selection::Use(SessionKey::LOOPBACK));
@@ -150,7 +150,7 @@ fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selectio
 
 /// The session counts against the giver that made this node dial.
 fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKey, LimitError> {
-    let Partition { transport, sessions, tables } = partition;
+    let Partition { transport, sessions, tables, .. } = partition;
     let (node, giver) = (&tables.node, tables.references[id].giver());
     let capability: &Capability = tables.references[id].capability().expect("`select_session` has found a capability");
     let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer().quota()).unwrap_or(&node.quota);

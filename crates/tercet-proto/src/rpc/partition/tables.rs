@@ -4,33 +4,33 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use super::{ExportMessage, HolderMessage, Outbox, SessionMessage};
+use super::{ExportMessage, HolderMessage, HolderTimer, MIN_STEP_SIZE, Outbox, SessionMessage};
 use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
 use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
-use crate::time::{MAX_STEP_SIZE, TimerSet};
+use crate::time::TimerSet;
 use crate::transport::SessionKey;
 use crate::{CallId, Event, Gift, Limit, OutgoingMessage, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
 
+/// The public fields are tables that keep their own invariants, and that an operation borrows side by side.
 pub(in crate::rpc) struct Tables {
     pub references: References,
     pub calls: Calls,
     pub revokers: Revokers,
     pub streams: StreamTable,
-    pub timers: TimerSet<TimerKey>,
-    /// How many more exports may be released before the next `handle_timeout`.
-    pub(super) teardown_budget: usize,
-    pub spare_queues: SpareQueues,
-    /// The sessions that have wormholes to add to their first handshake message.
-    pub unsealed_sessions: Vec<SessionKey>,
     pub outbox: Outbox,
     pub node: Arc<NodeState>,
-    pub phase: Phase,
-    /// When the packet that is being handled reached this machine.
-    pub arrival_time: Time,
-    pub reports_dropped_calls: bool,
+    timers: TimerSet<TimerKey>,
+    /// How many more exports may be released in this step.
+    teardown_budget: usize,
+    spare_queues: SpareQueues,
+    /// The sessions that have wormholes to add to their first handshake message.
+    unsealed_sessions: Vec<SessionKey>,
+    phase: Phase,
+    arrival_time: Time,
+    reports_dropped_calls: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,12 +64,12 @@ impl Phase {
 impl Tables {
     pub(super) fn new(outbox: Outbox, node: Arc<NodeState>) -> Self {
         Self {
-            references: References::new(),
+            references: References::default(),
             calls: Calls::new(),
             revokers: Revokers::new(),
             streams: StreamTable::default(),
             timers: TimerSet::new(),
-            teardown_budget: MAX_STEP_SIZE,
+            teardown_budget: MIN_STEP_SIZE,
             spare_queues: SpareQueues::default(),
             unsealed_sessions: Vec::new(),
             arrival_time: outbox.now(),
@@ -77,6 +77,60 @@ impl Tables {
             node,
             phase: Phase::Running,
             reports_dropped_calls: false,
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    /// Returns false if the node has already reached `phase`.
+    pub fn enter_phase(&mut self, phase: Phase) -> bool {
+        let previous = self.phase;
+        self.phase = previous.max(phase);
+        previous < phase
+    }
+
+    /// Returns when the packet that is being handled reached this machine.
+    pub fn arrival_time(&self) -> Time {
+        self.arrival_time
+    }
+
+    pub fn set_arrival_time(&mut self, time: Time) {
+        self.arrival_time = time.min(self.outbox.now());
+    }
+
+    pub fn spare_queues(&mut self) -> &mut SpareQueues {
+        &mut self.spare_queues
+    }
+
+    pub fn unsealed_sessions(&mut self) -> &mut Vec<SessionKey> {
+        &mut self.unsealed_sessions
+    }
+
+    pub fn timers(&mut self) -> &mut TimerSet<TimerKey> {
+        &mut self.timers
+    }
+
+    pub(super) fn next_deadline(&mut self) -> Option<Time> {
+        self.calls.arm_timers(&mut self.outbox);
+        self.outbox.timers().next_deadline().into_iter().chain(self.timers.next_deadline()).min()
+    }
+
+    pub(super) fn start_step(&mut self, step_size: usize) {
+        self.teardown_budget = step_size;
+    }
+
+    /// These timeouts are promised to the application, so none is left for a later step.
+    pub(super) fn handle_holder_timeouts(&mut self) {
+        let (now, Self { references, calls, revokers, outbox, .. }) = (self.outbox.now(), self);
+        calls.arm_timers(outbox);
+        while let Some(timer) = outbox.timers().pop_expired(now) {
+            match timer {
+                HolderTimer::Reference(id) => references.handle_timeout(outbox, id),
+                HolderTimer::Revoker(id) => revokers.handle_timeout(outbox, id),
+                HolderTimer::Call(id) => calls.handle_timeout(outbox, id),
+            }
         }
     }
 
@@ -204,6 +258,10 @@ impl Tables {
         if self.references.get(id).is_some_and(|reference| reference.peer() == session) {
             self.calls.abandon_all(&mut self.outbox, id, timeout);
         }
+    }
+
+    pub fn set_dropped_call_reports(&mut self, is_enabled: bool) {
+        self.reports_dropped_calls = is_enabled;
     }
 
     pub fn report_dropped_call(&mut self, payload: &[u8]) {

@@ -199,7 +199,7 @@ impl<'a> ActiveSession<'a> {
         let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
         if peer.is_ended() && entry_count == 0 {
             self.control.is_finished = true;
-            tables.timers.disarm(&mut self.control.timer, key);
+            tables.timers().disarm(&mut self.control.timer, key);
             return self.context.tables.node.issuers.remove(self.context.issuer_id());
         }
         let deadline = [self.imports.next_deadline(), streams.next_deadline(), wake_at]
@@ -207,7 +207,7 @@ impl<'a> ActiveSession<'a> {
             .flatten()
             .fold(deadline, Time::min);
         if deadline < Time::MAX {
-            tables.timers.arm(&mut self.control.timer, key, deadline);
+            tables.timers().arm(&mut self.control.timer, key, deadline);
         }
     }
 

@@ -68,7 +68,7 @@ fn check_call(
     frame: &CallFrame<'_>,
 ) -> Result<usize, RejectReason> {
     let (CallFrame { method, metadata, message, .. }, config) = (frame, context.config());
-    if context.tables.phase >= Phase::ShuttingDown && !context.is_loopback() && !export.serves_during_drain() {
+    if context.tables.phase() >= Phase::ShuttingDown && !context.is_loopback() && !export.serves_during_drain() {
         return Err(RejectReason::ShuttingDown);
     }
     Limit::MethodNameBytes.check(method.len(), MAX_METHOD_NAME_BYTES)?;
@@ -122,7 +122,7 @@ fn open_call(
     };
     let attachments = (references.len() + streams.len() > 0)
         .then(|| Box::new(Attachments { streams: streams.clone(), references: references.clone() }));
-    let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
+    let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time() };
     let elapsed = context.link.latest_peer_time() - made_at;
     QueuedCall {
         call: IncomingCall {

@@ -29,7 +29,7 @@ impl Wormholes {
         let wormhole = Wormhole { reference, serial, bytes };
         if context.link.is_before_first_message() {
             self.0.push(wormhole);
-            context.tables.unsealed_sessions.push(context.link.key());
+            context.tables.unsealed_sessions().push(context.link.key());
         } else {
             wormhole.send(context);
         }

@@ -122,7 +122,7 @@ fn free_exports_in_bounded_steps() {
             _ = network.endpoints[HOST].evict(network.endpoints[CALLER].0.tables.node.id)
         }),
     ];
-    assert!(step_sizes.iter().all(|&size| size <= 2 * time::MAX_STEP_SIZE), "{step_sizes:?}");
+    assert!(step_sizes.iter().all(|&size| size <= 2 * crate::rpc::partition::MIN_STEP_SIZE), "{step_sizes:?}");
 }
 
 #[test]
@@ -138,4 +138,40 @@ fn admit_references_in_place_of_those_whose_release_is_queued() {
             references.iter().all(|&id| network.endpoints[CALLER].reference(id).poll_ready() == Poll::Ready(Ok(())))
         );
     }
+}
+
+#[test]
+fn free_more_exports_in_a_late_step() {
+    let mut network = Network::new(&Config::default());
+    let uri = network.publish_object(HOST);
+    (0..2000).for_each(|_| _ = network.endpoints[CALLER].connect(&uri));
+    network.run_for(Duration::from_secs(1));
+    let caller_id = network.endpoints[CALLER].0.tables.node.id;
+    network.endpoints[HOST].evict(caller_id);
+    network.endpoints[HOST].poll_timeout();
+    network.set_time(network.now + Duration::from_millis(50));
+    network.poll_endpoint(HOST);
+    assert_eq!(network.endpoints[HOST].statistics().hosted_reference_count, 1);
+}
+
+#[test]
+fn send_the_calls_of_a_fence_before_those_that_wait_for_it() {
+    let host_config = Config { max_buffered_bytes_per_peer: 128 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let caller = &mut network.endpoints[CALLER];
+    (0..4).for_each(|_| _ = caller.reference(reference).start_call(create_call(vec![0; 30 * KIB])).unwrap());
+    for _ in 0..3 {
+        let Poll::Ready(Ok(certificate)) = caller.issue_certificate(&reference.into(), caller.0.tables.node.id) else {
+            panic!("`reference` is not confirmed");
+        };
+        let gift = caller.redeem(certificate);
+        caller.reference(gift).start_call(create_call(vec![1; 30 * KIB])).unwrap();
+    }
+    let mut payloads = Vec::new();
+    while let Some(request) = network.take_request(HOST) {
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        payloads.push(request.message.payload[0]);
+    }
+    assert_eq!(payloads, [0, 0, 0, 0, 1, 1, 1]);
 }

@@ -165,3 +165,16 @@ fn fail_a_gift_behind_a_refused_detached_call_and_a_skipped_one() {
     network.run_for(Duration::from_secs(1));
     assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Err(ReferenceError::CallDropped)));
 }
+
+#[test]
+fn carry_an_earlier_call_in_the_wormhole_although_the_recipient_was_called_first() {
+    let mut network = Network::new(&Config::default());
+    let (store, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
+    network.cut = Some([CALLER, HOST]);
+    let mut gift_call = OutgoingCall::default();
+    gift_call.message.references.push(store.into());
+    for (target, call) in [(inbox, OutgoingCall::default()), (store, create_call(vec![1])), (inbox, gift_call)] {
+        network.endpoints[CALLER].reference(target).start_call(call).unwrap();
+    }
+    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+}

@@ -224,7 +224,7 @@ impl Network {
             .next_deadline()
             .is_some_and(|deadline| deadline <= self.nodes[index].transport.now())
         {
-            self.nodes[index].transport.handle_timeout();
+            self.nodes[index].transport.handle_timeout(usize::MAX);
         }
         loop {
             self.handle_events(index);

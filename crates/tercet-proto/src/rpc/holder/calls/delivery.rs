@@ -5,7 +5,7 @@ use crate::rpc::holder::call::{Call, Content, Delivery, Outcome};
 use crate::rpc::holder::call_list::CallList;
 use crate::rpc::holder::{Evidence, FencedGift, Transmission};
 use crate::rpc::ids::Position;
-use crate::rpc::partition::{Outbox, Task};
+use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::{
     CallError, CallId, IncomingMessage, MethodName, PeerDescription, ReferenceError, ReferenceId, RejectReason,
     StreamError, StreamId, Time, UnknownReason,
@@ -87,7 +87,7 @@ impl Calls {
         let call = &mut self.entries[id];
         debug_assert!(call.delivery == Delivery::Answered);
         call.delivery = Delivery::Ended;
-        self.timers.disarm(&mut call.timer, id);
+        outbox.timers().disarm(&mut call.timer, HolderTimer::Call(id));
         if let Some(content) = call.content.take() {
             discard_content(outbox, content, result.as_ref().err());
         }

@@ -3,31 +3,27 @@
 use super::Calls;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Delivery, Outcome};
-use crate::rpc::partition::{Outbox, Task};
+use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::time::Timer;
 use crate::{CallError, CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
 use std::time::Duration;
 
 impl Calls {
-    pub fn next_deadline(&mut self) -> Option<Time> {
+    pub fn arm_timers(&mut self, outbox: &mut Outbox) {
         while let Some(id) = self.unarmed.pop() {
             if let Some(call) = self.entries.get_mut(id).filter(|call| call.delivery != Delivery::Ended) {
                 let deadline = call.deadline();
                 if deadline < Time::MAX {
-                    self.timers.arm(&mut call.timer, id, deadline);
+                    outbox.timers().arm(&mut call.timer, HolderTimer::Call(id), deadline);
                 }
             }
         }
-        self.timers.next_deadline()
     }
 
-    pub fn handle_timeout(&mut self, outbox: &mut Outbox) {
-        self.next_deadline();
-        while let Some(id) = self.timers.pop_expired(outbox.now()) {
-            self.entries[id].timer = Timer::default();
-            if let Some(deadline) = self.check_deadline(outbox, id).filter(|&deadline| deadline < Time::MAX) {
-                self.timers.arm(&mut self.entries[id].timer, id, deadline);
-            }
+    pub fn handle_timeout(&mut self, outbox: &mut Outbox, id: CallId) {
+        self.entries[id].timer = Timer::default();
+        if let Some(deadline) = self.check_deadline(outbox, id).filter(|&deadline| deadline < Time::MAX) {
+            outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Call(id), deadline);
         }
     }
 

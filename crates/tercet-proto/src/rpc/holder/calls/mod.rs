@@ -18,7 +18,7 @@ use crate::rpc::ids::{Fence, Position};
 use crate::rpc::message::{MAX_INLINE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{Outbox, Task};
 use crate::rpc::spare::SpareBuffers;
-use crate::time::{Timer, TimerSet};
+use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{
     CallError, CallId, Config, Counters, Event, IncomingMessage, Limit, OutgoingCall, ReferenceError, ReferenceId,
@@ -36,7 +36,6 @@ pub(in crate::rpc) struct Calls {
     channels: BTreeMap<(CallId, u64), (StreamId, bool)>,
     /// New calls. Their timers are armed after their packets are sent, if they are still waiting.
     unarmed: Vec<CallId>,
-    timers: TimerSet<CallId>,
     counts: OutcomeCounts,
     unread_errors: BTreeMap<CallId, UnreadError>,
 }
@@ -69,7 +68,6 @@ impl std::ops::Index<CallId> for Calls {
 impl Calls {
     pub fn new() -> Self {
         let (entries, lists, spare_lists, budgets, capacity_waiters, channels, unarmed, counts) = Default::default();
-        let timers = TimerSet::new();
         Self {
             entries,
             lists,
@@ -78,7 +76,6 @@ impl Calls {
             capacity_waiters,
             channels,
             unarmed,
-            timers,
             counts,
             unread_errors: BTreeMap::new(),
         }

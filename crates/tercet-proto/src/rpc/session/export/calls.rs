@@ -15,7 +15,7 @@ impl Export {
     pub fn enqueue(&mut self, context: &mut Context<'_>, queued: QueuedCall) {
         self.stream_count += queued.message.streams.len();
         self.scan_at = self.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
-        self.queue.push(&mut context.tables.spare_queues, queued);
+        self.queue.push(context.tables.spare_queues(), queued);
     }
 
     /// A truncated queue must not move, or a fence would seem to have passed the calls that were discarded.

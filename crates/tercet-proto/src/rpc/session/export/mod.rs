@@ -217,7 +217,7 @@ impl Export {
             context.peer.record_redemption();
         }
         let is_exempt = self.kind == Kind::LocalGift || context.is_loopback() || self.serves_during_drain();
-        let admission = context.tables.phase.admit_reference(self.kind == Kind::Lookup, is_exempt);
+        let admission = context.tables.phase().admit_reference(self.kind == Kind::Lookup, is_exempt);
         match admission.and_then(|()| self.rights.register(context.create_export_address(self.number), context.now())) {
             Ok(()) => self.state = if self.parent.is_some() { State::Confirmed } else { State::Open },
             Err(error) => self.fail(context, error),
@@ -242,7 +242,7 @@ impl Export {
                 if self.kind == Kind::Lookup { object.options.interface.to_string() } else { String::new() };
             let (object_number, is_open) = (object.number, matches!(self.state, State::Open));
             context.register_issuer();
-            if context.tables.phase != Phase::Running {
+            if context.tables.phase() != Phase::Running {
                 context.send(&ImportFrame::Draining);
             }
             let has_imports = context.tables.node.has_imports();
@@ -346,7 +346,7 @@ impl Export {
     pub fn advance(&mut self, context: &mut Context<'_>) -> bool {
         let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
-        if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
+        if is_steady && self.queue.free_if_idle(context.tables.spare_queues()) {
             self.scan_at = Time::MAX;
         }
         (is_steady && context.now() < armed_deadline && armed_deadline <= self.next_deadline())
@@ -376,7 +376,7 @@ impl Export {
             }
         }
         let key = TimerKey::Export(context.link.key(), self.number);
-        if self.queue.free_if_idle(&mut context.tables.spare_queues) {
+        if self.queue.free_if_idle(context.tables.spare_queues()) {
             self.scan_at = Time::MAX;
             let is_unused = self.release.is_some() && retention.is_none() && self.forks.is_empty();
             if let Some(object) = self.object.take_if(|_| is_unused || matches!(self.state, State::Broken(_))) {
@@ -385,13 +385,13 @@ impl Export {
             if is_unused && self.stream_count == 0 {
                 self.leave_parent(context);
                 self.rights.unregister(context.create_export_address(self.number));
-                context.tables.timers.disarm(&mut self.timer, key);
+                context.tables.timers().disarm(&mut self.timer, key);
                 return false;
             }
         }
         let deadline = self.next_deadline().min(retention.unwrap_or(Time::MAX));
         if deadline < Time::MAX {
-            context.tables.timers.arm(&mut self.timer, key, deadline);
+            context.tables.timers().arm(&mut self.timer, key, deadline);
         }
         true
     }
@@ -426,7 +426,7 @@ impl Export {
     #[inline]
     fn compute_retention(&self, context: &Context<'_>) -> Option<Time> {
         let release = self.release.filter(|release| self.redeemed_count < release.count)?;
-        Some(release.last_expiry).filter(|&expiry| context.now() < expiry && context.tables.phase != Phase::Closed)
+        Some(release.last_expiry).filter(|&expiry| context.now() < expiry && context.tables.phase() != Phase::Closed)
     }
 
     /// A holder that has not accepted may have reported a failure. Only its certificates can still prove otherwise.
