@@ -1,7 +1,6 @@
 //! Packet headers and the frames inside a sealed packet. `docs/protocol.md` describes the layout.
 
 use std::net::{IpAddr, SocketAddr};
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -12,7 +11,7 @@ use crate::{ConnectionId, SessionError, SessionId, Time};
 /// The UDP payload that fits IPv6's minimum MTU. Larger datagrams need a probe.
 pub(crate) const BASE_DATAGRAM_BYTES: usize = 1232;
 /// An upper bound of a sealed packet without `Data`, `Ack` and `Close` frames.
-pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 101;
+pub(crate) const MAX_CONTROL_PACKET_BYTES: usize = 91;
 /// Frames from this tag on have a length prefix, so a node can skip those that it does not know.
 const FIRST_EXTENSION_TAG: u8 = 16;
 
@@ -103,8 +102,8 @@ pub(crate) enum Frame {
     Pong(u64),
     /// Applies until a fresh datagram without it arrives.
     Connection(ConnectionSignal),
-    /// Asks for a ping after this much silence. It also applies until a fresh datagram without it arrives.
-    KeepAlive(Duration),
+    /// Asks for frequent pings, which keep a NAT's mapping current. It also applies until a fresh datagram without it arrives.
+    KeepAlive,
     Close(SessionError),
     /// The pending acknowledgements may wait for the deferral period.
     DeferAck,
@@ -131,7 +130,7 @@ wire_enum!(Frame {
     3 => Ping(token),
     4 => Pong(token),
     5 => Connection(signal),
-    6 => KeepAlive(interval),
+    6 => KeepAlive,
     7 => Close(error),
     8 => DeferAck,
     9 => ImmediateAck,

@@ -5,17 +5,12 @@
 //! duplicate makes the host retransmit. If an earlier one is lost, the caller reports a gap. The host therefore needs no
 //! short timer, and no prompt acknowledgement.
 
-use std::time::Duration;
-
 use super::receiver::Receiver;
+use super::timers::MAX_ACK_DELAY;
 use crate::Time;
 use crate::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::wire::Wire;
 
-/// The longest that a receiver waits for data to carry an acknowledgement.
-pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(15);
-/// The same, after `DeferAck`.
-pub(super) const MAX_ACK_DEFERRAL: Duration = Duration::from_secs(3);
 /// Unacknowledged bytes that end the delay. A sender with a smaller window asks with `ImmediateAck`.
 pub(super) const DATAGRAM_ACK_BYTES: u32 = 32 << 10;
 /// Twice the usual interval of stream credits, so that those carry the acknowledgements.

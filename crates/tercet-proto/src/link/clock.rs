@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
+use super::timers::MAX_ECHO_AGE;
 use crate::Time;
 use crate::packet::Timestamp;
 
-/// An echo that was held longer would measure the difference of the clock rates.
-const MAX_ECHO_AGE: Duration = Duration::from_millis(50);
 /// The estimate tolerates clock rates that differ by one part in this many.
 const DRIFT_DIVISOR: u32 = 8;
 

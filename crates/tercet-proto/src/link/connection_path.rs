@@ -7,15 +7,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Context;
-use super::liveness::{CONTROL_RETRY_INTERVAL, PROBE_INTERVAL};
+use super::timers::{CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, PROBE_INTERVAL, TIMER_GRANULARITY, compute_max_backoff};
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
 use crate::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
 use crate::{ConnectionId, Time};
-
-const DIAL_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_STALL_DOUBLINGS: u8 = 3;
 
 /// What a link requires of its connection.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +90,8 @@ struct Activity {
     ack_request: AckRequest,
     /// When the connection is abandoned unless it makes progress.
     stall_at: Option<Time>,
-    stall_count: u8,
+    /// Bytes were seen to move, although too slowly for acknowledgements.
+    is_slow: bool,
     /// The time and the received length of an incomplete packet, at its start or at the last report of its progress.
     partial_packet: Option<(Time, usize)>,
 }
@@ -114,7 +112,7 @@ impl Activity {
         ping: Ping::None,
         ack_request: AckRequest::Sent,
         stall_at: None,
-        stall_count: 0,
+        is_slow: false,
         partial_packet: None,
     };
 }
@@ -170,10 +168,6 @@ impl ConnectionPath {
         self.is_validated()
             || (matches!(self.activity.state, State::Connected(_, SlotKind::BulkDial))
                 && !self.activity.has_dial_failed)
-    }
-
-    pub fn has_dial_failed(&self) -> bool {
-        self.activity.has_dial_failed
     }
 
     /// Returns how many consecutive dials of this node have failed.
@@ -339,12 +333,12 @@ impl ConnectionPath {
         if !self.is_validated() {
             let limit = PROBE_INTERVAL.min(context.config.lease_duration / 16);
             self.activity.next_dial_at =
-                context.now + context.compute_backoff(DIAL_BACKOFF, self.activity.dial_failure_count, limit);
+                context.now + context.compute_backoff(DIAL_INTERVAL, self.activity.dial_failure_count, limit);
             self.activity.dial_failure_count = self.activity.dial_failure_count.saturating_add(1);
             self.activity.has_dial_failed |= self.is_initiator && !self.activity.is_fallback;
         } else if !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
-            self.activity.next_dial_at = context.now + 3 * round_trip + Duration::from_millis(2);
+            self.activity.next_dial_at = context.now + 3 * round_trip + TIMER_GRANULARITY;
         }
         (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
             (State::Absent, None, false, Ping::None);
@@ -409,12 +403,11 @@ impl ConnectionPath {
         is_due
     }
 
-    /// The timeout doubles with each stall, so that a slow path still makes progress.
     pub fn update_stall_timer(&mut self, context: &Context, bytes_in_flight: usize, round_trip: Duration) {
         if self.carries_bulk() && (bytes_in_flight > 0 || self.activity.ping == Ping::Unanswered) {
-            let timeout = CONNECTION_TIMEOUT * (1 << self.activity.stall_count);
-            let max_timeout = context.config.lease_duration / if self.activity.stall_count == 0 { 8 } else { 4 };
-            let deadline = context.now + timeout.min(max_timeout) + 2 * round_trip;
+            let max_backoff = compute_max_backoff(context.config.lease_duration);
+            let timeout = if self.activity.is_slow { 2 * max_backoff } else { CONNECTION_TIMEOUT.min(max_backoff) };
+            let deadline = context.now + timeout + 2 * round_trip;
             self.activity.stall_at.get_or_insert(deadline);
         } else {
             self.activity.stall_at = None;
@@ -423,14 +416,12 @@ impl ConnectionPath {
 
     pub fn record_progress(&mut self, is_all_acknowledged: bool) {
         self.activity.stall_at = None;
-        if is_all_acknowledged {
-            self.activity.stall_count = 0;
-        }
+        self.activity.is_slow &= !is_all_acknowledged;
     }
 
-    /// Records that bytes are moving, although too slowly for acknowledgements. Such a connection is left to the kernel.
+    /// A slow connection is left to the kernel, whose retransmissions can take seconds.
     pub fn record_slow_progress(&mut self) {
-        (self.activity.stall_at, self.activity.stall_count) = (None, MAX_STALL_DOUBLINGS);
+        (self.activity.stall_at, self.activity.is_slow) = (None, true);
     }
 
     /// Records that `length` bytes of an incomplete packet have arrived. Returns whether to tell the peer. A few bytes are
@@ -446,9 +437,8 @@ impl ConnectionPath {
     }
 
     /// Returns the connection if it has stalled. The caller must detach it.
-    pub fn poll_stall(&mut self, now: Time) -> Option<ConnectionId> {
+    pub fn poll_stall(&self, now: Time) -> Option<ConnectionId> {
         self.activity.stall_at.filter(|&deadline| deadline <= now)?;
-        self.activity.stall_count = (self.activity.stall_count + 1).min(MAX_STALL_DOUBLINGS);
         self.id()
     }
 

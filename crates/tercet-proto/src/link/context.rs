@@ -10,22 +10,16 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::acks::MAX_ACK_DELAY;
 use super::event::{Input, TransportEvent};
 use super::fallback::ProbeBudget;
 use super::mapped_addresses::MappedAddresses;
 use super::round_trip::RoundTripEstimator;
+use super::timers::{INITIAL_TIMEOUT, MAX_ACK_DELAY, TIMER_GRANULARITY};
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::pool::Pool;
 use crate::transfer::Transfers;
 use crate::{Config, Counters, DatagramError, Time};
 
-/// The probe timeout of a node that has measured no round trip.
-const INITIAL_TIMEOUT: Duration = Duration::from_millis(100);
-/// The lateness of one node's timer.
-const TIMER_GRANULARITY: Duration = Duration::from_millis(2);
-/// The network counts as lossy for this long after a datagram to this node was lost.
-const LOSSY_PERIOD: Duration = Duration::from_secs(30);
 /// New links stop probing for jumbo frames after this many probes without a success.
 const MAX_JUMBO_PROBES: u8 = 32;
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
@@ -50,6 +44,7 @@ pub(crate) struct Context {
     rng: StdRng,
     /// Combines the samples of all links.
     round_trip: RoundTripEstimator,
+    /// The network counts as lossy for a while after a datagram to this node was lost.
     lossy_until: Time,
     remaining_jumbo_probes: u8,
     /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
@@ -147,7 +142,7 @@ impl Context {
     }
 
     pub(super) fn record_loss(&mut self) {
-        self.lossy_until = self.now + LOSSY_PERIOD;
+        self.lossy_until = self.now + self.config.lease_duration / 2;
     }
 
     pub(super) fn find_datagram_error(&self, destination: SocketAddr, since: Time) -> Option<DatagramError> {

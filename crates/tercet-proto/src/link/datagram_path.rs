@@ -3,9 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 
 use super::Context;
-use super::liveness::CONTROL_RETRY_INTERVAL;
 use super::mtu::MtuDiscovery;
 use super::recovery::INITIAL_WINDOW_BYTES;
+use super::timers::CONTROL_RETRY_INTERVAL;
 use crate::Time;
 use crate::packet::Source;
 

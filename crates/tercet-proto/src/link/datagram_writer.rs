@@ -1,11 +1,10 @@
 //! Chooses the frames of outgoing datagrams.
 
-use std::time::Duration;
-
 use super::acks::DATAGRAM_ACK_BYTES;
 use super::cipher::UnsealedPacket;
 use super::fallback::DEFAULT_LINK_COUNT_LOG2;
-use super::{Context, FALLBACK_TIMEOUT, Link, TransportEvent};
+use super::timers::FALLBACK_TIMEOUT;
+use super::{Context, Link, TransportEvent};
 use crate::crypto::TAG_BYTES;
 use crate::packet::{Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::transfer::Direction;
@@ -16,8 +15,6 @@ use crate::{Time, Transmit};
 pub(super) const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES + 1;
 /// The kernel's limit for one batch of datagrams.
 const MAX_BATCH_BYTES: usize = 65_000;
-/// The keep-alive interval grows by this for each link, which limits the pings of all peers together.
-const KEEP_ALIVE_INTERVAL_PER_LINK: Duration = Duration::from_millis(5);
 
 pub(crate) struct DatagramWriter<'a> {
     link: &'a mut Link,
@@ -219,7 +216,7 @@ impl<'a> DatagramWriter<'a> {
         }
         // After a NAT rebinding, a call to the peer's objects waits for the peer's next datagram.
         if self.link.may_give && !self.link.is_directly_reachable {
-            Frame::KeepAlive(KEEP_ALIVE_INTERVAL_PER_LINK * self.context.link_count).encode(buffer);
+            Frame::KeepAlive.encode(buffer);
         }
         packet
     }

@@ -10,15 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::Context;
-use super::liveness::PROBE_INTERVAL;
 use super::path_set::PathSet;
+use super::timers::{DIAL_INTERVAL, PROBE_INTERVAL, SPREAD_PER_LINK, compute_max_backoff};
 use crate::Time;
 
-/// A node's budget gains one TCP probe in this time.
-const PROBE_TOKEN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_TOKENS: u32 = 8;
-/// The peers of a node spread their probes over this time for each of its links, which limits the rate of all together.
-const PROBE_SPREAD_PER_LINK: Duration = Duration::from_millis(1);
 /// The spread for a peer that has not reported its link count.
 pub(super) const DEFAULT_LINK_COUNT_LOG2: u8 = 7;
 
@@ -28,7 +24,7 @@ pub(crate) struct ProbeBudget(Arc<AtomicU64>);
 
 impl ProbeBudget {
     fn take_token(&self, now: Time) -> bool {
-        let (now, interval) = ((now - Time::ZERO).as_nanos() as u64, PROBE_TOKEN_INTERVAL.as_nanos() as u64);
+        let (now, interval) = ((now - Time::ZERO).as_nanos() as u64, DIAL_INTERVAL.as_nanos() as u64);
         let take = |full_at: u64| {
             Some(full_at.max(now) + interval).filter(|&full_at| full_at <= now + u64::from(MAX_PROBE_TOKENS) * interval)
         };
@@ -110,7 +106,9 @@ impl PathSet {
             }
             Step::TcpProbe if self.connection.is_queued() => (Step::TcpProbe, probe_timeout),
             Step::DatagramPing | Step::TcpProbe => {
-                let interval = PROBE_INTERVAL.max((now - silence.start) / 2).min(context.config.lease_duration / 8);
+                let interval = PROBE_INTERVAL
+                    .max((now - silence.start) / 2)
+                    .min(compute_max_backoff(context.config.lease_duration));
                 (
                     Step::Backoff,
                     interval + context.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2)),
@@ -162,7 +160,8 @@ impl PathSet {
     }
 }
 
-fn compute_spread(context: &Context, link_count_log2: u8) -> Duration {
-    let spread = PROBE_SPREAD_PER_LINK * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
-    spread.min(context.config.lease_duration / 8)
+/// Returns the time over which the peers of a node with that many links spread their packets.
+pub(super) fn compute_spread(context: &Context, link_count_log2: u8) -> Duration {
+    let spread = SPREAD_PER_LINK * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
+    spread.min(compute_max_backoff(context.config.lease_duration))
 }

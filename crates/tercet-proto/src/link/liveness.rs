@@ -4,18 +4,11 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use super::Context;
+use super::timers::{CLOSED_PORT_TIMEOUT, CONTROL_RETRY_INTERVAL, PROBE_INTERVAL, SUSPICION_TIMEOUT};
 use crate::Time;
 
 /// Renewals in one lease. A session lasts one more interval, since a pause can begin just before a renewal.
 const RENEWAL_COUNT: u32 = 6;
-/// The silence after which a node that awaits an answer pings its peer.
-pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The time before a control frame is first repeated, beyond two round trips.
-pub(super) const CONTROL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// The time after which unanswered pings make the peer suspect; at least three round trips.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The time for which a port must be closed before waiting calls end. With `PROBE_INTERVAL`, it stays under 2 s.
-const CLOSED_PORT_TIMEOUT: Duration = PROBE_INTERVAL.checked_div(2).unwrap();
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 

@@ -25,6 +25,7 @@ mod recovery;
 mod round_trip;
 mod send_channel;
 mod sender;
+mod timers;
 mod token_bucket;
 
 use std::sync::Arc;
@@ -36,14 +37,14 @@ pub(crate) use self::cipher::PacketCipher;
 pub(crate) use self::context::Context;
 pub(crate) use self::datagram_writer::DatagramWriter;
 pub(crate) use self::event::{Input, TransportEvent};
-pub(crate) use self::liveness::PROBE_INTERVAL;
 pub(crate) use self::packet_reader::PacketReader;
 pub(crate) use self::path_controller::PathController;
 pub(crate) use self::record_writer::RecordWriter;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
+pub(crate) use self::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backoff};
 
-use self::acks::{AckScheduler, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
+use self::acks::AckScheduler;
 use self::cipher::UnsealedPacket;
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
@@ -54,6 +55,7 @@ use self::path_set::PathSet;
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
+use self::timers::{FALLBACK_TIMEOUT, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::io::SessionKey;
@@ -65,9 +67,6 @@ use crate::{
     Address, ConnectionId, DatagramError, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics,
     SessionError, Time, log_limited,
 };
-
-/// The time without an answer after which a link starts to probe over TCP.
-const FALLBACK_TIMEOUT: Duration = Duration::from_millis(750);
 
 pub(crate) struct Link {
     key: SessionKey,
@@ -389,8 +388,6 @@ impl Link {
     fn compute_demand(&self) -> Demand {
         let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
         let needs_fallback = || !self.paths.datagram.is_working() || self.paths.is_probing_tcp();
-        // An initiator whose dial failed keeps trying, because the responder then stops granting.
-        let repeats_dial = self.is_initiator && self.paths.connection.has_dial_failed() && self.receiver.has_streams();
         if !self.is_confirmed() {
             // A replayed first message must not obtain a slot.
             if needs_fallback() { Demand::PeerDial } else { Demand::None }
@@ -398,7 +395,7 @@ impl Link {
             Demand::Fallback
         } else if self.paths.silence.is_some() {
             Demand::None
-        } else if self.paths.has_bulk_data(&self.sender) || repeats_dial {
+        } else if self.paths.has_bulk_data(&self.sender) {
             Demand::Bulk
         } else if self.is_idle() {
             Demand::None
@@ -533,7 +530,10 @@ impl Link {
         }
         let failing_since = self.recovery.unacknowledged_since().into_iter().chain(self.liveness.failing_since()).min();
         failing_since.filter(|_| self.paths.datagram.is_working()).map_or(Time::MAX, |since| {
-            since + FALLBACK_TIMEOUT.max(3 * self.min_round_trip()).min(self.liveness.lease_duration() / 8)
+            since
+                + FALLBACK_TIMEOUT
+                    .max(3 * self.min_round_trip())
+                    .min(compute_max_backoff(self.liveness.lease_duration()))
         })
     }
 

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 
 use super::cipher::Freshness;
-use super::liveness::{PROBE_INTERVAL, align_deadline};
+use super::fallback::compute_spread;
+use super::liveness::align_deadline;
 use super::send_channel::MIN_SHARED_BYTES;
+use super::timers::PROBE_INTERVAL;
 use super::{Context, Input, Link, PathController, TransportEvent};
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
@@ -181,7 +183,10 @@ impl<'a> PacketReader<'a> {
             Frame::Congested => self.link.is_peer_congested = true,
             Frame::ImmediateAck => self.link.acks.mark_urgent(),
             Frame::Connection(signal) => self.link.paths.connection.set_peer_signal(Some(signal)),
-            Frame::KeepAlive(interval) => self.link.liveness.set_keep_alive_interval(Some(interval)),
+            Frame::KeepAlive => {
+                let spread = compute_spread(self.context, self.link.paths.datagram.peer_link_count_log2);
+                self.link.liveness.set_keep_alive_interval(Some(4 * spread));
+            }
             Frame::Padding | Frame::Data(_) | Frame::Ack(_) | Frame::Close(_) => {}
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::RoundTripEstimator;
+use super::timers::compute_max_backoff;
 use crate::Time;
 use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
@@ -121,7 +122,8 @@ impl Recovery {
             if self.timeout_count == 0 {
                 self.unacknowledged_since = start;
             }
-            let (timeout, limit) = (context.compute_probe_timeout(&self.round_trip), context.config.lease_duration / 8);
+            let (timeout, limit) =
+                (context.compute_probe_timeout(&self.round_trip), compute_max_backoff(context.config.lease_duration));
             self.timeout_at = Some(start + context.compute_backoff(timeout, self.timeout_count, limit));
         }
     }

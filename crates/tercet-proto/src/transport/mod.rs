@@ -21,7 +21,7 @@ use bytes::Bytes;
 pub(crate) use self::handle::LinkHandle;
 pub(crate) use crate::handshake::{Authorization, Credential, SessionInfo};
 pub(crate) use crate::io::SessionKey;
-pub(crate) use crate::link::{PROBE_INTERVAL, TransportEvent};
+pub(crate) use crate::link::TransportEvent;
 pub(crate) use crate::packet::ChannelId;
 
 use self::loopback::Loopback;
@@ -30,8 +30,8 @@ use crate::address::canonicalize;
 use crate::handshake::{Agreement, HandshakeAction, Handshakes, Initiation};
 use crate::identity::Incarnation;
 use crate::link::{
-    Context, DatagramWriter, Input, Link, PacketReader, PathController, RecordWriter, Sender,
-    create_connection_limit_error,
+    Context, DatagramWriter, Input, Link, PROBE_INTERVAL, PacketReader, PathController, RecordWriter, Sender,
+    compute_max_backoff, create_connection_limit_error,
 };
 use crate::packet::{Header, SealedHeader, Source, peek_session};
 use crate::pool::PoolEvent;
@@ -200,7 +200,7 @@ impl Transport {
         let elapsed = now - self.context.now;
         self.context.now = self.context.now.max(now);
         // A timer that is this late shows that the node itself was stalled.
-        let min_stall = PROBE_INTERVAL.min(self.context.config.lease_duration / 8);
+        let min_stall = PROBE_INTERVAL.min(compute_max_backoff(self.context.config.lease_duration));
         if elapsed > min_stall && self.sessions.next_deadline().is_some_and(|deadline| now - deadline > min_stall) {
             for key in self.sessions.keys().collect::<Vec<_>>() {
                 self.sessions.schedule(key).into_iter().for_each(|link| link.handle_stall(now, elapsed));

@@ -10,12 +10,12 @@ use super::pending::PendingLink;
 use crate::crypto::Tag;
 use crate::handshake::Fingerprint;
 use crate::io::SessionKey;
-use crate::link::Link;
+use crate::link::{INITIAL_TIMEOUT, Link};
 use crate::time::{Timer, TimerSet};
 use crate::{SessionId, Time};
 
 /// A timer that is earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
-const MAX_TIMER_LEAD: Duration = Duration::from_millis(100);
+const MAX_TIMER_LEAD: Duration = INITIAL_TIMEOUT;
 
 pub(super) enum State {
     Loopback,

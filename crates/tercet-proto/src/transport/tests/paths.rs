@@ -107,3 +107,13 @@ fn start_a_session_through_the_nat_mapping_of_another_and_follow_its_changes() {
     network.run_for(5);
     assert_eq!(network.nodes[HOST].errors, [SessionError::Idle, SessionError::NoUsableAddress]);
 }
+
+#[test]
+fn move_a_download_to_a_connection_once_dials_succeed() {
+    let mut network = Network::create_pair(0);
+    network.nodes.iter_mut().for_each(|node| node.tcp = Firewall::Reject);
+    network.start_stream(HOST, CLIENT, 32 * MIB);
+    network.run_for(100);
+    network.nodes[HOST].tcp = Firewall::Accept;
+    assert!(network.run_until(|network| network.peer_statistics(HOST, CLIENT).has_connection) < 250);
+}
