@@ -39,3 +39,14 @@ Boolean rules, and it has no clock, frames or nonces. It exempts every early dum
 The construction holds: the review found no way to read or forge a session without both a node key and the introduction.
 The documented limits on an adversary who has both do not hold. The handshake is acceptable as the default once findings 1, 2
 and 5 are fixed, and 3 and 4 are documented.
+
+## Changes after the review
+
+The designer made these, and they have had no second review.
+
+| Finding | Change |
+|---|---|
+| 1 | Each side ends a session that has no `Done` within its lease plus 10 s, in every state. A shorter deadline would break references in an outage that the lease tolerates. |
+| 2 | A timer erases the provisional receive secret 10 s after `Done`. Erasing it at once would abort a connection whose records a `Done` datagram has overtaken. Correcting only the bound was not enough: a forger could renew the lease on a connection, and a connection's reader kept its copy of the key. |
+| 3, 4 | Documented. The model has a dump before the handshake, and exempts only a dump during the session. |
+| 5 | Each of the six mutations fails a unit test. |

@@ -13,6 +13,8 @@ pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
+/// Also the time for which packets under provisional keys are accepted after a rekey.
+pub(crate) const MAX_REKEY_DELAY: Duration = Duration::from_secs(10);
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
@@ -224,7 +226,7 @@ impl Config {
         check!(spare_key_count in 0..=MIB);
         check!(max_offload_threads in 0..=256);
         check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
-        check!(rekey_delay in Duration::ZERO..=Duration::from_secs(10));
+        check!(rekey_delay in Duration::ZERO..=MAX_REKEY_DELAY);
         check!(max_tickets in 1..=max_size);
         check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
         check!(max_partitions in 1..=64);

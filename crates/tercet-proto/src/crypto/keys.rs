@@ -141,11 +141,20 @@ impl KeySchedule {
         lock_ratchet(&self.ratchet).successor = Some(secret);
     }
 
+    /// Erases the secrets from before `add_secret`.
+    pub fn erase_replaced_secret(&mut self) {
+        self.cached_key.take_if(|key| key.epoch < REKEYED_EPOCH);
+        run_and_erase_stack(|| lock_ratchet(&self.ratchet).erase_epochs_before(REKEYED_EPOCH));
+    }
+
+    pub fn is_erased(&self, number: u64) -> bool {
+        number >> EPOCH_BITS < lock_ratchet(&self.ratchet).oldest_epoch
+    }
+
     /// Erases a sender's secret, and returns the first packet number under the new one.
     pub fn replace_secret(&mut self, secret: BoxedSecret) -> u64 {
         self.add_secret(secret);
-        self.cached_key = None;
-        run_and_erase_stack(|| lock_ratchet(&self.ratchet).erase_epochs_before(REKEYED_EPOCH));
+        self.erase_replaced_secret();
         REKEYED_EPOCH << EPOCH_BITS
     }
 
@@ -298,6 +307,8 @@ mod tests {
         let (Introduction { epoch, secret }, source) =
             (sender.create_introduction(&[5; 32]).unwrap(), receiver.create_introduction_source());
         let derive_secret = |mac| source.derive_introduction(epoch, &[mac; 32]).map(|derived| derived.secret);
+        let other_sender = KeySchedule::new(&[2; 32], Time::ZERO, LEASE);
+        assert_ne!(other_sender.create_introduction(&[5; 32]).unwrap().secret, secret);
         assert_eq!([5, 6].map(|mac| derive_secret(mac) == Some(secret)), [true, false]);
         assert!(can_open(&mut receiver, &seal_packet(&mut sender, 2 * EPOCH)));
         assert_eq!(derive_secret(5), None);

@@ -134,8 +134,8 @@ impl Completion {
             }
             Keying::Introduced(initiator_key) => {
                 context.counters.handshakes_introduced += 1;
-                let rekey = Rekey { peer: node_id, chaining_key: secrets.ticket, initiator_key, ticket_expiry: expiry };
-                context.rekeys.insert(id, rekey, now + context.node.config.rekey_delay);
+                let rekey = Rekey { chaining_key: secrets.ticket, initiator_key };
+                context.rekeys.insert(now, &context.node.config, (id, node_id), expiry, rekey);
             }
             Keying::Full if expiry <= now => {}
             Keying::Full => {

@@ -348,7 +348,7 @@ impl Handshakes {
             self.update_initiator(now, id, |_, _, _| ());
         }
         self.responder.handle_timeout(now, &mut self.context);
-        self.context.rekeys.handle_timeout(now);
+        rekey::handle_timeout(now, &mut self.context);
         self.context.purge_tickets(now);
     }
 

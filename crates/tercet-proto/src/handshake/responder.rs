@@ -267,8 +267,10 @@ impl Responder {
     pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
         let job = self.resumptions.pop_front().or_else(|| {
             let mut attempt = self.admission.pop()?;
-            // Deferring the ephemeral agreement costs more in total, so it is done only for the handshakes that wait.
-            let input = match attempt.introduction_key.take().filter(|_| self.admission.len() > 0) {
+            // Deferring the ephemeral agreement costs more in total, so it is done only for the handshakes that wait,
+            // and not while earlier ones are due.
+            let may_defer = self.admission.len() > 0 && !context.rekeys.has_due_jobs();
+            let input = match attempt.introduction_key.take().filter(|_| may_defer) {
                 Some(introduction_key) => {
                     ResponseInput::Introduced { introduction_key, nonce: context.entropy.generate_bytes() }
                 }

@@ -101,6 +101,14 @@ impl PacketCipher {
         self.receive_keys.add_secret(secret);
     }
 
+    pub fn erase_replaced_receive_secret(&mut self) {
+        self.receive_keys.erase_replaced_secret();
+    }
+
+    pub fn is_receive_key_erased(&self, number: u64) -> bool {
+        self.receive_keys.is_erased(number)
+    }
+
     pub fn replace_send_secret(&mut self, secret: BoxedSecret) {
         self.next_number = self.next_number.max(self.send_keys.replace_secret(secret));
     }

@@ -602,6 +602,14 @@ impl Transport {
             ReceivedPacket::Encoded(mut packet) => self.handle_packet(source, &mut packet),
             ReceivedPacket::Plaintext(header, plaintext) => {
                 let key = self.sessions.find(header.session).ok_or(Malformed)?;
+                // A reader keeps its copy of a key.
+                if self
+                    .sessions
+                    .link_mut(key)
+                    .is_some_and(|link| link.cipher_mut().is_receive_key_erased(header.number))
+                {
+                    return Err(Malformed);
+                }
                 self.handle_plaintext(source, key, header, &plaintext, Some(&plaintext))
             }
         });

@@ -1,12 +1,12 @@
 //! Replaces the provisional packet keys and certificate keys of a session that began with an introduced handshake.
 
 use super::Context;
-use crate::Certificate;
 use crate::Time;
 use crate::crypto::keys::Introduction;
 use crate::crypto::{self, Secret};
 use crate::handshake::{RekeyFrame, RekeyStep, RekeyedIssuer, derive_certificate_key};
 use crate::rpc::frame::Violation;
+use crate::rpc::message::Descriptor;
 
 impl Context<'_> {
     pub(super) fn handle_rekey_frame(&mut self, frame: &RekeyFrame) -> Result<(), Violation> {
@@ -35,6 +35,7 @@ impl Context<'_> {
                 info.rekeyed.iter_mut().for_each(|rekeyed| rekeyed.max_provisional_expiry = max_expiry);
                 self.tables.node.issuers.update_keys(id, info);
             }
+            RekeyStep::EraseKeys => cipher.erase_replaced_receive_secret(),
             RekeyStep::Send(frame) => _ = self.send(&frame),
         }
     }
@@ -45,9 +46,13 @@ impl Context<'_> {
     }
 
     /// Removes the introduction from a certificate for the peer, if a thief of a node key could read it on the way.
-    pub(super) fn protect_introduction(&self, mut certificate: Box<Certificate>) -> Box<Certificate> {
-        certificate.introduction.take_if(|_| !self.is_forward_secret());
-        certificate
+    pub fn protect_introduction(&self, mut descriptor: Descriptor) -> Descriptor {
+        if let Descriptor::Certificate { certificate, .. }
+        | Descriptor::Placeholder { certificate: Some(certificate), .. } = &mut descriptor
+        {
+            certificate.introduction.take_if(|_| !self.is_forward_secret());
+        }
+        descriptor
     }
 
     /// Whether bytes written now travel neither in a first message nor under provisional keys.

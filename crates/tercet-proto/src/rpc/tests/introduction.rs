@@ -3,7 +3,10 @@
 use super::replays::take_first_message;
 use super::*;
 use crate::handshake::RekeyFrame;
+use crate::packet::{PathKind, SealedHeader};
 use crate::rpc::holder::Capability;
+use crate::rpc::ids::PlaceholderNumber;
+use crate::rpc::message::Descriptor;
 use crate::transport::SessionInfo;
 
 const REKEY_TIME: Duration = Duration::from_secs(3);
@@ -204,4 +207,51 @@ fn close_a_session_whose_rekey_frames_are_invalid() {
         let sender_id = network.endpoints[sender].0.tables.node.id;
         assert_eq!(network.endpoints[receiver].0.sessions.find_live(sender_id).count(), 0);
     }
+}
+
+#[test]
+fn remove_the_introduction_of_a_placeholder_under_provisional_keys() {
+    let (mut network, reference, _) = create_introduced_session();
+    let certificate = Some(Box::new(network.issue_certificate(reference)));
+    let (key, descriptor) =
+        (find_session(&network, CALLEE, HOST).0, Descriptor::Placeholder { number: PlaceholderNumber(0), certificate });
+    let sent =
+        network.endpoints[CALLEE].0.update_session(key, |session| session.context.protect_introduction(descriptor));
+    assert!(
+        matches!(sent, Some(Descriptor::Placeholder { certificate: Some(sent), .. }) if sent.introduction.is_none())
+    );
+}
+
+#[test]
+fn end_a_session_that_is_not_rekeyed() {
+    let (mut network, _, gift) = create_introduced_session();
+    network.run_for(Duration::from_millis(1700));
+    network.set_time(network.now + Duration::from_millis(200));
+    network.endpoints[HOST].handle_timeout();
+    let _withheld_job = network.endpoints[HOST].poll_handshake().unwrap();
+    network.run_for(Config::default().lease_duration);
+    assert_eq!(list_provisional_sides(&network), [true; 2]);
+    network.run_for(crate::config::MAX_REKEY_DELAY);
+    let result = network.endpoints[CALLEE].reference(gift).poll_ready();
+    assert!(
+        matches!(result, Poll::Ready(Err(ReferenceError::Session(SessionError::HandshakeTimeout { .. })))),
+        "{result:?}"
+    );
+    assert_eq!(network.endpoints[HOST].statistics().session_count, 1);
+}
+
+#[test]
+fn accept_packets_under_provisional_keys_only_shortly_after_the_rekey() {
+    let (mut network, ..) = create_introduced_session();
+    let (key, info) = find_session(&network, CALLEE, HOST);
+    let header = SealedHeader { session: info.remote_session, path: PathKind::Datagram, number: 1000 };
+    // The plaintext is a timestamp without an echo.
+    let packet = network.endpoints[CALLEE].0.transport.link(key).cipher_mut().unwrap().forge_packet(header, &[1, 0]);
+    let drop_counts = [REKEY_TIME, crate::config::MAX_REKEY_DELAY].map(|duration| {
+        network.run_for(duration);
+        let earlier_count = network.endpoints[HOST].statistics().counters.packets_dropped;
+        network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut packet.clone());
+        network.endpoints[HOST].statistics().counters.packets_dropped - earlier_count
+    });
+    assert_eq!(drop_counts, [0, 1]);
 }

@@ -27,11 +27,11 @@ struct Session {
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Thefts {
-    /// The giver's copy of the introduction.
+    /// The giver's copy of the introduction, or a ratchet secret from which it derives.
     giver: bool,
     /// Either node's key, which gives the static agreement.
     node_key: bool,
-    /// The host's memory, while it had the early keys.
+    /// The host's memory, after the handshake and while it had the early keys.
     early_dump: bool,
     /// The host's memory, after the session had ended and the early keys were erased.
     late_dump: bool,
@@ -148,8 +148,13 @@ impl Mechanism for Session {
         }),
         ("adversary corrupts the giver", |state, _| set_once(&mut state.thefts.giver, true)),
         ("adversary steals a node key", |state, _| set_once(&mut state.thefts.node_key, true)),
+        // The giver's ratchet runs forward from the dump, so this equals both of the thefts above.
+        ("adversary dumps the host before the handshake", |state, _| {
+            state.thefts.giver = true;
+            set_once(&mut state.thefts.node_key, !state.is_established)
+        }),
         ("adversary dumps the host early", |state, _| {
-            set_once(&mut state.thefts.early_dump, !state.are_early_keys_erased)
+            set_once(&mut state.thefts.early_dump, state.is_established && !state.are_early_keys_erased)
         }),
         ("adversary dumps the host late", |state, _| {
             set_once(&mut state.thefts.late_dump, state.are_early_keys_erased && state.is_ended)

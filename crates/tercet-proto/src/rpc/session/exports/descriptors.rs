@@ -47,10 +47,8 @@ impl Exports {
     pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
         context.link.prioritize();
-        match offer {
-            Offer::Certificate { certificate, is_lazy } => {
-                Descriptor::Certificate { certificate: context.protect_introduction(certificate), is_lazy }
-            }
+        let descriptor = match offer {
+            Offer::Certificate { certificate, is_lazy } => Descriptor::Certificate { certificate, is_lazy },
             Offer::Fork { gift, object_number } => {
                 let reference = ReferenceNumber(2 * self.allocate_number() + 1);
                 if let Err(error) = self.table.insert(context, reference, Source::LocalGift, None) {
@@ -66,12 +64,12 @@ impl Exports {
                 self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
                 context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
-                let certificate = certificate.map(|certificate| context.protect_introduction(certificate));
                 Descriptor::Placeholder { number: placeholder, certificate }
             }
             Offer::Promise => Descriptor::Promise,
             Offer::Broken(error) => Descriptor::Broken(error),
-        }
+        };
+        context.protect_introduction(descriptor)
     }
 
     pub(in crate::rpc::session) fn resolve_placeholder(
