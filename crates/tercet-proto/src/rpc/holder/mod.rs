@@ -7,6 +7,7 @@ mod call_list;
 mod calls;
 mod capability;
 mod gift;
+mod reference;
 mod references;
 mod revokers;
 
@@ -15,5 +16,6 @@ pub(super) use self::calls::Calls;
 pub(super) use self::capability::{Capability, Dial, Origin};
 pub use self::gift::ForeignGift;
 pub(super) use self::gift::{DeferredGift, FencedGift, Offer, Recipient};
-pub(super) use self::references::{References, Speculation};
+pub(super) use self::reference::Speculation;
+pub(super) use self::references::References;
 pub(super) use self::revokers::Revokers;

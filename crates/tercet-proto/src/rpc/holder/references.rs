@@ -1,10 +1,10 @@
-//! The references that a partition holds: their handles, their status and where their calls go.
+//! The references that a partition holds: their handles, their state and where their calls go.
 
-use std::task::Poll;
 use std::time::Duration;
 
 use slotmap::SlotMap;
 
+use super::reference::{Handoff, Reference, Speculation, State};
 use super::{Capability, DeferredGift, Offer};
 use crate::rpc::ids::{PlaceholderNumber, Route};
 use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage, Task};
@@ -18,138 +18,6 @@ const SILENT_HOST_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(in crate::rpc) struct References {
     entries: SlotMap<ReferenceId, Reference>,
-}
-
-pub(in crate::rpc) struct Reference {
-    /// The application's handles, the gifts that were not sent yet, and the call that will resolve it.
-    handle_count: usize,
-    /// The gifts among those handles.
-    gift_count: u32,
-    status: Status,
-    target: Target,
-    /// The session whose limit its new calls count against.
-    peer: SessionKey,
-    /// The session that delivered its certificate.
-    giver: Option<SessionKey>,
-    /// Present while the giver's `Resolve` is awaited.
-    placeholder: Option<(SessionKey, PlaceholderNumber)>,
-    speculation: Option<Box<Speculation>>,
-    object: Option<ObjectId>,
-    interface: Option<Box<str>>,
-    deferred_gifts: Vec<DeferredGift>,
-    /// It was called, passed on or awaited, so a lazy certificate is presented at once.
-    is_used: bool,
-    is_watched: bool,
-    timer: Timer,
-}
-
-enum Status {
-    /// The result of a call without a reply.
-    Promised,
-    /// Its certificate is presented at its first use.
-    Lazy,
-    Unconfirmed {
-        deadline: Time,
-    },
-    /// The handoff cannot succeed, but is not reported as failed while the host may still start a call.
-    Failing(Box<ReferenceError>),
-    Confirmed,
-    Failed(Box<ReferenceError>),
-    Broken(Box<ReferenceError>),
-}
-
-enum Target {
-    None,
-    /// It waits for a session with its host.
-    Capability(Capability),
-    Import(Route),
-    /// It can only be passed on, which the partition of the real reference does.
-    Foreign(Box<ForeignGift>),
-}
-
-/// The state of a gift of a promise, whose calls go to the promise's callee before anyone knows that it is the host.
-pub(in crate::rpc) enum Speculation {
-    Undecided,
-    /// The callee has proven that it runs no call. The giver's `Resolve` decides.
-    Refused(ReferenceError),
-    /// The giver has answered with this reference, whose only handle this is. It applies if the callee refuses.
-    Fallback(ReferenceId),
-}
-
-impl Reference {
-    pub fn poll_ready(&self) -> Poll<Result<(), ReferenceError>> {
-        match &self.status {
-            Status::Confirmed => Poll::Ready(Ok(())),
-            Status::Failed(error) | Status::Broken(error) => Poll::Ready(Err((**error).clone())),
-            _ => Poll::Pending,
-        }
-    }
-
-    /// Returns why no further call can be sent.
-    #[inline]
-    pub fn error(&self) -> Option<&ReferenceError> {
-        match &self.status {
-            Status::Failing(error) | Status::Failed(error) | Status::Broken(error) => Some(error),
-            _ => None,
-        }
-    }
-
-    pub fn is_promise(&self) -> bool {
-        matches!(self.status, Status::Promised)
-    }
-
-    pub fn is_speculative(&self) -> bool {
-        self.speculation.is_some()
-    }
-
-    pub fn placeholder(&self) -> Option<(SessionKey, PlaceholderNumber)> {
-        self.placeholder
-    }
-
-    pub fn is_unused(&self) -> bool {
-        self.handle_count == 0
-    }
-
-    pub fn has_unsent_gifts(&self) -> bool {
-        self.gift_count > 0
-    }
-
-    pub fn handoff_deadline(&self) -> Option<Time> {
-        if let Status::Unconfirmed { deadline } = self.status { Some(deadline) } else { None }
-    }
-
-    #[inline]
-    pub fn route(&self) -> Option<Route> {
-        if let Target::Import(route) = self.target { Some(route) } else { None }
-    }
-
-    /// Returns the capability that is to be presented now.
-    pub fn capability(&self) -> Option<&Capability> {
-        match (&self.target, &self.status) {
-            (Target::Capability(capability), Status::Unconfirmed { .. }) => Some(capability),
-            _ => None,
-        }
-    }
-
-    pub fn foreign_gift(&self) -> Option<&ForeignGift> {
-        if let Target::Foreign(gift) = &self.target { Some(gift) } else { None }
-    }
-
-    pub fn peer(&self) -> SessionKey {
-        self.peer
-    }
-
-    pub fn giver(&self) -> Option<SessionKey> {
-        self.giver
-    }
-
-    pub fn object(&self) -> Option<ObjectId> {
-        self.object
-    }
-
-    pub fn interface(&self) -> Option<&str> {
-        self.interface.as_deref()
-    }
 }
 
 impl std::ops::Index<ReferenceId> for References {
@@ -167,12 +35,10 @@ impl References {
         self.entries.insert(Reference {
             handle_count: 1,
             gift_count: 0,
-            status: Status::Promised,
-            target: Target::None,
+            state: State::Promised,
+            route: None,
             peer,
             giver: None,
-            placeholder: None,
-            speculation: None,
             object: None,
             interface: None,
             deferred_gifts: Vec::new(),
@@ -184,20 +50,20 @@ impl References {
 
     pub fn create_failed(&mut self, error: ReferenceError) -> ReferenceId {
         let id = self.create(SessionKey::LOOPBACK);
-        self.entries[id].status = Status::Failed(Box::new(error));
+        self.entries[id].state = State::Failed(Box::new(error));
         id
     }
 
     pub fn create_foreign(&mut self, gift: ForeignGift) -> ReferenceId {
         let id = self.create(SessionKey::LOOPBACK);
-        self.entries[id].target = Target::Foreign(Box::new(gift));
+        self.entries[id].state = State::Foreign(Box::new(gift));
         id
     }
 
     /// Creates the first reference to an object of this node.
     pub fn create_local(&mut self, object: Option<ObjectId>) -> ReferenceId {
         let id = self.create(SessionKey::LOOPBACK);
-        (self.entries[id].status, self.entries[id].object) = (Status::Confirmed, object);
+        (self.entries[id].state, self.entries[id].object) = (State::Confirmed, object);
         id
     }
 
@@ -235,19 +101,17 @@ impl References {
 
     /// Removes a reference that has no handle, no call and no import.
     pub fn remove(&mut self, outbox: &mut Outbox, id: ReferenceId) {
-        self.stop_handoff(outbox, id);
-        if let Some(Reference { target: Target::Foreign(gift), .. }) = self.entries.remove(id) {
-            outbox.release_foreign_gift(*gift);
-        }
+        self.replace_state(outbox, id, State::Promised);
+        self.entries.remove(id);
     }
 
     /// Returns the state as far as it does not depend on the session, and requests an event for its next change.
     pub fn watch(&mut self, id: ReferenceId) -> ReferenceState {
         self.entries[id].is_watched = true;
-        match &self.entries[id].status {
-            Status::Confirmed => ReferenceState::Healthy,
-            Status::Failed(error) => ReferenceState::Failed((**error).clone()),
-            Status::Broken(error) => ReferenceState::Broken((**error).clone()),
+        match &self.entries[id].state {
+            State::Confirmed => ReferenceState::Healthy,
+            State::Failed(error) => ReferenceState::Failed((**error).clone()),
+            State::Broken(error) => ReferenceState::Broken((**error).clone()),
             _ => ReferenceState::Pending,
         }
     }
@@ -261,9 +125,11 @@ impl References {
     /// Starts `handoff_timeout`, unless it is running or the handoff has ended.
     pub fn start_handoff(&mut self, outbox: &mut Outbox, id: ReferenceId) {
         let reference = &mut self.entries[id];
-        if matches!(reference.status, Status::Promised | Status::Lazy) {
+        if matches!(reference.state, State::Promised | State::Lazy(_)) {
             let deadline = outbox.now() + outbox.config().handoff_timeout;
-            reference.status = Status::Unconfirmed { deadline };
+            let capability = reference.take_capability();
+            reference.state =
+                State::Unconfirmed(Handoff { deadline, capability, placeholder: None, speculation: None });
             let due_at = deadline.min(outbox.now() + SILENT_HOST_DELAY);
             outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
         }
@@ -275,14 +141,15 @@ impl References {
     pub fn activate(&mut self, outbox: &mut Outbox, id: ReferenceId) {
         let reference = &mut self.entries[id];
         reference.is_used = true;
-        if matches!(reference.status, Status::Lazy) {
+        if matches!(reference.state, State::Lazy(_)) {
             self.start_handoff(outbox, id);
         }
     }
 
     pub fn set_capability(&mut self, outbox: &mut Outbox, id: ReferenceId, capability: Capability) {
-        self.entries[id].target = Target::Capability(capability);
+        self.entries[id].route = None;
         self.start_handoff(outbox, id);
+        self.update_handoff(id, |handoff| handoff.capability = Some(capability));
     }
 
     pub fn set_certificate(
@@ -295,28 +162,29 @@ impl References {
     ) {
         let (reference, ttl) = (&mut self.entries[id], certificate.ttl().min(outbox.config().certificate_ttl));
         reference.object = Some(certificate.object_id()).filter(|_| !certificate.claims.names_promise());
-        (reference.giver, reference.target) = (giver, Target::Capability(Capability::Certificate(certificate)));
+        reference.giver = giver;
+        let capability = Capability::Certificate(certificate);
         if is_lazy && !reference.is_used {
-            reference.status = Status::Lazy;
+            reference.state = State::Lazy(capability);
             outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
             let due_at = outbox.now() + ttl / 2;
             outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
         } else {
-            self.start_handoff(outbox, id);
+            self.set_capability(outbox, id, capability);
         }
     }
 
     pub fn set_placeholder(&mut self, id: ReferenceId, placeholder: Option<(SessionKey, PlaceholderNumber)>) {
-        self.entries[id].placeholder = placeholder;
+        self.update_handoff(id, |handoff| handoff.placeholder = placeholder);
     }
 
     pub fn set_speculation(&mut self, id: ReferenceId, speculation: Speculation) {
-        self.entries[id].speculation = Some(Box::new(speculation));
+        self.update_handoff(id, |handoff| handoff.speculation = Some(Box::new(speculation)));
     }
 
     #[must_use = "a fallback must be applied or released"]
     pub fn take_speculation(&mut self, id: ReferenceId) -> Option<Speculation> {
-        self.entries[id].speculation.take().map(|speculation| *speculation)
+        self.entries[id].handoff_mut()?.speculation.take().map(|speculation| *speculation)
     }
 
     /// Gives up the giver's answer, so that no call is sent a second time.
@@ -336,7 +204,8 @@ impl References {
             self.fail(outbox, id, error, Some(Time::ZERO));
             return None;
         }
-        std::mem::swap(&mut reference.target, &mut fallback.target);
+        reference.handoff_mut()?.capability = fallback.take_capability();
+        std::mem::swap(&mut reference.route, &mut fallback.route);
         (reference.peer, reference.object) = (fallback.peer, fallback.object);
         let route = reference.route();
         if fallback.poll_ready().is_ready() {
@@ -352,35 +221,32 @@ impl References {
 
     /// Returns the capability that the route replaces.
     pub fn set_route(&mut self, id: ReferenceId, route: Route) -> Option<Capability> {
-        self.entries[id].peer = route.session;
-        match std::mem::replace(&mut self.entries[id].target, Target::Import(route)) {
-            Target::Capability(capability) => Some(capability),
-            _ => None,
-        }
+        let reference = &mut self.entries[id];
+        (reference.peer, reference.route) = (route.session, Some(route));
+        reference.handoff_mut()?.capability.take()
     }
 
     /// Leaves the reference without a route or a capability.
     pub fn clear_target(&mut self, id: ReferenceId) -> Option<Route> {
-        let route = self.entries[id].route();
-        self.entries[id].target = Target::None;
-        route
+        self.update_handoff(id, |handoff| handoff.capability = None);
+        self.entries[id].route.take()
     }
 
     pub fn confirm(&mut self, outbox: &mut Outbox, id: ReferenceId, interface: String) {
         self.entries[id].interface = (!interface.is_empty()).then(|| interface.into());
-        self.settle(outbox, id, Status::Confirmed);
+        self.settle(outbox, id, State::Confirmed);
     }
 
     /// Breaks a reference for good. If it is unconfirmed, the host starts none of its calls from `last_start` on; `None`
     /// means that no such time is known.
     pub fn fail(&mut self, outbox: &mut Outbox, id: ReferenceId, error: ReferenceError, last_start: Option<Time>) {
         let error = Box::new(error);
-        match (&self.entries[id].status, last_start) {
-            (Status::Failed(_) | Status::Broken(_), _) | (Status::Failing(_), Some(_)) => {}
-            (Status::Confirmed, _) | (_, None) => self.settle(outbox, id, Status::Broken(error)),
-            (_, Some(time)) if time <= outbox.now() => self.settle(outbox, id, Status::Failed(error)),
+        match (&self.entries[id].state, last_start) {
+            (State::Failed(_) | State::Broken(_), _) | (State::Failing(_), Some(_)) => {}
+            (State::Confirmed, _) | (_, None) => self.settle(outbox, id, State::Broken(error)),
+            (_, Some(time)) if time <= outbox.now() => self.settle(outbox, id, State::Failed(error)),
             (_, Some(time)) => {
-                self.settle(outbox, id, Status::Failing(error));
+                self.settle(outbox, id, State::Failing(error));
                 outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Reference(id), time);
             }
         }
@@ -395,7 +261,7 @@ impl References {
 
     /// Returns the offer that another partition has prepared for the gift which `id` stands for.
     pub fn take_foreign_offer(&mut self, id: ReferenceId, recipient: NodeId, now: Time) -> Option<Offer> {
-        if let Target::Foreign(gift) = &mut self.entries[id].target { gift.take_offer(recipient, now) } else { None }
+        if let State::Foreign(gift) = &mut self.entries[id].state { gift.take_offer(recipient, now) } else { None }
     }
 
     pub fn defer_gift(&mut self, outbox: &mut Outbox, deferred: DeferredGift) {
@@ -414,37 +280,45 @@ impl References {
     pub fn handle_timeout(&mut self, outbox: &mut Outbox, id: ReferenceId) {
         let reference = &mut self.entries[id];
         reference.timer = Timer::default();
-        match reference.status {
-            Status::Lazy => self.start_handoff(outbox, id),
-            Status::Unconfirmed { deadline } if deadline <= outbox.now() => outbox.push(Task::ExpireHandoff(id)),
-            Status::Unconfirmed { deadline } => {
+        match reference.state {
+            State::Lazy(_) => self.start_handoff(outbox, id),
+            State::Unconfirmed(Handoff { deadline, .. }) if deadline <= outbox.now() => {
+                outbox.push(Task::ExpireHandoff(id))
+            }
+            State::Unconfirmed(Handoff { deadline, .. }) => {
                 outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), deadline);
                 self.report_host_failure(outbox, id);
             }
-            Status::Failing(ref error) => {
-                let status = Status::Failed(error.clone());
-                self.settle(outbox, id, status);
+            State::Failing(ref error) => {
+                let state = State::Failed(error.clone());
+                self.settle(outbox, id, state);
             }
             _ => {}
         }
     }
 
-    fn settle(&mut self, outbox: &mut Outbox, id: ReferenceId, status: Status) {
-        self.entries[id].status = status;
-        self.stop_handoff(outbox, id);
+    fn settle(&mut self, outbox: &mut Outbox, id: ReferenceId, state: State) {
+        self.replace_state(outbox, id, state);
         outbox.emit(Event::ReferenceChanged(id));
         outbox.schedule_reference(id);
     }
 
-    fn stop_handoff(&mut self, outbox: &mut Outbox, id: ReferenceId) {
+    /// Releases what the previous state held.
+    fn replace_state(&mut self, outbox: &mut Outbox, id: ReferenceId, state: State) {
         self.end_speculation(outbox, id);
         let reference = &mut self.entries[id];
-        if matches!(reference.target, Target::Capability(_)) {
-            reference.target = Target::None;
-        }
         outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
-        if let Some((giver, number)) = reference.placeholder.take() {
-            outbox.post_local(giver, SessionMessage::RemovePlaceholder(number));
+        match std::mem::replace(&mut reference.state, state) {
+            State::Unconfirmed(Handoff { placeholder: Some((giver, number)), .. }) => {
+                outbox.post_local(giver, SessionMessage::RemovePlaceholder(number));
+            }
+            State::Foreign(gift) => outbox.release_foreign_gift(*gift),
+            _ => {}
         }
+    }
+
+    /// Does nothing once the handoff has ended.
+    fn update_handoff(&mut self, id: ReferenceId, change: impl FnOnce(&mut Handoff)) {
+        self.entries[id].handoff_mut().map(change);
     }
 }

@@ -441,8 +441,8 @@ impl Imports {
             Descriptor::Placeholder { number, certificate } if !self.placeholders.contains_key(&number) => {
                 self.placeholders.insert(number, id);
                 self.awaits_resolve |= certificate.is_none();
-                references.set_placeholder(id, Some((giver, number)));
                 references.start_handoff(outbox, id);
+                references.set_placeholder(id, Some((giver, number)));
                 if let Some(certificate) = certificate {
                     references.set_speculation(id, Speculation::Undecided);
                     references.set_certificate(outbox, id, certificate, Some(giver), false);

@@ -113,3 +113,16 @@ fn drop_a_call_that_expired_in_the_socket_of_a_paused_host() {
     assert!(network.endpoints[HOST].poll_request().is_none());
     assert_eq!(network.endpoints[HOST].statistics().counters.calls_expired, 1);
 }
+
+#[test]
+fn carry_an_earlier_call_in_the_wormhole_of_a_gift_whose_recipient_was_called_first() {
+    let mut network = Network::new(&Config::default());
+    let (reference, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
+    network.cut = Some([CALLER, HOST]);
+    let mut assignment = OutgoingCall::default();
+    assignment.message.references.push(reference.into());
+    for (target, call) in [(inbox, OutgoingCall::default()), (reference, create_call(vec![1])), (inbox, assignment)] {
+        network.endpoints[CALLER].start_call(target, call).unwrap();
+    }
+    assert_eq!(network.take_request(HOST).expect("the wormhole carries the call").message.payload, [1]);
+}
