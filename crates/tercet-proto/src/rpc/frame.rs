@@ -271,9 +271,11 @@ pub(super) enum CallUpdate {
     SetTimeout(Duration),
     /// Detaches a call that was sent as awaited, so the host may already have skipped it.
     RetractSkip,
+    /// Sets [`CallFlags::AWAITED`].
+    Await,
 }
 
-wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip });
+wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip, 5 => Await });
 
 /// The certificates that were issued on a reference. Its export outlives a release until each is redeemed or expired.
 #[derive(Clone, Copy, Default)]

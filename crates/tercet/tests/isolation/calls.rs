@@ -71,6 +71,8 @@ fn timed_out_calls_to_a_hung_recipient_free_their_payloads_and_gifts() {
     run_alone(async {
         let (giver, recipient) = (Peer::start(Config::default()).await, Peer::start(Config::default()).await);
         let worker = giver.connect_to(&recipient).await;
+        // On a busy machine every later call can expire before it starts.
+        worker.hang(ShardRef::new(&giver.node, TestShard::default()), create_bytes(30 * KIB)).detach().unwrap();
         for length in [30 * KIB, 100 * KIB, 400 * KIB] {
             let assign_job = |_| {
                 let object = ShardRef::new(&giver.node, TestShard::default());

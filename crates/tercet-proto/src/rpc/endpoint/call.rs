@@ -19,7 +19,7 @@ impl CallHandle<'_> {
 
     /// Declares that the program awaits the call, so that the host need not ask before it skips the call.
     pub fn mark_awaited(&mut self) {
-        self.partition.tables.calls.mark_awaited(self.id);
+        self.partition.tables.calls.mark_awaited(&mut self.partition.tables.outbox, self.id);
     }
 
     /// Declares that nobody reads the call's outcome. If the call cannot start, its reference breaks. A large result

@@ -102,6 +102,10 @@ impl CallList {
         }
     }
 
+    pub fn has_drops(&self) -> bool {
+        self.known_drop_count > 0
+    }
+
     pub fn add_unread_drop(&mut self) {
         self.unread_drop_count += 1;
     }

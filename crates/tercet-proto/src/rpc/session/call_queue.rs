@@ -183,6 +183,10 @@ impl CallQueue {
         can_stop
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.barrier.is_some()
+    }
+
     pub fn skip_oldest_drop(&mut self) {
         self.barrier.take_if(|barrier| {
             barrier.skip_oldest_drop();

@@ -21,8 +21,6 @@ use crate::{
     log_limited,
 };
 
-/// A suspect giver's handler is interrupted after half of `handoff_timeout`, but not sooner than this.
-const MIN_GIVER_SILENCE: Duration = Duration::from_secs(3);
 /// Each resumed handler may add a large reply, so only a few are resumed for each change of the session.
 const RESUME_BATCH: usize = 4;
 
@@ -169,7 +167,7 @@ impl Dispatcher {
     /// Keeps a peer that is silent, or reads no replies, from holding up the recipients of its gifts.
     fn expedite_gifts(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
         let (is_forcing, is_suspect) = (self.throttle.is_delaying_gifts(context.now()), context.link.is_suspect());
-        let (timeout, mut deadline) = ((context.config().handoff_timeout / 2).max(MIN_GIVER_SILENCE), Time::MAX);
+        let (timeout, mut deadline) = (context.config().handoff_timeout / 2, Time::MAX);
         let numbers = table.delaying_gifts().iter().copied().take_while(|_| is_forcing || is_suspect);
         for reference in numbers.collect::<Vec<_>>() {
             if let Some(export) = table.get(reference).filter(|_| is_forcing) {

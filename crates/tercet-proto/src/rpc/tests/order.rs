@@ -122,7 +122,30 @@ fn carry_an_earlier_call_in_the_wormhole_of_a_gift_whose_recipient_was_called_fi
     let mut assignment = OutgoingCall::default();
     assignment.message.references.push(reference.into());
     for (target, call) in [(inbox, OutgoingCall::default()), (reference, create_call(vec![1])), (inbox, assignment)] {
-        network.endpoints[CALLER].start_call(target, call).unwrap();
+        network.endpoints[CALLER].reference(target).start_call(call).unwrap();
     }
     assert_eq!(network.take_request(HOST).expect("the wormhole carries the call").message.payload, [1]);
+}
+
+/// Returns the host's next request after it has refused `request` as overloaded.
+fn refuse_as_overloaded(network: &mut Network, request: Request) -> Option<Request> {
+    network.endpoints[HOST].request(request.id).finish(Err(RequestError::Overloaded { delay: Duration::ZERO }));
+    network.endpoints[HOST].poll_request()
+}
+
+#[test]
+fn keep_serving_an_overloaded_queue_whose_calls_are_awaited_after_they_were_sent() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let ids =
+        [(); 3].map(|()| network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap().0);
+    let first = network.take_request(HOST).unwrap();
+    let arrived_at = first.arrived_at;
+    assert!(refuse_as_overloaded(&mut network, first).is_none());
+    let second = network.take_request(HOST).unwrap();
+    assert_eq!(second.arrived_at, arrived_at, "the wait for a decision has hidden the queueing delay");
+
+    network.endpoints[CALLER].call(ids[1]).mark_awaited();
+    network.run_for(SECOND);
+    assert!(refuse_as_overloaded(&mut network, second).is_some());
 }

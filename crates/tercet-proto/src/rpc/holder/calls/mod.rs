@@ -149,10 +149,14 @@ impl Calls {
         id
     }
 
-    /// Lets the host skip the call without asking, if it has not been sent yet.
-    pub fn mark_awaited(&mut self, id: CallId) {
-        if let Some(call) = self.entries.get_mut(id).filter(|call| call.is_unsent()) {
+    /// Lets the host skip the call without asking. After the call is sent, that costs a frame, which only a host that has
+    /// refused calls is sent.
+    #[inline]
+    pub fn mark_awaited(&mut self, outbox: &mut Outbox, id: CallId) {
+        let Some(call) = self.entries.get_mut(id) else { return };
+        if call.is_unsent() || self.lists.get(call.reference).is_some_and(CallList::has_drops) {
             call.flags.set(CallFlags::AWAITED, true);
+            self.update_host(outbox, id, CallUpdate::Await);
         }
     }
 

@@ -30,6 +30,7 @@ impl Export {
         let apply = |call: &mut IncomingCall| match update {
             CallUpdate::Cancel | CallUpdate::Expire => call.flags.set(CallFlags::CANCELLED, true),
             CallUpdate::Detach | CallUpdate::RetractSkip => call.flags.set(CallFlags::DETACHED, true),
+            CallUpdate::Await => call.flags.set(CallFlags::AWAITED, true),
             CallUpdate::SetTimeout(timeout) => call.timeout = timeout,
         };
         if let Some(queued) = self.queue.find_queued(position) {
@@ -144,7 +145,6 @@ impl Export {
 
     /// Applies the holder's decision about the dropped call at `position`.
     pub fn apply_decision(&mut self, context: &mut Context<'_>, position: Position, is_skipped: bool) {
-        self.record_blocked_time(context.now());
         self.queue.skip_oldest_drop();
         if !is_skipped {
             self.truncate_queue(context, position);

@@ -265,9 +265,10 @@ impl Export {
         self.acceptance = Acceptance::Accepted;
     }
 
-    /// Precedes a change that may let queued calls start, so that their wait is not taken for an overload.
+    /// Precedes a change that may let queued calls start, so that their wait is not taken for an overload. The round
+    /// trips for a decision or the caller's time do not count, since an overload causes them.
     pub fn record_blocked_time(&mut self, now: Time) {
-        if !self.is_ready() {
+        if !self.is_ready() && !self.queue.is_stopped() && !self.awaits_caller_time {
             self.blocked_until = now;
         }
     }
