@@ -93,11 +93,6 @@ impl MemoryAccount {
         self.check_with_reserve(0, 3)
     }
 
-    /// Checks that a peer can have back `byte_count` bytes that it yielded while it was suspect.
-    pub fn check_restoration(&self, byte_count: usize) -> Result<(), LimitError> {
-        self.check_with_reserve(byte_count, 0)
-    }
-
     /// Checks that the session is within its guaranteed share, or the node within its limit.
     pub fn check_overdraft(&self) -> Result<(), LimitError> {
         if self.total() <= self.compute_guarantee() { Ok(()) } else { self.quota.check_node(Resource::Bytes) }
@@ -234,6 +229,14 @@ mod tests {
         }
         assert!(root.count_committed_bytes() < 896 * MIB, "committed = {}", root.count_committed_bytes());
         assert_eq!(accounts[0].check(512 * MIB), Ok(()));
+    }
+
+    #[test]
+    fn let_one_session_use_the_stream_memory_that_small_holders_leave() {
+        let root = Quota::new(&Config::default());
+        let mut accounts: Vec<_> = (0..6000).map(|_| MemoryAccount::new(&root)).collect();
+        accounts.iter_mut().for_each(|account| account.set(Category::Frames, 8 * KIB));
+        assert!(accounts[0].compute_stream_share() >= 16 * MIB);
     }
 
     #[test]

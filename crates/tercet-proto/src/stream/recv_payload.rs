@@ -139,7 +139,7 @@ impl RecvPayloads {
             return Err(DataError::Violation("payload data exceeds its length"));
         }
         if let released_bytes @ 1.. = length - buffer.capacity() {
-            context.account.check_restoration(released_bytes).map_err(DataError::Limit)?;
+            context.account.check(released_bytes).map_err(DataError::Limit)?;
             buffer.reserve_exact(length - buffer.len());
             self.allocated_bytes += released_bytes;
             context.account.add(Category::RecvStreams, released_bytes);

@@ -18,13 +18,13 @@ use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::transport::{ChannelId, SessionInfo};
 use crate::{
-    CallError, IncomingMessage, Limit, NodeId, ReferenceError, ReferenceId, SessionError, StreamError, Time,
-    UnknownReason, log_limited,
+    CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, UnknownReason,
+    log_limited,
 };
 
 /// A session that holds less in frames is never closed to free memory.
 const MIN_CLOSABLE_BYTES: usize = 256 * crate::config::KIB;
-/// A giver hears of one host's failure at most this often, and acts on one report of a peer as often on average.
+/// A giver acts on one of a peer's reports of failed hosts in this time, on average.
 const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// How many reports of a peer can take effect at once.
 const FAILURE_REPORT_BURST: u32 = 32;
@@ -92,7 +92,7 @@ impl<'a> ActiveSession<'a> {
             SessionMessage::SendRevocation { revoker, last_expiry } => {
                 self.imports.issuer().send_revocation(context, revoker, last_expiry);
             }
-            SessionMessage::ReportHostFailure(host) => self.report_host_failure(host),
+            SessionMessage::ReportHostFailure(host) => drop(context.send(&ExportFrame::HostFailed(host))),
         }
     }
 
@@ -316,14 +316,6 @@ impl<'a> ActiveSession<'a> {
     fn wake_handshake_waiters(&mut self) {
         for &id in std::mem::take(&mut self.control.handshake_waiters).iter() {
             self.context.tables.outbox.schedule_reference(id);
-        }
-    }
-
-    fn report_host_failure(&mut self, host: NodeId) {
-        let (now, last_report) = (self.context.now(), self.control.last_failure_report.as_deref());
-        if last_report.is_none_or(|&(last_host, time)| last_host != host || now - time >= FAILURE_REPORT_INTERVAL) {
-            self.control.last_failure_report = Some(Box::new((host, now)));
-            self.context.send(&ExportFrame::HostFailed(host));
         }
     }
 

@@ -66,12 +66,9 @@ impl SessionCredit {
             true => import.used_bytes + charge <= UNOPENED_CREDIT_BYTES,
             false => fits(import.used_bytes, limit / 4),
         };
-        let rank = Rank {
-            is_unopened,
-            is_heavy: import.used_bytes > limit / HEAVY_DIVISOR,
-            size_class: charge.ilog2(),
-            sequence: import.rank.map_or(self.wait_count, |rank| rank.sequence),
-        };
+        let (is_heavy, size_class) = (import.used_bytes > limit / HEAVY_DIVISOR, charge.ilog2());
+        let sequence = import.rank.map_or(self.wait_count, |rank| rank.sequence);
+        let rank = Rank { is_unopened, is_heavy, size_class, sequence };
         let has_session_credit = self.paused_until.is_none()
             && fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
             && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == reference));

@@ -41,7 +41,7 @@ use crate::lazy_box::LazyBox;
 use crate::stream::Streams;
 use crate::time::Timer;
 use crate::transport::LinkHandle;
-use crate::{NodeId, ReferenceId, Time};
+use crate::{ReferenceId, Time};
 
 pub(super) struct Session {
     peer: Peer,
@@ -60,8 +60,6 @@ struct Control {
     handshake_waiters: LazyBox<Vec<ReferenceId>>,
     /// The start of an incomplete frame.
     partial_frame: LazyBox<Vec<u8>>,
-    /// The host of the latest `HostFailed` frame, and when that was sent.
-    last_failure_report: Option<Box<(NodeId, Time)>>,
     /// The state of the rate limit on the peer's `HostFailed` frames.
     failure_reports_paid_until: Time,
     idle_since: Option<Time>,

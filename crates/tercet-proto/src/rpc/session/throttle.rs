@@ -18,7 +18,6 @@ const MIN_REPLY_BYTES: usize = 16 * KIB;
 /// `max_concurrent_calls_per_peer` smaller results fit `max_buffered_bytes_per_peer`, at their defaults.
 pub(super) const LARGE_REPLY_BYTES: usize = 8 * KIB;
 const MAX_LARGE_METHODS: usize = 16;
-const RESUME_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_GIFT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -28,7 +27,6 @@ pub(super) struct Throttle {
     stalled_since: Option<Time>,
     large_methods: LazyBox<VecDeque<MethodName>>,
     suspended: LazyBox<VecDeque<CallName>>,
-    resume_at: Time,
 }
 
 impl Throttle {
@@ -79,13 +77,6 @@ impl Throttle {
         if self.suspended.is_empty() || self.suspends_handlers(context) {
             return None;
         }
-        // Building all results of a silent peer at once would stall the other sessions.
-        if self.is_congested || context.peer.is_ended() {
-            if context.now() < self.resume_at {
-                return None;
-            }
-            self.resume_at = context.now() + RESUME_INTERVAL;
-        }
         let call = self.suspended.pop_front();
         self.suspended.free_if_empty();
         call
@@ -93,8 +84,7 @@ impl Throttle {
 
     /// Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
     pub fn next_deadline(&self, now: Time) -> Option<Time> {
-        let deadline = if now < self.resume_at { self.resume_at } else { now + RETRY_INTERVAL };
-        (self.is_stalled() || !self.suspended.is_empty()).then_some(deadline)
+        (self.is_stalled() || !self.suspended.is_empty()).then(|| now + RETRY_INTERVAL)
     }
 }
 

@@ -175,3 +175,29 @@ fn send_the_calls_of_a_fence_before_those_that_wait_for_it() {
     }
     assert_eq!(payloads, [0, 0, 0, 0, 1, 1, 1]);
 }
+
+#[test]
+fn send_a_small_call_while_a_large_one_waits_for_credit() {
+    let host_config = Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let references = [(); 3].map(|()| network.obtain_reference(CALLER, HOST));
+    for (reference, length) in references.into_iter().zip([40 * KIB, 40 * KIB, 1]) {
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; length])).unwrap();
+    }
+    let lengths = std::iter::from_fn(|| Some(network.take_request(HOST)?.message.payload.len()));
+    assert_eq!(lengths.collect::<Vec<_>>(), [40 * KIB, 1]);
+}
+
+#[test]
+fn suspend_only_the_handlers_of_methods_with_large_results() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() });
+    let [finished, large, small] = ["large", "large", "small"].map(|method| {
+        let reference = network.obtain_reference(CALLER, HOST);
+        let call = OutgoingCall { method: method.into(), ..OutgoingCall::default() };
+        network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+        network.take_request(HOST).unwrap().id
+    });
+    let host = &mut network.endpoints[HOST];
+    host.request(finished).finish(Ok(OutgoingMessage { payload: vec![0; 60 * KIB], ..OutgoingMessage::default() }));
+    assert_eq!([large, small].map(|id| host.request(id).poll_reply_capacity()), [Poll::Pending, Poll::Ready(())]);
+}

@@ -178,3 +178,55 @@ fn carry_an_earlier_call_in_the_wormhole_although_the_recipient_was_called_first
     }
     assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
 }
+
+#[test]
+fn put_the_first_call_in_the_first_datagram_before_a_wormhole() {
+    let mut network = Network::new(&Config::default());
+    let store = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].reference(store).start_call(create_call(vec![0; 600])).unwrap();
+    let certificate = network.issue_certificate(store);
+    assert!(certificate.wormhole.len() > 600);
+    let earlier_request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(earlier_request.id).finish(Ok(OutgoingMessage::default()));
+
+    let (recipient, mut datagram) = (&mut network.endpoints[CALLEE], Vec::new());
+    let gift = recipient.redeem(certificate);
+    recipient.reference(gift).start_call(create_call(vec![1; 400])).unwrap();
+    while recipient.poll_event().is_some() {}
+    recipient.run_handshakes();
+    recipient.poll_datagram(&mut datagram, 1).unwrap();
+    network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut datagram);
+    network.endpoints[HOST].run_handshakes();
+    assert!(network.endpoints[HOST].poll_request().is_some());
+}
+
+#[test]
+fn resolve_a_name_again_for_a_later_lookup() {
+    let mut network = Network::new(&Config::default());
+    let uri = Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", ["host.test:1".parse().unwrap()]);
+    for (delay_ms, expected_count) in [(100, 1), (400, 1), (100, 2)] {
+        network.endpoints[CALLER].connect(&uri);
+        network.run_for(Duration::from_millis(delay_ms));
+        assert_eq!(network.dial_counts[CALLER], expected_count);
+    }
+}
+
+#[test]
+fn extend_a_handshake_for_a_gift_that_joins_it() {
+    let mut network = Network::new(&Config::default());
+    let (store, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
+    network.cut = Some([CALLEE, HOST]);
+    let gifts = [3, 8].map(|delay_s| {
+        let mut call = OutgoingCall::default();
+        call.message.references.push(store.into());
+        network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
+        let request = network.take_request(CALLEE).unwrap();
+        network.endpoints[CALLEE].request(request.id).finish(Ok(OutgoingMessage::default()));
+        network.run_for(Duration::from_secs(delay_s));
+        request.message.references[0]
+    });
+    network.cut = None;
+    network.run_for(Duration::from_secs(2));
+    let results = gifts.map(|gift| network.endpoints[CALLEE].reference(gift).poll_ready());
+    assert!(matches!(results, [Poll::Ready(Err(_)), Poll::Ready(Ok(()))]), "{results:?}");
+}
