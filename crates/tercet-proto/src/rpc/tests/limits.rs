@@ -30,7 +30,7 @@ fn close_a_session_whose_control_frames_exceed_its_limit() {
     assert!(!has_session(&network, CALLER));
 }
 
-/// Makes `HOST` answer `count` calls of `CALLEE` with 60 KiB each, before it sends any.
+/// Makes `HOST` answer `count` calls of `CALLEE` with 4 KiB each, before it sends any.
 fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut Network)) {
     let references: Vec<_> = (0..count).map(|_| network.obtain_reference(CALLEE, HOST)).collect();
     for reference in references {
@@ -39,7 +39,7 @@ fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut
     network.run_for(Duration::from_millis(100));
     prepare(network);
     for request in std::mem::take(&mut network.requests[HOST]) {
-        let result = OutgoingMessage { payload: vec![0; 60 * KIB], ..OutgoingMessage::default() };
+        let result = OutgoingMessage { payload: vec![0; 4 * KIB], ..OutgoingMessage::default() };
         network.endpoints[HOST].request(request.id).finish(Ok(result));
     }
     let is_result = |event: &&Event| matches!(event, Event::CallEnded { result: Ok(_), .. });
@@ -48,14 +48,14 @@ fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut
 
 #[test]
 fn keep_a_session_whose_replies_exceed_its_limit() {
-    buffer_replies(&mut Network::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() }), 25, |_| {});
+    buffer_replies(&mut Network::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() }), 400, |_| {});
 }
 
 #[test]
 fn keep_a_session_within_its_share_while_another_fills_the_node() {
     let mut network = Network::new(&Config { max_buffered_bytes: 64 * MIB, ..Config::default() });
     let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
-    buffer_replies(&mut network, 6, |_| other_session.set(crate::memory::Category::Frames, 64 * MIB));
+    buffer_replies(&mut network, 100, |_| other_session.set(crate::memory::Category::Frames, 64 * MIB));
 }
 
 #[test]

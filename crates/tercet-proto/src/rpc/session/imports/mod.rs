@@ -1,0 +1,304 @@
+//! The references that this node holds through one session, and the placeholders that the peer must resolve.
+
+mod answers;
+mod descriptors;
+mod failure;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(super) use self::answers::refuse_message;
+use super::credit::SessionCredit;
+use super::import::{Import, Stage};
+use super::wormholes::Wormholes;
+use super::{CertificateIssuer, Context};
+use crate::lazy_box::LazyBox;
+use crate::rpc::compare_counts;
+use crate::rpc::frame::{ExportFrame, RedeemFrame};
+use crate::rpc::holder::{Capability, Evidence, FencedGift};
+use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber, Route};
+use crate::rpc::message::Descriptor;
+use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
+use crate::rpc::small_map::SmallMap;
+use crate::{Certificate, NodeId, ReferenceError, ReferenceId, ReferenceState, Time};
+
+/// The host may start calls without an `Accept` for this part of the time that a handoff has left. The same time again
+/// allows for an error in the giver's estimate of the host's clock.
+const START_WINDOW_DIVISOR: u32 = 4;
+
+#[derive(Default)]
+pub(in crate::rpc) struct Imports {
+    entries: SmallMap<ReferenceNumber, Box<Import>>,
+    last_number: ReferenceNumber,
+    unconfirmed_count: usize,
+    placeholders: LazyBox<BTreeMap<PlaceholderNumber, ReferenceId>>,
+    /// Some placeholder depends on the peer's `Resolve`, and not on a callee. Cleared with the last placeholder.
+    awaits_resolve: bool,
+    wormholes: Wormholes,
+    credit: SessionCredit,
+    issuer: CertificateIssuer,
+    /// What the holders of the references were last told.
+    is_suspect: bool,
+    is_draining: bool,
+    /// Whether the peer is expected to host the result of the next promise. Otherwise the gift of that promise must
+    /// not depend on reaching the peer. Present from the first `Confirm` on, when the peer can verify certificates.
+    hosts_results: Option<bool>,
+}
+
+/// What the holders of references cause.
+impl Imports {
+    /// Names a new local object's reference in the loopback session.
+    pub fn insert_local(&mut self, context: &mut Context<'_>, id: ReferenceId) -> ReferenceNumber {
+        self.insert(context, Import::new(id, self.next_number(), Stage::Open));
+        self.last_number
+    }
+
+    /// Asks the host for the reference behind the capability of `id`.
+    pub fn present(&mut self, context: &mut Context<'_>, id: ReferenceId, is_initiator: bool) {
+        let (now, reference, references) = (context.now(), self.next_number(), &mut context.tables.references);
+        let remaining = references[id].handoff_deadline().map_or(Duration::ZERO, |deadline| deadline - now);
+        let route = Route { session: context.link.key(), number: reference };
+        let Some(capability) = references.set_route(id, route) else { return };
+        let start_window = remaining / START_WINDOW_DIVISOR;
+        // A URI works twice, so its calls must stay out of the first message. And an initiator may close its session
+        // at any time, unless this node holds a reference in it.
+        let sends_calls = matches!(capability, Capability::Certificate(_))
+            && (is_initiator || self.entries.values().any(|import| matches!(import.stage(), Stage::Open)));
+        let stage = match sends_calls {
+            true => Stage::Unconfirmed { last_start: Some(now + 2 * start_window) },
+            false => {
+                Stage::Repeatable { capability: capability.clone(), is_session_reused: context.peer.info().is_some() }
+            }
+        };
+        match capability {
+            Capability::Uri(uri) => {
+                let proof = compute_lookup_proof(&uri.secret, context.tables.node.id);
+                context.send_data(&ExportFrame::Lookup {
+                    reference,
+                    publication: compute_publication_id(&uri.secret),
+                    proof,
+                });
+            }
+            Capability::Certificate(certificate) => {
+                let Certificate { claims, mac, wormhole, .. } = *certificate;
+                let (serial, claims) = (claims.serial, Box::new(claims));
+                context.send_data(&ExportFrame::Redeem(RedeemFrame { reference, claims, mac, start_window }));
+                self.wormholes.push(context, reference, serial, wormhole);
+            }
+        }
+        context.link.extend_handshake();
+        self.insert(context, Import::new(id, reference, stage));
+    }
+
+    /// Sends the calls that the import's credit allows, and releases it once it is unused.
+    ///
+    /// Stops at a call with gifts and returns those. The caller must call again at once, with their `descriptors`.
+    #[inline]
+    pub fn send_calls(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        mut descriptors: Option<Vec<Descriptor>>,
+    ) -> Option<Vec<FencedGift>> {
+        let (mut promise_number, mut import) = (self.next_number(), self.entries.get_mut(&number)?);
+        let id = import.reference();
+        while let Some(call) = context.tables.calls.first_unsent(id) {
+            if descriptors.is_none() {
+                if !import.request_credit(context, &mut self.credit, call) {
+                    break;
+                }
+                if !context.tables.calls[call].gifts().is_empty() {
+                    return context.tables.take_gifts(id, call);
+                }
+            }
+            let descriptors = descriptors.take().unwrap_or_default();
+            if let Some(promise) = import.send_call(context, &mut self.credit, call, descriptors, promise_number) {
+                self.insert(context, promise);
+                (promise_number, import) = (self.next_number(), self.entries.get_mut(&number)?);
+            }
+        }
+        import.finish_sending(context, &mut self.credit);
+        let reference = &context.tables.references[id];
+        if (reference.is_unused() || reference.error().is_some()) && !context.tables.calls.has_calls(id) {
+            context.tables.references.clear_target(id);
+            self.remove(context, number);
+        }
+        None
+    }
+
+    /// Returns `None` for a promise whose recipient should rather wait for its resolution.
+    pub fn issue_certificate(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        gift: &FencedGift,
+        recipient: NodeId,
+        has_wormhole: bool,
+    ) -> Option<Certificate> {
+        let import = self.entries.get_mut(&number)?;
+        let is_third_node = !context.is_loopback() && recipient != context.peer.node_id();
+        let can_redeem = self.hosts_results == Some(true) && !context.peer.info()?.addresses.is_empty();
+        if matches!(import.stage(), Stage::Promise) && !(is_third_node && can_redeem) {
+            return None;
+        }
+        let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
+        if self.is_draining {
+            self.issuer.report_certificates(context, true);
+        }
+        certificate
+    }
+
+    pub fn expect_hosted_results(&mut self, is_expected: bool) {
+        self.hosts_results = self.hosts_results.and(Some(is_expected));
+    }
+
+    /// Breaks a reference for good, unless it is the gift of a promise and has another way to its host.
+    pub fn fail(
+        &mut self,
+        context: &mut Context<'_>,
+        number: ReferenceNumber,
+        error: ReferenceError,
+        evidence: Evidence,
+    ) {
+        let Some(import) = self.entries.get_mut(&number) else { return };
+        let id = import.reference();
+        if context.tables.references[id].is_speculative() && !context.tables.calls.may_any_run(id, evidence) {
+            return self.abandon_speculation(context, id, error);
+        }
+        self.unconfirmed_count -= usize::from(import.is_unconfirmed());
+        import.fail(context, &mut self.credit, error, evidence);
+    }
+
+    /// Releases an import that no reference is routed through any more.
+    pub(super) fn remove(&mut self, context: &mut Context<'_>, number: ReferenceNumber) {
+        if let Some(import) = self.entries.remove(&number) {
+            self.unconfirmed_count -= usize::from(import.is_unconfirmed());
+            self.issuer.announce_revokers(context);
+            import.release(context, &mut self.credit);
+        }
+    }
+
+    /// Assigns an import that has carried no call to another reference.
+    pub fn reassign(&mut self, number: ReferenceNumber, id: ReferenceId) {
+        self.entries.get_mut(&number).into_iter().for_each(|import| import.set_reference(id));
+    }
+
+    pub(super) fn remove_placeholder(&mut self, number: PlaceholderNumber) -> Option<ReferenceId> {
+        let id = self.placeholders.remove(&number);
+        self.placeholders.free_if_empty();
+        self.awaits_resolve &= !self.placeholders.is_empty();
+        id
+    }
+
+    pub(super) fn request_resolve(&mut self, context: &mut Context<'_>, number: PlaceholderNumber) {
+        self.awaits_resolve = !self.placeholders.is_empty();
+        context.send(&ExportFrame::RequestResolve(number));
+    }
+
+    pub(super) fn issuer(&mut self) -> &mut CertificateIssuer {
+        &mut self.issuer
+    }
+
+    fn next_number(&self) -> ReferenceNumber {
+        ReferenceNumber(self.last_number.0 + 2)
+    }
+
+    fn insert(&mut self, context: &mut Context<'_>, import: Import) {
+        let (id, number) = (import.reference(), import.number());
+        if !number.is_allocated_by_host() {
+            self.last_number = number;
+        }
+        self.unconfirmed_count += usize::from(import.is_unconfirmed());
+        self.entries.insert(number, Box::new(import));
+        context.link.set_may_give(true);
+        if !context.is_loopback() {
+            context.tables.node.record_import();
+        }
+        context.tables.references.set_route(id, Route { session: context.link.key(), number });
+        context.tables.outbox.schedule_reference(id);
+    }
+}
+
+/// The life of the session.
+impl Imports {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Returns the state of the confirmed references.
+    pub fn host_state(&self) -> ReferenceState {
+        match (self.is_suspect, self.is_draining) {
+            (true, _) => ReferenceState::Suspect,
+            (false, true) => ReferenceState::Draining,
+            (false, false) => ReferenceState::Healthy,
+        }
+    }
+
+    /// Returns an upper bound on the unacknowledged bytes of calls.
+    pub(super) fn count_call_bytes(&self) -> usize {
+        self.credit.used_bytes()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.entries.is_empty() && self.placeholders.is_empty() && !self.issuer.has_revokers()
+    }
+
+    pub(super) fn is_awaiting_peer(&self) -> bool {
+        self.credit.used_bytes() + self.unconfirmed_count > 0 || self.awaits_resolve || self.issuer.is_revoking()
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Time> {
+        self.credit.next_deadline()
+    }
+
+    pub fn complete_first_message(&mut self, context: &mut Context<'_>) {
+        self.wormholes.fill_first_message(context);
+    }
+
+    /// The session's credit has grown, and streams can be opened.
+    pub(super) fn handle_established(&mut self, context: &mut Context<'_>) {
+        self.entries.values().for_each(|import| context.tables.outbox.schedule_reference(import.reference()));
+    }
+
+    #[inline]
+    pub(super) fn advance(&mut self, context: &mut Context<'_>) {
+        if let Some(reference) = self.credit.poll_waiter(context.now()) {
+            context.tables.outbox.schedule_reference(reference);
+        }
+        if context.peer.info().is_some() {
+            self.wormholes
+                .send_if(context, |number| self.entries.get(&number).is_some_and(|import| import.is_unconfirmed()));
+        }
+        if self.issuer.is_report_incomplete() && !self.has_unsent_gifts(context) {
+            self.issuer.report_certificates(context, false);
+        }
+        if self.is_suspect != context.link.is_suspect() {
+            self.is_suspect = !self.is_suspect;
+            self.notify_watchers(context);
+            if self.is_suspect {
+                // The name in a URI may lead to another process by now.
+                self.repeat_presentations(context, |capability, _| matches!(capability, Capability::Uri(_)));
+            }
+        }
+    }
+
+    pub(super) fn audit(&self, context: &Context<'_>) -> Result<(), String> {
+        let imports = || self.entries.values();
+        let credit = imports().map(|import| context.tables.calls.count_credit(import.reference())).sum();
+        compare_counts("credit in use", self.credit.used_bytes(), credit)?;
+        let unconfirmed_count = imports().filter(|import| import.is_unconfirmed()).count();
+        compare_counts("unconfirmed imports", self.unconfirmed_count, unconfirmed_count)
+    }
+
+    /// Ignores this node's own objects, whose publications are gifts for ever.
+    fn has_unsent_gifts(&self, context: &Context<'_>) -> bool {
+        !context.is_loopback()
+            && self.entries.values().any(|import| context.tables.references[import.reference()].has_unsent_gifts())
+    }
+
+    fn notify_watchers(&self, context: &mut Context<'_>) {
+        for import in self.entries.values() {
+            context.tables.references.notify_watcher(&mut context.tables.outbox, import.reference());
+        }
+    }
+}
