@@ -24,7 +24,7 @@ pub struct LinkCounters {
     pub sent_bytes: u64,
     pub sent_packets: u64,
     pub dropped_packets: u64,
-    /// Packets that the forwarder handled a whole `queue_ms` late, because it lacked CPU time.
+    /// Packets that the forwarder delivered late, because it lacked CPU time.
     pub late_packets: u64,
 }
 
@@ -68,7 +68,6 @@ impl Bottlenecks {
         }
         self.counters.sent_bytes += byte_count as u64;
         self.counters.sent_packets += 1;
-        self.counters.late_packets += u64::from(arrival_time.elapsed() > queue.max_wait);
         let duration = Duration::from_secs_f64(byte_count as f64 * queue.seconds_per_byte);
         queue.idle_at = queue.idle_at.max(arrival_time) + duration;
         Some(queue.idle_at + queue.delay)

@@ -1,13 +1,14 @@
 //! Queues, delays, drops, duplicates and reorders packets in user space, which also works on kernels without `netem`.
 //!
 //! The firewall marks a fault's packets, and routing rules send marked packets, and those of nodes with a `[[link]]`,
-//! to a TUN device. One thread reads them and applies the faults. Another passes each copy through the links, and
-//! writes it back, unmarked, so that the kernel delivers it.
+//! to a TUN device. One thread reads them and applies the faults. Another passes each copy through the links. Further
+//! threads write the packets back, unmarked, so that the kernel delivers them.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
     fs,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     net::IpAddr,
     sync::{Arc, mpsc},
     thread,
@@ -30,6 +31,11 @@ use crate::{plan::Plan, workload::Fault};
 pub(super) const FORWARDER_MARK: u32 = 1;
 /// The routing table of the first distinct `mtu` of the links.
 const FIRST_LINK_TABLE: usize = 1000;
+/// A write runs the receiver's network stack and wakes its process, which saturates one thread at 100 Mbit/s.
+const MAX_WRITER_COUNT: usize = 8;
+const WRITER_QUEUE_PACKETS: usize = 4096;
+/// A packet that is written this long after it was due counts as late.
+const MAX_LATENESS: Duration = Duration::from_millis(5);
 const THREAD_NICENESS: i32 = -15;
 const DEVICE_NAME: &str = "forwarder";
 const MAX_PACKET_BYTES: u16 = u16::MAX;
@@ -71,12 +77,18 @@ impl Forwarder {
                 for delay in forwarder.draw_delays(bytes, &mut rng) {
                     let packet =
                         Packet { due: now + delay, sequence_number, passed_port_count: 0, bytes: bytes.to_vec() };
-                    sender.send(packet).expect("the writing thread never ends");
+                    sender.send(packet).expect("the queueing thread never ends");
                 }
             }
         })?;
-        let forwarder = self.clone();
-        spawn_thread("forwarder-write", move || forwarder.write_packets(&device, &receiver))
+        let start_writer = |_| {
+            let (forwarder, device, (sender, receiver)) =
+                (self.clone(), device.clone(), mpsc::sync_channel(WRITER_QUEUE_PACKETS));
+            spawn_thread("forwarder-write", move || forwarder.write_packets(&device, receiver)).map(|()| sender)
+        };
+        let writer_count = thread::available_parallelism()?.get().min(MAX_WRITER_COUNT);
+        let (forwarder, writers) = (self.clone(), (0..writer_count).map(start_writer).collect::<Result<Vec<_>>>()?);
+        spawn_thread("forwarder-queue", move || forwarder.queue_packets(&receiver, &writers))
     }
 
     pub fn add_impairment(&self, fault_index: usize, paths: Paths, spec: &Fault) {
@@ -108,7 +120,7 @@ impl Forwarder {
         delays
     }
 
-    fn write_packets(&self, device: &tun::Device, receiver: &mpsc::Receiver<Packet>) {
+    fn queue_packets(&self, receiver: &mpsc::Receiver<Packet>, writers: &[mpsc::SyncSender<Packet>]) {
         let (mut queue, mut queued_bytes) = (BinaryHeap::<Reverse<Packet>>::new(), 0);
         loop {
             let timeout = queue.peek().map_or(Duration::MAX, |Reverse(next)| next.due.duration_since(Instant::now()));
@@ -116,7 +128,7 @@ impl Forwarder {
                 && let Some(Reverse(packet)) = queue.pop()
             {
                 queued_bytes -= packet.bytes.len();
-                self.advance_packet(device, packet)
+                self.advance_packet(packet, writers)
             } else {
                 receiver.recv_timeout(timeout).ok().filter(|_| queued_bytes < MAX_QUEUED_BYTES)
             };
@@ -128,16 +140,27 @@ impl Forwarder {
     }
 
     /// Passes a `packet` that is due through its source's link or its destination's, or delivers it after both.
-    fn advance_packet(&self, device: &tun::Device, mut packet: Packet) -> Option<Packet> {
+    fn advance_packet(&self, mut packet: Packet, writers: &[mpsc::SyncSender<Packet>]) -> Option<Packet> {
         let (source, destination) = parse_addresses(&packet.bytes)?;
         let Some(&port) = [Port::From(source), Port::To(destination)].get(packet.passed_port_count) else {
-            // A packet that the kernel refuses is one more lost packet.
-            let _ = device.send(&packet.bytes);
+            // One writer for each pair of addresses keeps its packets in order.
+            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((source, destination));
+            writers[hash as usize % writers.len()].send(packet).expect("a writing thread never ends");
             return None;
         };
         packet.due = self.bottlenecks.lock().transmit_packet(port, packet.bytes.len(), packet.due)?;
         packet.passed_port_count += 1;
         Some(packet)
+    }
+
+    fn write_packets(&self, device: &tun::Device, receiver: mpsc::Receiver<Packet>) {
+        for packet in receiver {
+            // A packet that the kernel refuses is one more lost packet.
+            let _ = device.send(&packet.bytes);
+            if packet.due.elapsed() > MAX_LATENESS {
+                self.bottlenecks.lock().counters.late_packets += 1;
+            }
+        }
     }
 }
 
