@@ -293,6 +293,10 @@ impl Link {
         }
     }
 
+    pub fn skip_slow_start(&mut self) {
+        self.recovery.skip_slow_start();
+    }
+
     pub fn start_probe(&mut self, now: Time) {
         self.liveness.start_probe(now);
     }

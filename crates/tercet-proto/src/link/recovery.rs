@@ -16,6 +16,8 @@ use crate::statistics::LossRate;
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
 pub(super) const INITIAL_WINDOW_BYTES: usize = 14_720;
+/// Fits a message with 500 references. Its datagrams fit the largest receive buffer that Linux grants by default.
+const BURST_WINDOW_BYTES: usize = 160 * KIB;
 const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
 
 /// What a timeout retransmits.
@@ -94,6 +96,13 @@ impl Recovery {
     /// Returns since when an acknowledgement has been due.
     pub fn unacknowledged_since(&self) -> Option<Time> {
         (self.timeout_count > 0 || self.timeout_at.is_some()).then_some(self.unacknowledged_since)
+    }
+
+    /// Does nothing on a path that has lost a datagram.
+    pub fn skip_slow_start(&mut self) {
+        if self.timeout_count == 0 && self.slow_start_threshold as usize == MAX_WINDOW_BYTES {
+            self.window = BURST_WINDOW_BYTES;
+        }
     }
 
     pub fn add_round_trip(&mut self, sample: Duration) {

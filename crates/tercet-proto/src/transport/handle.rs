@@ -80,6 +80,11 @@ impl LinkHandle<'_> {
         self.sessions.schedule_first(self.key);
     }
 
+    /// Lets a large message leave in one round trip.
+    pub fn skip_slow_start(&mut self) {
+        self.sessions.link_mut(self.key).map(Link::skip_slow_start);
+    }
+
     /// Opens a channel whose announcement was just written to the message channel.
     pub fn open_send_channel(&mut self, channel: ChannelId) {
         if let Some(sender) = self.update_sender() {

@@ -438,7 +438,7 @@ impl Transport {
         let link = self.sessions.link_mut(key)?;
         let transmit = DatagramWriter::new(link, &mut self.context).poll_datagrams(buffer, max_segments);
         if transmit.is_some() {
-            self.sessions.schedule(key);
+            self.sessions.schedule_first(key);
         } else if let Some(reason) = link.poll_closed(self.context.now) {
             if let Some((destination, packet)) = link.create_close_packet(self.context.now, reason.clone()) {
                 self.send_final_packet(destination, packet);

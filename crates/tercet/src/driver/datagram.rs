@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use bytes::Bytes;
 use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::platform::{Datagram, DatagramSocket};
@@ -73,8 +74,20 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
-    pub fn new(transmits: Vec<Transmit>, contents: Vec<u8>) -> Self {
-        Self { transmits, contents }
+    pub fn len(&self) -> usize {
+        self.transmits.len()
+    }
+
+    pub fn push(&mut self, transmit: Transmit, contents: &[u8]) {
+        self.transmits.push(transmit);
+        self.contents.extend_from_slice(contents);
+    }
+
+    /// Removes each transmit with its bytes.
+    pub fn take_transmits(&mut self) -> impl Iterator<Item = (Transmit, Bytes)> {
+        let mut contents = Bytes::copy_from_slice(&self.contents);
+        self.contents.clear();
+        self.transmits.drain(..).map(move |transmit| (transmit, contents.split_to(transmit.length)))
     }
 
     pub fn is_empty(&self) -> bool {

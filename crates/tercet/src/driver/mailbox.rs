@@ -1,12 +1,12 @@
-//! Wakes the driver of a partition, and carries messages between partitions.
+//! Wakes the driver of a partition, and carries messages to it from other partitions and threads.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
-use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::task::Waker;
 
 use parking_lot::Mutex;
-use tercet_proto::{Endpoint, PartitionMessage};
+use tercet_proto::{Endpoint, HandshakeOutput, PartitionMessage};
 
 use super::datagram::Arrival;
 
@@ -31,10 +31,13 @@ struct Inbox {
     status: AtomicU8,
     driver_waker: Mutex<Option<Waker>>,
     messages: Mutex<Vec<Message>>,
+    /// Saves the lock of an empty `messages`.
+    has_messages: AtomicBool,
 }
 
 enum Message {
     Endpoint(PartitionMessage),
+    Handshake(HandshakeOutput),
     /// A datagram that arrived on another partition's socket.
     Datagram(Arrival, Box<[u8]>),
 }
@@ -63,31 +66,31 @@ impl Mailbox {
     pub(super) fn send_messages(&self, endpoint: &mut Endpoint) -> bool {
         let mut has_sent = false;
         while let Some((index, message)) = endpoint.poll_partition_message() {
-            self.inboxes[index].messages.lock().push(Message::Endpoint(message));
-            self.inboxes[index].notify();
+            self.inboxes[index].post(Message::Endpoint(message), usize::MAX);
             has_sent = true;
         }
         has_sent
     }
 
     pub(super) fn forward_datagram(&self, index: usize, arrival: Arrival, packet: &[u8]) {
-        let mut messages = self.inboxes[index].messages.lock();
-        if messages.len() < MAX_FORWARDED_DATAGRAMS {
-            messages.push(Message::Datagram(arrival, packet.into()));
-        }
-        drop(messages);
-        self.inboxes[index].notify();
+        self.inboxes[index].post(Message::Datagram(arrival, packet.into()), MAX_FORWARDED_DATAGRAMS);
     }
 
-    /// Passes the messages of other partitions to `endpoint`.
+    pub(super) fn post_handshake(&self, output: HandshakeOutput) {
+        self.inbox().post(Message::Handshake(output), usize::MAX);
+    }
+
+    /// Passes this partition's messages to `endpoint`.
     pub(super) fn receive_messages(&self, endpoint: &mut Endpoint) {
-        if self.partition_count() == 1 {
+        let inbox = self.inbox();
+        if !(inbox.has_messages.load(Acquire) && inbox.has_messages.swap(false, AcqRel)) {
             return;
         }
-        let messages = std::mem::take(&mut *self.inbox().messages.lock());
+        let messages = std::mem::take(&mut *inbox.messages.lock());
         for message in messages {
             match message {
                 Message::Endpoint(message) => endpoint.handle_partition_message(message),
+                Message::Handshake(output) => endpoint.finish_handshake(output),
                 Message::Datagram(arrival, mut packet) => arrival.deliver(endpoint, &mut packet),
             }
         }
@@ -136,6 +139,17 @@ impl Mailbox {
 }
 
 impl Inbox {
+    /// Drops `message` if `max_message_count` others wait.
+    fn post(&self, message: Message, max_message_count: usize) {
+        let mut messages = self.messages.lock();
+        if messages.len() < max_message_count {
+            messages.push(message);
+        }
+        drop(messages);
+        self.has_messages.store(true, Release);
+        self.notify();
+    }
+
     fn notify(&self) {
         if self.status.swap(NOTIFIED, AcqRel) == IDLE {
             self.wake_driver();

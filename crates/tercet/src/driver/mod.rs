@@ -9,6 +9,7 @@
 //!
 //! Bulk data moves on the tasks of TCP connections, between iterations.
 
+mod backlog;
 mod bulk;
 mod connection;
 mod datagram;
@@ -16,10 +17,10 @@ mod dispatch;
 mod event;
 mod executor;
 mod handlers;
-mod handshake;
 mod listener;
 mod mailbox;
 mod objects;
+mod offload;
 mod overload;
 pub mod platform;
 mod request;
@@ -35,8 +36,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tercet_proto::{HandshakeJob, IoEvent, RecordReader, SessionId, Time};
-use tokio::sync::Semaphore;
+use tercet_proto::{IoEvent, RecordReader, SessionId, Time};
 use tokio::task::yield_now;
 
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
@@ -47,9 +47,9 @@ use self::dispatch::Dispatcher;
 pub(crate) use self::event::deliver_final_events;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::handlers::{Handlers, ReplyPressure};
-use self::handshake::HandshakeRunner;
 pub(crate) use self::mailbox::Mailbox;
 pub(crate) use self::objects::ObjectTable;
+use self::offload::Offload;
 use self::platform::{BoxFuture, DatagramSocket};
 use self::spare_keys::SpareKeySchedule;
 use self::spin::SpinBudget;
@@ -78,8 +78,8 @@ struct Driver {
     socket: Weak<dyn DatagramSocket>,
     heartbeat: Heartbeat,
     dispatcher: Dispatcher,
-    handshakes: Arc<HandshakeRunner>,
-    /// Datagrams remain here after an iteration only if the socket was full.
+    offload: Arc<Offload>,
+    /// Datagrams remain here after an iteration only if the socket or the backlog was full.
     unsent: SendQueue,
     /// When the next iteration is due without further input.
     deadline: Option<Time>,
@@ -90,21 +90,8 @@ struct Driver {
     spin_budget: SpinBudget,
 }
 
-/// What an iteration does after it has sent its datagrams.
-enum NextStep {
-    RunHandshakes(Vec<HandshakeJob>),
-    /// The endpoint has work left.
-    Repeat,
-    Wait,
-}
-
 impl Driver {
-    fn new(
-        node: WeakNode,
-        socket: &Arc<dyn DatagramSocket>,
-        thread_permits: Arc<Semaphore>,
-        heartbeat: Heartbeat,
-    ) -> Self {
+    fn new(node: WeakNode, socket: &Arc<dyn DatagramSocket>, offload: Arc<Offload>, heartbeat: Heartbeat) -> Self {
         let shared = node.shared().clone();
         let max_spin =
             if shared.runtime.is_simulated() { Duration::ZERO } else { shared.settings.config.max_spin_duration };
@@ -112,7 +99,7 @@ impl Driver {
             socket: Arc::downgrade(socket),
             heartbeat,
             dispatcher: Dispatcher::new(node),
-            handshakes: HandshakeRunner::new(shared.clone(), Arc::downgrade(socket), thread_permits),
+            offload,
             unsent: SendQueue::default(),
             deadline: None,
             timer: Timer::new(),
@@ -143,17 +130,22 @@ impl Driver {
             let may_yield = lateness <= Some(STALL_THRESHOLD);
             has_queued_work = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
             let is_busy = has_datagrams || has_queued_work;
-            match self.send_output(is_busy)? {
-                NextStep::RunHandshakes(jobs) => {
-                    self.handshakes.run_jobs(jobs, is_busy);
+            let mut is_due = self.send_output(is_busy)?;
+            if !self.offload.is_idle() {
+                is_due |= self.offload.send_share();
+                if self.offload.run_share() {
                     // The results leave before other tasks run.
                     self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
-                    self.send_datagrams()?;
-                    has_queued_work = true;
-                    self.share_thread().await;
+                    self.send_output(true)?;
+                    (is_due, has_queued_work) = (true, true);
+                } else if self.offload.has_unsent_datagrams() {
+                    self.deadline = self.deadline.into_iter().chain([self.shared.now() + SEND_RETRY_DELAY]).min();
                 }
-                NextStep::Wait if !is_busy => self.wait_for_work().await,
-                NextStep::Wait | NextStep::Repeat => self.share_thread().await,
+            }
+            if is_due || is_busy {
+                self.share_thread().await;
+            } else {
+                self.wait_for_work().await;
             }
         }
         None
@@ -179,25 +171,20 @@ impl Driver {
         Some(reception)
     }
 
-    fn send_datagrams(&mut self) -> Option<()> {
-        let socket = self.socket.upgrade()?;
-        self.unsent.fill(&mut self.shared.lock().endpoint, socket.max_segments());
-        self.unsent.flush(&*socket);
-        Some(())
-    }
-
-    /// Sends datagrams and performs the endpoint's I/O requests. Returns `None` if the endpoint or the socket is closed.
-    fn send_output(&mut self, is_busy: bool) -> Option<NextStep> {
+    /// Sends datagrams and performs the endpoint's I/O requests. Returns whether the endpoint has work left, or `None` if
+    /// it or the socket is closed.
+    fn send_output(&mut self, is_busy: bool) -> Option<bool> {
         let socket = self.socket.upgrade()?;
         let mut tasks = Vec::new();
         let (mut state, now) = self.shared.lock_and_set_time();
+        let jobs = self.offload.poll_jobs(&mut state.endpoint);
         self.unsent.fill(&mut state.endpoint, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
-        let jobs = handshake::take_jobs(&mut state.endpoint, is_busy);
+        let is_busy = is_busy || !jobs.is_empty();
         self.shared.gates.report_handshakes(!jobs.is_empty());
-        if is_busy || !jobs.is_empty() {
+        if is_busy {
             self.spare_keys = SpareKeySchedule::start(now);
         }
         let spare_key_deadline = self.spare_keys.compute_due_keys(&mut state.endpoint, now);
@@ -207,10 +194,10 @@ impl Driver {
         let is_closed = phase == Phase::Stopped || (phase == Phase::Closing && state.endpoint.is_closed());
         drop(state);
 
-        if has_woken_partition && (is_busy || !jobs.is_empty()) {
+        if has_woken_partition && is_busy {
             self.shared.runtime.share_woken_task();
         }
-        self.unsent.flush(&*socket);
+        self.offload.submit(jobs, &mut self.unsent, &*socket);
         tasks.into_iter().for_each(|task| drop(self.shared.spawn(task)));
         if phase == Phase::Draining {
             self.dispatcher.node().supervisor().report_progress();
@@ -218,11 +205,8 @@ impl Driver {
         if !self.unsent.is_empty() {
             self.deadline = Some(now + SEND_RETRY_DELAY);
         }
-        match self.deadline {
-            _ if !jobs.is_empty() => Some(NextStep::RunHandshakes(jobs)),
-            Some(deadline) if deadline <= now => Some(NextStep::Repeat),
-            _ => (!is_closed).then_some(NextStep::Wait),
-        }
+        let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
+        (is_due || !is_closed || !self.offload.is_idle()).then_some(is_due)
     }
 
     /// Yields once the driver has had its share. That also makes the runtime poll the socket.

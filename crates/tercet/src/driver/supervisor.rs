@@ -4,14 +4,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tercet_proto::Endpoint;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Driver;
-use super::handshake::create_thread_permits;
 use super::listener::accept_connections;
+use super::offload::{Offload, ThreadBudget};
 use super::platform::{DatagramSocket, Sockets};
 use super::request::{BLOCKING_THRESHOLD, log_blocking};
 use super::watchdog::{Heartbeat, Monitor};
@@ -56,15 +56,15 @@ impl Supervisor {
     pub(crate) fn spawn_tasks(node: &Node, sockets: Sockets) {
         let (shared, supervisor) = (node.shared(), node.supervisor().clone());
         let acceptor = sockets.listener.map(|listener| shared.spawn(accept_connections(supervisor.clone(), listener)));
-        let (thread_permits, partition_ended) = (create_thread_permits(shared), CancellationToken::new());
+        let (thread_budget, partition_ended) = (ThreadBudget::new(shared), CancellationToken::new());
         let spawn_partition = |(index, socket): (_, Box<dyn DatagramSocket>)| {
-            let (guard, node, thread_permits) =
-                (partition_ended.clone().drop_guard(), node.downgrade().with_partition(index), thread_permits.clone());
+            let (guard, node, thread_budget) =
+                (partition_ended.clone().drop_guard(), node.downgrade().with_partition(index), thread_budget.clone());
             shared.spawn(async move {
                 let (_guard, socket) = (guard, Arc::from(socket));
                 tokio::select! {
                     biased;
-                    () = run_drivers(&node, &socket, thread_permits) => {}
+                    () = run_drivers(&node, &socket, thread_budget) => {}
                     () = report_datagram_errors(node.supervisor(), &*socket) => {}
                 }
             })
@@ -182,10 +182,10 @@ impl Drop for StopGuard {
 }
 
 /// Keeps one driver running for the partition of `node`, until its endpoint has closed.
-async fn run_drivers(node: &WeakNode, socket: &Arc<dyn DatagramSocket>, thread_permits: Arc<Semaphore>) {
+async fn run_drivers(node: &WeakNode, socket: &Arc<dyn DatagramSocket>, thread_budget: Arc<ThreadBudget>) {
     let shared = node.shared();
-    let spawn_driver =
-        |heartbeat| shared.spawn(Driver::new(node.clone(), socket, thread_permits.clone(), heartbeat).run());
+    let offload = Offload::new(shared.clone(), Arc::downgrade(socket), thread_budget);
+    let spawn_driver = |heartbeat| shared.spawn(Driver::new(node.clone(), socket, offload.clone(), heartbeat).run());
     let Some(monitor) = Monitor::start(shared.clone()) else {
         return join_driver(spawn_driver(Heartbeat::unmonitored())).await;
     };

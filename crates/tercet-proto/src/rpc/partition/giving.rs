@@ -14,6 +14,8 @@ use crate::{Certificate, ForeignGift, Gift, NodeId, OutgoingMessage, ReferenceEr
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.
 const PREPARED_AGE_DIVISOR: u32 = 64;
+/// More certificates exceed the initial window, and the recipient can redeem none before it has them all.
+const MAX_SLOW_START_GIFTS: usize = 32;
 
 /// Prepares the gifts of a message that is sent in session `key` now. Returns none if that session has ended.
 pub(super) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
@@ -22,6 +24,9 @@ pub(super) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: V
         return Vec::new();
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id() };
+    if gifts.len() > MAX_SLOW_START_GIFTS {
+        partition.transport.link(key).skip_slow_start();
+    }
     gifts
         .into_iter()
         .zip(0..)
