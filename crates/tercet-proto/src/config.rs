@@ -91,7 +91,7 @@ pub struct Config {
     pub max_datagram_bytes: usize,
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
     pub socket_buffer_bytes: usize,
-    /// Most threads of the runtime's blocking pool that share a burst of handshakes. The node uses
+    /// Most threads of the runtime's blocking pool that share a burst of handshakes or sends. The node uses
     /// fewer than the process has cores, and none for 0. Default: 7.
     pub max_offload_threads: usize,
     /// Network paths that sessions use. Default: [`Paths::Auto`].

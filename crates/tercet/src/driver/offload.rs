@@ -64,6 +64,12 @@ struct State {
     is_thread_starting: bool,
 }
 
+impl State {
+    fn lacks_threads(&self) -> bool {
+        self.thread_count == 0 || self.backlog.transmit_count() >= MAX_TRANSMIT_COUNT
+    }
+}
+
 impl Offload {
     pub fn new(shared: Arc<Shared>, socket: Weak<dyn DatagramSocket>, budget: Arc<ThreadBudget>) -> Arc<Self> {
         Arc::new(Self { shared, socket, budget, state: Mutex::default(), is_idle: true.into() })
@@ -102,10 +108,8 @@ impl Offload {
 
     /// Sends one batch of the backlog, and what the threads cannot. Returns whether any datagram left.
     pub fn send_share(&self) -> bool {
-        let lacks_threads =
-            |state: &State| state.thread_count == 0 || state.backlog.transmit_count() >= MAX_TRANSMIT_COUNT;
         let mut has_sent = false;
-        while (!has_sent || lacks_threads(&self.state.lock())) && self.send_batch() {
+        while (!has_sent || self.state.lock().lacks_threads()) && self.send_batch() {
             has_sent = true;
         }
         has_sent

@@ -5,6 +5,7 @@ mod frames;
 mod introduction;
 mod limits;
 mod liveness;
+mod load;
 mod lying_giver;
 mod order;
 mod replays;
