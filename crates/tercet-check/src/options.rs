@@ -24,6 +24,8 @@ pub struct Options {
     pub max_gift_delay: Option<Duration>,
     /// The network faults and overloads, which the histories do not show. They explain only a gift's delay.
     pub outages: Vec<Outage>,
+    /// The suspends that stopped a node's clock. Its start windows and grant lifetimes end later by their duration.
+    pub clock_stops: Vec<Outage>,
 }
 
 /// A period in which a node that was running could not serve or reach some of its peers.
@@ -45,6 +47,7 @@ impl Default for Options {
             missing_histories: false,
             max_gift_delay: None,
             outages: Vec::new(),
+            clock_stops: Vec::new(),
         }
     }
 }
@@ -52,6 +55,12 @@ impl Default for Options {
 impl Options {
     pub(crate) fn list_outages(&self, node: NodeName) -> impl Iterator<Item = &Range<u64>> {
         self.outages.iter().filter(move |outage| outage.identity == node.identity).map(|outage| &outage.interval_us)
+    }
+
+    /// Returns for how long the clock of `node` had been stopped by `time_us`.
+    pub(crate) fn compute_clock_lag_us(&self, node: NodeName, time_us: u64) -> u64 {
+        let stops = self.clock_stops.iter().filter(|stop| stop.identity == node.identity);
+        stops.map(|stop| stop.interval_us.end.min(time_us).saturating_sub(stop.interval_us.start)).sum()
     }
 
     /// Returns whether `elapsed_us` exceeds `bound` by more than the slack.

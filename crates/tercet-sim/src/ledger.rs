@@ -71,7 +71,7 @@ pub struct Ledger {
     pub has_unnamed_refusal: bool,
     pub terminated_nodes: Vec<usize>,
     pub faulted_nodes: Vec<usize>,
-    pub has_stopped_clock: bool,
+    pub clock_stops: Vec<tercet_check::Outage>,
     pub outages: Vec<tercet_check::Outage>,
     /// The caller and the host of each call that was made on a confirmed reference.
     pub confirmed_calls: FxHashMap<CallId, [usize; 2]>,

@@ -88,7 +88,12 @@ impl Process {
     pub fn suspend(&mut self, world: &mut World, duration: Duration, is_clock_stopped: bool) {
         if is_clock_stopped && self.pause.is_none() {
             self.clock.start_time += duration;
-            world.ledger.has_stopped_clock = true;
+            let [start_us, end_us] =
+                [world.timeline.now, world.timeline.now + duration].map(|time| time.as_micros() as u64);
+            world
+                .ledger
+                .clock_stops
+                .push(tercet_check::Outage { identity: self.node as u32, interval_us: start_us..end_us });
         }
         self.pause_until(world, world.timeline.now + duration);
     }

@@ -167,19 +167,17 @@ impl Simulation {
             fault_free: !scenario.profile.has_all_faults() && !has_crash && !self.world.ledger.has_failed_revocation(),
             max_gift_delay: (!scenario.profile.has_all_faults()).then_some(MAX_GIFT_DELAY),
             outages: self.world.ledger.outages.clone(),
+            clock_stops: self.world.ledger.clock_stops.clone(),
             ..Options::default()
         };
         let report = tercet_check::check_histories(self.world.ledger.finish_histories(), &options);
         self.world.timeline.coverage.insert("order races".to_owned(), report.counts.order_races);
-        // A host infers from its own clock that a recipient has not timed out, and that a grant's lifetime has not ended.
-        let has_stopped_clock = self.world.ledger.has_stopped_clock;
-        let is_applicable = |violation: &&tercet_check::Violation| match violation.kind {
-            kind if self.has_lying_givers => CHECKS_DESPITE_LIES.contains(&kind),
-            ViolationKind::RunAfterFailedHandoff => scenario.has_similar_clock_rates() && !has_stopped_clock,
-            ViolationKind::GrantExceeded => !(has_stopped_clock && violation.message.contains("lifetime")),
-            _ => true,
+        // A host infers from its own clock that a recipient has not timed out, so that rule needs similar rates.
+        let is_applicable = |kind| match self.has_lying_givers {
+            true => CHECKS_DESPITE_LIES.contains(&kind),
+            false => kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates(),
         };
-        match report.violations.iter().find(is_applicable) {
+        match report.violations.iter().find(|violation| is_applicable(violation.kind)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
             None if is_complete && report.verdict == Verdict::Inconclusive => {
                 Err(format!("inconclusive history: {report}"))

@@ -8,9 +8,9 @@ use crate::summary::{Origin, Summary};
 use crate::{Options, Report};
 
 /// Checks that no call started after the holder learned that the handoff had failed.
-pub(super) fn check_failure(reference: &JoinedReference<'_>, report: &mut Report) {
+pub(super) fn check_failure(reference: &JoinedReference<'_>, host_lag_us: u64, report: &mut Report) {
     if let (Some(failed_us), Some(execution)) = (reference.held.failed_us, reference.execution)
-        && let Some(delay_us @ 1..) = execution.last_run_us.checked_sub(failed_us)
+        && let Some(delay_us @ 1..) = execution.last_run_us.checked_sub(failed_us + host_lag_us)
     {
         let id = execution.reference;
         add_violation!(report, RunAfterFailedHandoff, "a call on {id} started {delay_us} us after its handoff failed");

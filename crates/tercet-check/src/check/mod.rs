@@ -30,8 +30,11 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
     let mut skips = SkipChecker::default();
     for (reference, lineage) in index.references.iter().zip(&lineages) {
         check_validity(reference, lineage, &mut report);
+        let run = index.get_host(lineage.object).zip(reference.execution);
+        let host_lag_us =
+            run.map_or(0, |(host, execution)| options.compute_clock_lag_us(host.node, execution.last_run_us));
         if options.shared_clock {
-            handoff::check_failure(reference, &mut report);
+            handoff::check_failure(reference, host_lag_us, &mut report);
             handoff::check_progress(reference, index.get_host(lineage.object), options, &mut report);
         }
         if options.fault_free {
@@ -44,7 +47,7 @@ pub(crate) fn check_summaries(summaries: &[Summary], options: &Options) -> Repor
                 continue;
             }
             check_gift_order(execution, lineage, options, &mut report);
-            check_termination(execution, lineage, options, &mut report);
+            check_termination(execution, lineage, host_lag_us, options, &mut report);
         }
         calls::check_calls(reference, lineage, index.get_host(lineage.object), &mut report);
         skips.check_reference(reference, lineage, index.get_host(lineage.object), options, &mut report);
@@ -81,7 +84,13 @@ fn check_gift_order(execution: &Execution, lineage: &Lineage, options: &Options,
 }
 
 /// Checks that no call started after a revocation, or after the lifetime of a grant.
-fn check_termination(execution: &Execution, lineage: &Lineage, options: &Options, report: &mut Report) {
+fn check_termination(
+    execution: &Execution,
+    lineage: &Lineage,
+    host_lag_us: u64,
+    options: &Options,
+    report: &mut Report,
+) {
     let Some(last) = execution.find_call_up_to(u32::MAX) else { return };
     if let Some((revoked_us, gift)) = lineage.revocation {
         let follows_marker = lineage.revocation_epoch.is_some_and(|epoch| epoch < last.epoch);
@@ -90,7 +99,8 @@ fn check_termination(execution: &Execution, lineage: &Lineage, options: &Options
         }
     }
     if let Some(expiry_us) = lineage.expiry_us
-        && options.exceeds_bound(execution.last_run_us.saturating_sub(expiry_us), Duration::ZERO)
+        && options
+            .exceeds_bound(execution.last_run_us.saturating_sub(expiry_us.saturating_add(host_lag_us)), Duration::ZERO)
     {
         add_violation!(report, GrantExceeded, "call {} started after the lifetime of its grant", last.id);
     }
