@@ -81,11 +81,11 @@ impl PathSet {
         self.connection.set_peer_signal(None);
     }
 
-    /// Starts the next step if it is due. A probe of a port that was reported closed neither waits nor ends.
-    pub fn advance_silence(&mut self, context: &mut Context, round_trip: Duration, is_port_closed: bool) {
+    /// Starts the next step if it is due. An urgent probe needs no token, and neither waits nor ends.
+    pub fn advance_silence(&mut self, context: &mut Context, round_trip: Duration, is_urgent: bool) {
         let (now, ping_timeout) = (context.now, self.compute_ping_timeout(context, round_trip));
         let Some(silence) = &mut self.silence else { return };
-        if now < silence.step_end && !(is_port_closed && matches!(silence.step, Step::Backoff | Step::DatagramPing)) {
+        if now < silence.step_end && !(is_urgent && matches!(silence.step, Step::Backoff | Step::DatagramPing)) {
             return;
         }
         // The kernel repeats a SYN after a second, with no ping before it.
@@ -99,13 +99,13 @@ impl PathSet {
                 self.silence = None;
                 return self.datagram.set_blocked(true);
             }
-            _ if is_port_closed => (Step::TcpProbe, probe_timeout),
-            Step::Backoff => (Step::DatagramPing, ping_timeout),
-            Step::DatagramPing if self.connection.is_connected() || context.probe_budget.take_token(now) => {
-                (Step::TcpProbe, probe_timeout)
+            _ if is_urgent => (Step::TcpProbe, probe_timeout),
+            Step::Backoff if self.connection.is_connected() || context.probe_budget.take_token(now) => {
+                (Step::DatagramPing, ping_timeout)
             }
+            Step::DatagramPing => (Step::TcpProbe, probe_timeout),
             Step::TcpProbe if self.connection.is_queued() => (Step::TcpProbe, probe_timeout),
-            Step::DatagramPing | Step::TcpProbe => {
+            Step::Backoff | Step::TcpProbe => {
                 let interval = PROBE_INTERVAL
                     .max((now - silence.start) / 2)
                     .min(compute_max_backoff(context.config.lease_duration));

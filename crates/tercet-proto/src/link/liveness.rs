@@ -95,6 +95,10 @@ impl Liveness {
             + self.keep_alive_interval.map_or(self.lease_duration() / RENEWAL_COUNT, Millis::to_duration) / 2
     }
 
+    pub fn is_awaiting(&self) -> bool {
+        self.awaiting_since.is_some()
+    }
+
     pub fn is_probing(&self) -> bool {
         self.probe.is_some()
     }
@@ -164,19 +168,22 @@ impl Liveness {
         self.probe = Some(Probe::new(now));
     }
 
-    /// Returns whether to send a ping now.
-    pub fn poll_ping(&mut self, context: &mut Context, round_trip: Duration) -> bool {
+    /// Returns whether to send a ping now. Unless this node `needs_peer` or awaits it, the pings to a suspect peer only have
+    /// to arrive before the lease expires.
+    pub fn poll_ping(&mut self, context: &mut Context, round_trip: Duration, needs_peer: bool) -> bool {
         let now = context.now;
         if now < self.next_ping_at() {
             return false;
         }
         let max_interval = self.lease_duration() / 32;
+        let is_optional = self.is_suspect && !needs_peer && !self.is_awaiting();
+        let optional_interval = if is_optional { (self.lease_expiry() - now) / 2 } else { Duration::ZERO };
         let probe = self.probe.get_or_insert(Probe::new(now));
         // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
         let (elapsed, min_interval) =
             (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration()));
         let interval = elapsed.min(PROBE_INTERVAL).max(elapsed / 16).max(min_interval + 2 * round_trip);
-        probe.next_ping_at = now + context.add_jitter(interval.min(max_interval));
+        probe.next_ping_at = now + context.add_jitter(interval.min(max_interval).max(optional_interval));
         probe.ping_count = probe.ping_count.saturating_add(1);
         true
     }

@@ -442,12 +442,15 @@ impl Link {
         if !self.paths.is_datagram_path_failing() && (self.compute_fallback_time() <= now || is_port_closed) {
             self.paths.start_silence(context);
         }
-        self.paths.advance_silence(context, round_trip, is_port_closed);
+        // A closed port must end waiting calls quickly. Thousands of idle peers can die at once, so they use the budget.
+        let has_waiter =
+            self.liveness.is_awaiting() || (self.sender.backlog().unacknowledged > 0 && !self.liveness.is_suspect());
+        self.paths.advance_silence(context, round_trip, is_port_closed && has_waiter);
         if was_working && !self.paths.datagram.is_working() {
             context.counters.path_fallbacks += 1;
             log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
         }
-        if self.liveness.poll_ping(context, round_trip) {
+        if self.liveness.poll_ping(context, round_trip, self.is_initiator || self.may_give) {
             if self.paths.uses_datagrams() {
                 self.paths.datagram.request_ping()
             } else {

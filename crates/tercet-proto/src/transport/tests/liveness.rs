@@ -84,8 +84,31 @@ fn report_a_closed_port_without_datagrams_if_dials_are_refused() {
     assert_eq!(network.nodes[HOST].message_bytes, 4);
     network.nodes[HOST].is_paused = true;
     network.nodes[HOST].tcp = Firewall::Reject;
-    network.call_and_run(2600);
+    network.call_and_run(2100);
+    assert!(network.link(CLIENT, HOST).is_suspect());
+    network.run_for(500);
     assert!(matches!(network.nodes[CLIENT].errors[..], [SessionError::PortClosed(_)]));
+}
+
+#[test]
+fn report_a_killed_process_without_datagrams_within_two_seconds() {
+    let mut network = Network::create_star(&Config::default(), 0);
+    network.add_node(&Config { paths: Paths::TcpOnly, ..Config::default() }, false);
+    network.connect(CLIENT, HOST);
+    network.call_and_run(100);
+    network.link(CLIENT, HOST).set_awaiting(true);
+    network.kill_node(HOST);
+    assert!(network.run_until(|network| !network.nodes[CLIENT].errors.is_empty()) < 1600);
+    assert!(matches!(network.nodes[CLIENT].errors[..], [SessionError::PortClosed(_)]));
+}
+
+#[test]
+fn spend_little_on_idle_peers_that_were_killed() {
+    let mut network = Network::create_star(&Config::default(), 100);
+    (1..=100).for_each(|client| network.kill_node(client));
+    network.run_until(|network| network.statistics(HOST).session_count == 0);
+    let counts = (network.datagram_count, network.dial_count);
+    assert!(counts.0 < 3100 && counts.1 < 1300, "counts={counts:?}");
 }
 
 #[test]

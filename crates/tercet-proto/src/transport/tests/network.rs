@@ -170,6 +170,12 @@ impl Network {
         (self.nodes[index].udp, self.nodes[index].tcp) = (udp, tcp);
     }
 
+    pub fn kill_node(&mut self, index: usize) {
+        self.set_firewall(index, Firewall::Reject, Firewall::Reject);
+        self.nodes[index].is_paused = true;
+        self.nodes[index].connections.values().for_each(|&socket| self.sockets[socket].is_write_closed = true);
+    }
+
     pub fn send_message(&mut self, sender: usize, receiver: usize, length: usize) -> u64 {
         self.link(sender, receiver).write_message(|output| output.extend(vec![0; length]))
     }
