@@ -230,7 +230,7 @@ impl Probe {
 }
 
 /// Rounds `deadline` down by less than `tolerance`, so that one wake-up serves many links.
-pub(super) fn align_deadline(deadline: Time, tolerance: Duration, phase: u32) -> Time {
+fn align_deadline(deadline: Time, tolerance: Duration, phase: u32) -> Time {
     let (nanos, bit_count) = ((deadline - Time::ZERO).as_nanos() as u64, (tolerance.as_nanos() as u64).max(1).ilog2());
     Time::ZERO + Duration::from_nanos(nanos.saturating_sub(nanos.wrapping_add(phase.into()) & ((1 << bit_count) - 1)))
 }

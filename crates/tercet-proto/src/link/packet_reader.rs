@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use super::cipher::Freshness;
 use super::fallback::compute_spread;
-use super::liveness::align_deadline;
 use super::send_channel::MIN_SHARED_BYTES;
 use super::timers::PROBE_INTERVAL;
 use super::{Context, Input, Link, PathController, TransportEvent};
@@ -175,7 +174,7 @@ impl<'a> PacketReader<'a> {
             }
             Frame::DeferAck => {
                 let deferral = self.link.compute_ack_deferral() * 7 / 8;
-                self.link.acks.defer_until(align_deadline(self.context.now + deferral, deferral / 2, 0));
+                self.link.acks.defer_until(self.context.now + deferral);
             }
             Frame::SizeProbe(token) => self.link.acks.record_size_probe(token),
             Frame::Progress => self.link.paths.connection.record_slow_progress(),
