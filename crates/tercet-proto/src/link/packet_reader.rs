@@ -3,9 +3,11 @@
 use bytes::Bytes;
 
 use super::cipher::Freshness;
+use super::datagram_writer::DATA_OVERHEAD_BYTES;
 use super::fallback::compute_spread;
+use super::recovery::Retransmission;
 use super::send_channel::MIN_SHARED_BYTES;
-use super::timers::PROBE_INTERVAL;
+use super::timers::{MAX_ACK_DELAY, PROBE_INTERVAL};
 use super::{Context, Input, Link, PathController, TransportEvent};
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
@@ -133,6 +135,7 @@ impl<'a> PacketReader<'a> {
             if path == PathKind::Datagram {
                 PathController::new(self.link, self.context).restore_datagrams();
             }
+            self.continue_repairs();
         }
         if is_loss {
             self.link.recovery.loss_rate.record_loss();
@@ -151,6 +154,23 @@ impl<'a> PacketReader<'a> {
                 self.link.liveness.record_message_ack();
             }
             self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+        }
+    }
+
+    /// Each acknowledgement of datagrams lets one more repair follow.
+    fn continue_repairs(&mut self) {
+        let Link { sender, recovery, paths, .. } = self.link;
+        if sender.has_streams() {
+            let interval = 2 * self.context.compute_probe_timeout(recovery.round_trip()).max(MAX_ACK_DELAY);
+            let tail_length = paths.datagram.datagram_bytes() - DATA_OVERHEAD_BYTES;
+            let retransmission = sender.repair_stalled_channels(self.context.now, interval, tail_length);
+            self.context.counters.retransmissions += u64::from(retransmission.is_some());
+            if retransmission == Some(Retransmission::All) {
+                paths.datagram.reduce_datagram_size();
+            }
+        }
+        if sender.has_repair() {
+            recovery.allow_repair();
         }
     }
 

@@ -21,7 +21,7 @@ const BURST_WINDOW_BYTES: usize = 160 * KIB;
 const MIN_WINDOW_BYTES: usize = 2 * BASE_DATAGRAM_BYTES;
 
 /// What a timeout retransmits.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Retransmission {
     Tail,
     All,
@@ -169,6 +169,11 @@ impl Recovery {
             self.window = (self.window + increase).min(MAX_WINDOW_BYTES);
         }
         (self.timeout_count, self.timeout_at) = (0, None);
+    }
+
+    /// Lets the next datagram exceed the window, which lost bytes may fill.
+    pub fn allow_repair(&mut self) {
+        self.is_repair_due = true;
     }
 
     pub fn handle_loss(&mut self, now: Time) {

@@ -1,10 +1,13 @@
 //! The outgoing channels of a session: messages first, then streams in round-robin order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::recovery::Retransmission;
 use super::send_channel::{Backlog, SendChannel};
+use crate::Time;
 use crate::config::KIB;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{Ack, ChannelId, PathKind, SegmentHeader};
@@ -28,6 +31,9 @@ struct Streams {
     backlog: Backlog,
     /// The message offset by which every open stream was announced.
     announcement_end: u64,
+    /// When to look for stalled channels.
+    next_scan_at: Time,
+    message_stall: StallDetector,
 }
 
 impl Empty for Streams {
@@ -36,6 +42,8 @@ impl Empty for Streams {
         schedule: VecDeque::new(),
         backlog: Backlog { unacknowledged: 0, unsent: 0, in_datagrams: 0 },
         announcement_end: 0,
+        next_scan_at: Time::ZERO,
+        message_stall: StallDetector { acknowledged: 0, scan_count: 0 },
     };
 }
 
@@ -43,6 +51,29 @@ impl Empty for Streams {
 struct Stream {
     channel: SendChannel,
     is_scheduled: bool,
+    stall: StallDetector,
+}
+
+/// Counts the consecutive scans at which a channel has had the same unacknowledged bytes in datagrams.
+#[derive(Default)]
+struct StallDetector {
+    acknowledged: u64,
+    scan_count: u8,
+}
+
+impl StallDetector {
+    /// Repeats the channel's tail at the second such scan, and all of those bytes at the third.
+    fn scan(&mut self, channel: &mut SendChannel, tail_length: usize) -> Option<Retransmission> {
+        let is_unchanged = std::mem::replace(&mut self.acknowledged, channel.acknowledged()) == channel.acknowledged();
+        let earlier_count = if is_unchanged { self.scan_count % 3 } else { 0 };
+        self.scan_count = if channel.backlog().in_datagrams > 0 { earlier_count + 1 } else { 0 };
+        match self.scan_count {
+            2 => channel.repeat_tail(tail_length),
+            3 => channel.rewind(PathKind::Datagram),
+            _ => return None,
+        }
+        Some(if self.scan_count == 2 { Retransmission::Tail } else { Retransmission::All })
+    }
 }
 
 impl Sender {
@@ -166,6 +197,32 @@ impl Sender {
             let has_no_tail = |id: &_| channels.get(id).is_none_or(|stream| stream.channel.backlog().in_datagrams == 0);
             schedule.make_contiguous().sort_by_cached_key(has_no_tail);
         }
+    }
+
+    /// The acknowledgements of one channel restart the link's timer, which then cannot detect a loss in another. This
+    /// finds such losses, at most once in `interval`, and returns the largest retransmission that it has started.
+    pub(super) fn repair_stalled_channels(
+        &mut self,
+        now: Time,
+        interval: Duration,
+        tail_length: usize,
+    ) -> Option<Retransmission> {
+        if now < self.streams.next_scan_at {
+            return None;
+        }
+        let streams = &mut *self.streams;
+        streams.next_scan_at = now + interval;
+        let mut largest = streams.message_stall.scan(&mut self.messages, tail_length);
+        for channel in streams.channels.keys().copied().collect::<Vec<_>>() {
+            let retransmission = streams.update(channel, |stream| stream.stall.scan(&mut stream.channel, tail_length));
+            largest = largest.max(retransmission.flatten());
+        }
+        largest
+    }
+
+    /// Whether the next segment repairs a loss.
+    pub(super) fn has_repair(&self) -> bool {
+        self.messages.has_repair() || self.is_stream_repair_next()
     }
 
     /// Frees spare capacity, except a small buffer for the next message if `keeps_buffer`.

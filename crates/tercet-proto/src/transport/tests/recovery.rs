@@ -133,3 +133,44 @@ fn report_the_share_of_lost_datagrams_and_forget_it() {
     (0..4000).for_each(|_| network.call_and_run(3));
     assert_eq!(network.peer_statistics(CLIENT, HOST).loss_per_mille, 0);
 }
+
+#[test]
+fn repair_a_channel_while_another_is_acknowledged_steadily() {
+    for (is_message_lost, is_mtu_reduced) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut network = Network::create_pair(8000);
+        (0..20).for_each(|_| network.call_and_run(3));
+        network.reply_bytes = 0;
+        let channel = network.start_stream(CLIENT, HOST, 0);
+        network.run_for(4000);
+        let write_bytes = |network: &mut Network, is_message: bool, length: usize| {
+            if is_message {
+                network.send_message(CLIENT, HOST, length);
+            } else {
+                network.link(CLIENT, HOST).write_channel(channel, vec![0; length].into());
+            }
+            network.link(CLIENT, HOST).probe();
+        };
+        if is_mtu_reduced {
+            network.max_datagram_bytes = Some(1300);
+        } else {
+            network.lost_indexes = vec![network.datagram_count];
+        }
+        write_bytes(&mut network, is_message_lost, 5000);
+        for _ in 0..60 {
+            network.run_for(5);
+            write_bytes(&mut network, !is_message_lost, 1);
+        }
+        let host = &network.nodes[HOST];
+        let byte_count = if is_message_lost { host.message_bytes - 80 } else { host.stream_bytes };
+        assert_eq!(byte_count, 5000, "is_message_lost={is_message_lost}, is_mtu_reduced={is_mtu_reduced}");
+    }
+}
+
+#[test]
+fn repair_a_long_gap_without_a_timeout() {
+    let mut network = Network::create_pair(0);
+    network.lost_indexes = (0..5).collect();
+    network.send_message(CLIENT, HOST, 14_000);
+    network.run_until(|network| network.nodes[HOST].message_bytes == 14_000);
+    assert_eq!(network.statistics(CLIENT).counters.retransmissions, 0);
+}
