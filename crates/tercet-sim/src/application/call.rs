@@ -60,15 +60,6 @@ impl Application {
     }
 
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
-        // A host's refusal makes its caller refuse the calls that it holds meanwhile.
-        if matches!(result, Err(CallError::NotExecuted(RejectReason::Overloaded { .. })))
-            && !world.ledger.refused_calls.is_empty()
-            && let Some(&call) = self.calls.get(&id)
-        {
-            world.ledger.refused_calls.insert(call);
-            world.ledger.permit_failure(Operation::Call(call));
-            world.ledger.permit_failure(Operation::Start(call));
-        }
         let call = self.calls.remove(&id).expect("a call ends once");
         let detached_deadline = self.detached_calls.remove(&call);
         assert_bounded_stall(world, call, detached_deadline.is_some());

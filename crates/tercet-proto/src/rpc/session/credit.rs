@@ -13,16 +13,15 @@ use crate::{ReferenceId, Time};
 const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
 /// An import is heavy if it uses more than one part in this many of its session's credit.
 const HEAVY_DIVISOR: usize = 1024;
-/// The longest time for which calls to an overloaded host are held.
-const MAX_PAUSE: Duration = Duration::from_millis(400);
+/// The longest time for which calls to an overloaded host are collected, so that they share packets.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct SessionCredit {
     used_bytes: usize,
     waiters: LazyBox<BTreeMap<Rank, ReferenceId>>,
     wait_count: u64,
-    /// When the pause ends, and the delay that the host has reported.
-    pause: Option<Box<(Time, Duration)>>,
+    paused_until: Option<Time>,
     /// Something has changed that may let the first waiter proceed.
     is_wake_due: bool,
 }
@@ -70,7 +69,7 @@ impl SessionCredit {
         let (is_heavy, size_class) = (import.used_bytes > limit / HEAVY_DIVISOR, charge.ilog2());
         let sequence = import.rank.map_or(self.wait_count, |rank| rank.sequence);
         let rank = Rank { is_unopened, is_heavy, size_class, sequence };
-        let has_session_credit = self.pause.is_none()
+        let has_session_credit = self.paused_until.is_none()
             && fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
             && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == reference));
         if has_session_credit || !has_own_credit {
@@ -113,22 +112,17 @@ impl SessionCredit {
 
     /// Holds calls back after the host has refused one that waited for `host_delay`.
     pub fn pause(&mut self, now: Time, host_delay: Duration) {
-        self.pause.get_or_insert_with(|| Box::new((now + (host_delay / 2).min(MAX_PAUSE), host_delay)));
+        self.paused_until.get_or_insert(now + (host_delay / 2).min(MAX_BATCH_DELAY));
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.pause.as_ref().map(|pause| pause.0)
+        self.paused_until
     }
 
-    /// Returns only the first waiter. If that one proceeds, the next is due. The end of a pause refuses what it has held.
+    /// Returns only the first waiter. If that one proceeds, the next is due.
     #[inline]
-    pub fn poll_waiter(&mut self, context: &mut Context<'_>) -> Option<ReferenceId> {
-        if let Some(pause) = self.pause.take_if(|pause| pause.0 <= context.now()) {
-            for &reference in self.waiters.values() {
-                context.tables.calls.refuse_unsent(&mut context.tables.outbox, reference, pause.1);
-            }
-            self.is_wake_due = true;
-        }
+    pub fn poll_waiter(&mut self, now: Time) -> Option<ReferenceId> {
+        self.is_wake_due |= self.paused_until.take_if(|end| *end <= now).is_some();
         std::mem::take(&mut self.is_wake_due).then(|| self.waiters.values().next().copied())?
     }
 }

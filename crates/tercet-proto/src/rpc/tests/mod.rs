@@ -5,12 +5,12 @@ mod frames;
 mod introduction;
 mod limits;
 mod liveness;
-mod load;
 mod lying_giver;
 mod order;
 mod replays;
 mod sessions;
 mod timeouts;
+mod wide_messages;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -5,7 +5,7 @@ use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Delivery, Outcome};
 use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::time::Timer;
-use crate::{CallError, CallId, Config, ReferenceError, ReferenceId, RejectReason, StreamError, Time, UnknownReason};
+use crate::{CallError, CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
 use std::time::Duration;
 
 impl Calls {
@@ -24,19 +24,6 @@ impl Calls {
         self.entries[id].timer = Timer::default();
         if let Some(deadline) = self.check_deadline(outbox, id).filter(|&deadline| deadline < Time::MAX) {
             outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Call(id), deadline);
-        }
-    }
-
-    /// Refuses the unsent calls of `reference` that its overloaded host would refuse, which saves that host their packets.
-    /// Like the host, it keeps the last one.
-    pub fn refuse_unsent(&mut self, outbox: &mut Outbox, reference: ReferenceId, delay: Duration) {
-        let Some(list) = self.lists.get(reference) else { return };
-        let is_refusable =
-            |call: &Call| call.outcome == Outcome::Pending && call.flags.allows_skip() && !call.has_channels;
-        let calls = list.unsent().rev().skip(1).take_while(|&(position, _)| !list.precedes_gift(position));
-        for (_, id) in calls.filter(|&(_, id)| is_refusable(&self.entries[id])).collect::<Vec<_>>().into_iter().rev() {
-            self.unlist(outbox, id);
-            self.end(outbox, id, Err(CallError::NotExecuted(RejectReason::Overloaded { delay })));
         }
     }
 

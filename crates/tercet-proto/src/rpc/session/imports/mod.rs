@@ -262,7 +262,7 @@ impl Imports {
 
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) {
-        if let Some(reference) = self.credit.poll_waiter(context) {
+        if let Some(reference) = self.credit.poll_waiter(context.now()) {
             context.tables.outbox.schedule_reference(reference);
         }
         if context.peer.info().is_some() {
