@@ -43,6 +43,7 @@ pub(crate) use self::record_writer::RecordWriter;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 pub(crate) use self::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backoff};
+pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;
 
 use self::acks::AckScheduler;
 use self::cipher::UnsealedPacket;
@@ -299,6 +300,10 @@ impl Link {
 
     pub fn start_probe(&mut self, now: Time) {
         self.liveness.start_probe(now);
+    }
+
+    pub fn expect_bulk_data(&mut self) {
+        self.paths.expect_bulk_data();
     }
 
     pub fn request_ack(&mut self) {

@@ -57,6 +57,11 @@ impl PathSet {
         }
     }
 
+    /// Makes the next stream bytes wait for a connection, however few they are.
+    pub fn expect_bulk_data(&mut self) {
+        self.tokens.clear();
+    }
+
     /// Whether the backlog is worth a connection.
     pub fn has_bulk_data(&self, sender: &Sender) -> bool {
         let message_bytes = sender.messages().backlog().unsent;

@@ -2,7 +2,7 @@
 
 use crate::Time;
 
-const BURST_BYTES: u32 = 256 << 10;
+pub(crate) const MAX_SHORT_STREAM_BYTES: u32 = 256 << 10;
 const BYTES_PER_MICROSECOND: u128 = 1;
 
 pub(super) struct TokenBucket {
@@ -13,7 +13,7 @@ pub(super) struct TokenBucket {
 
 impl TokenBucket {
     pub fn new() -> Self {
-        Self { byte_count: BURST_BYTES, refilled_at: None }
+        Self { byte_count: MAX_SHORT_STREAM_BYTES, refilled_at: None }
     }
 
     pub fn covers(&self, byte_count: usize) -> bool {
@@ -27,8 +27,12 @@ impl TokenBucket {
     pub fn refill(&mut self, now: Time) {
         if let Some(previous) = self.refilled_at.replace(now) {
             let total = u128::from(self.byte_count) + (now - previous).as_micros() * BYTES_PER_MICROSECOND;
-            self.byte_count = total.min(BURST_BYTES.into()) as u32;
+            self.byte_count = total.min(MAX_SHORT_STREAM_BYTES.into()) as u32;
         }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { byte_count: 0, refilled_at: None };
     }
 
     /// The time until the next `refill` adds no tokens.

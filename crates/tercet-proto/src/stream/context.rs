@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
+use crate::config::KIB;
+use crate::link::MAX_SHORT_STREAM_BYTES;
 use crate::memory::MemoryAccount;
 use crate::transfer::{Direction, TransferScheduler, Transfers, Usage};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
@@ -12,6 +14,9 @@ use crate::{Config, LimitError, Time};
 
 /// Credit that stays unused for this long, plus two round trips, is taken back.
 const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Smaller grants indicate a rate at which datagrams cost little CPU time, and their losses are a useful signal.
+const MIN_BULK_WRITE_BYTES: usize = 32 * KIB;
 
 pub(crate) struct StreamContext<'a, 'l> {
     pub link: &'a mut (dyn StreamLink + 'l),
@@ -74,7 +79,15 @@ impl StreamContext<'_, '_> {
         self.update_scheduler(direction, |scheduler, now, key| scheduler.report_usage(now, key, usage));
     }
 
-    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
+    /// `min_length` is what the channel's length is known to reach.
+    pub(super) fn write_channel(&mut self, channel: ChannelId, bytes: Bytes, min_length: u64) {
+        // A scheduled transfer arrives in grants, whose backlog would never be worth a connection.
+        if min_length > MAX_SHORT_STREAM_BYTES.into()
+            && bytes.len() >= MIN_BULK_WRITE_BYTES
+            && (self.link.is_peer_congested() || self.is_congested(Direction::Outgoing))
+        {
+            self.link.expect_bulk_data();
+        }
         self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
             scheduler.record_transfer(now, key, bytes.len())
         });
@@ -121,6 +134,7 @@ pub(crate) trait StreamLink {
     fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
     fn transfers(&mut self) -> Option<&mut Transfers>;
     fn is_peer_congested(&self) -> bool;
+    fn expect_bulk_data(&mut self);
     fn request_ack(&mut self);
     fn open_channel(&mut self, key: ChannelKey);
     fn close_channel(&mut self, key: ChannelKey);
@@ -186,6 +200,10 @@ impl StreamLink for LinkHandle<'_> {
 
     fn is_peer_congested(&self) -> bool {
         self.is_peer_congested()
+    }
+
+    fn expect_bulk_data(&mut self) {
+        self.expect_bulk_data();
     }
 
     fn request_ack(&mut self) {

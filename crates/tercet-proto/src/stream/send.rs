@@ -159,10 +159,11 @@ impl SendStreams {
             Writer::Claimed { capacity } | Writer::Reading { capacity, .. } => capacity,
             _ => ready!(self.poll_capacity(context, channel, held)),
         });
-        self.update(channel, |stream, _| {
-            (stream.offset, stream.writer) = (stream.offset + length as u64, Writer::Idle)
+        let min_length = self.update(channel, |stream, _| {
+            (stream.offset, stream.writer) = (stream.offset + length as u64, Writer::Idle);
+            stream.offset + stream.find_remainder(context).unwrap_or(0)
         });
-        context.write_channel(channel, chunk.split_to(length));
+        context.write_channel(channel, chunk.split_to(length), min_length);
         Poll::Ready(())
     }
 

@@ -67,7 +67,7 @@ impl SendPayloads {
             && let Some(payload) = self.payloads.get_mut(&channel)
             && let length @ 1.. = context.take_allowance(Outgoing, payload.credit, Some(payload.unwritten.len() as u64))
         {
-            context.write_channel(channel, payload.unwritten.split_to(length));
+            context.write_channel(channel, payload.unwritten.split_to(length), payload.length as u64);
             payload.credit -= length;
             if payload.credit == 0 {
                 self.writable.remove(&channel);

@@ -65,8 +65,8 @@ impl StreamTable {
         self.handles[id].expected_length = Some(length);
     }
 
-    pub(super) fn get_expected_length(&self, id: StreamId) -> Option<u64> {
-        self.handles[id].expected_length
+    pub fn get_expected_length(&self, id: StreamId) -> Option<u64> {
+        self.handles.get(id)?.expected_length
     }
 
     pub fn len(&self) -> usize {

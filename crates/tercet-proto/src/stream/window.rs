@@ -29,7 +29,7 @@ pub(super) struct Window {
 /// What a window's size depends on, apart from its reader.
 pub(super) struct WindowInputs {
     pub now: Time,
-    /// Other transfers wait, so the window must not exceed what the sender's congestion control lets it use.
+    /// Other transfers wait, so the window must not exceed the sender's congestion window.
     pub is_congested: bool,
     /// The smoothed one includes the queue that the window itself fills.
     pub min_round_trip: Duration,

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
+use super::lengths::RecentLengths;
 use crate::Time;
-use crate::config::KIB;
 use crate::time::Timer;
 
-/// A flow of unknown length is assumed to end at the next of these. They avoid powers of two, where transfers often end.
-const ASSUMED_LENGTHS: [u64; 3] = [12 * KIB as u64, 320 * KIB as u64, 20_480 * KIB as u64];
 /// A flow that is slower than this keeps the priority of a new one.
 const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
@@ -17,7 +15,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct Flow {
     started_at: Time,
     active_at: Time,
-    transferred_bytes: u64,
+    pub transferred_bytes: u64,
     /// The granted bytes that the session has not taken yet.
     pub allowance: usize,
     /// The bytes that it has taken and not transferred yet.
@@ -29,12 +27,19 @@ pub(super) struct Flow {
     pub recent_bytes: usize,
     /// Its path has not sent all of its bytes.
     pub is_backlogged: bool,
-    /// The expected remainder of its shortest transfer, while it waits for a grant.
-    pub request: Option<u64>,
+    /// Present while it waits for a grant.
+    pub request: Option<Request>,
     /// Its entry in the queue.
     pub priority: Option<Priority>,
     pub round_trip: Duration,
     pub timer: Timer,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Request {
+    /// The rest of the flow's shortest transfer.
+    remaining_bytes: u64,
+    pub is_predicted: bool,
 }
 
 /// The lowest is served first.
@@ -42,7 +47,7 @@ pub(super) struct Flow {
 pub(super) struct Priority {
     /// More bytes would only wait for the flow's path, so it gets only the grants that no other flow can use.
     pub is_saturated: bool,
-    remaining_bytes: u64,
+    pub remaining_bytes: u64,
     pub started_at: Time,
 }
 
@@ -68,22 +73,31 @@ impl Flow {
         byte_count - prepaid_bytes
     }
 
-    pub fn request_grant(&mut self, remaining_bytes: Option<u64>) {
-        let remaining_bytes = remaining_bytes.unwrap_or_else(|| {
-            let offset = self.transferred_bytes + self.prepaid_bytes as u64;
-            ASSUMED_LENGTHS.into_iter().find(|&length| length > offset).unwrap_or(u64::MAX) - offset
-        });
-        self.request = Some(self.request.map_or(remaining_bytes, |earlier| earlier.min(remaining_bytes)));
+    /// Without `remaining_bytes`, the flow's priority follows the prediction of `lengths`.
+    pub fn request_grant(&mut self, remaining_bytes: Option<u64>, lengths: &RecentLengths) {
+        let predicted = || lengths.compute_rank(self.transferred_bytes + self.prepaid_bytes as u64);
+        let request = Request {
+            remaining_bytes: remaining_bytes.unwrap_or_else(predicted),
+            is_predicted: remaining_bytes.is_none(),
+        };
+        self.request =
+            Some(self.request.filter(|earlier| !earlier.is_predicted).map_or(request, |earlier| earlier.min(request)));
     }
 
     pub fn compute_priority(&self, max_charged_bytes: usize) -> Option<Priority> {
         let is_saturated = self.is_backlogged || self.charged_bytes >= max_charged_bytes;
-        Some(Priority { is_saturated, remaining_bytes: self.request?, started_at: self.started_at })
+        Some(Priority { is_saturated, remaining_bytes: self.request?.remaining_bytes, started_at: self.started_at })
     }
 
     pub fn set_in_flight(&mut self, byte_count: usize) {
         let previous = std::mem::replace(&mut self.in_flight_bytes, byte_count);
         self.charged_bytes = (self.charged_bytes + byte_count).saturating_sub(previous);
         self.recent_bytes = (self.recent_bytes + byte_count.saturating_sub(previous)).min(self.charged_bytes);
+    }
+}
+
+impl Priority {
+    pub fn is_close_to(self, earlier: Self) -> bool {
+        self.remaining_bytes - self.remaining_bytes / 8 <= earlier.remaining_bytes
     }
 }

@@ -7,13 +7,14 @@
 mod base_delay;
 mod capacity;
 mod flow;
+mod lengths;
 mod pacer;
 mod rate;
 mod scheduler;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -47,20 +48,21 @@ pub(crate) struct Usage {
 pub(crate) struct Transfers {
     schedulers: [TransferScheduler; 2],
     base_delays: BaseDelays,
-    /// Peers at these addresses, or at a loopback address, do not use the link.
+    /// Peers at these addresses do not use the link, and their round trips would hide its queue.
     own_addresses: Vec<IpAddr>,
 }
 
 impl Transfers {
     pub fn new(addresses: &[Address]) -> Self {
         let find_ip = |address: &Address| if let Address::Ip(address) = address { Some(address.ip()) } else { None };
-        Self { own_addresses: addresses.iter().filter_map(find_ip).collect(), ..Self::default() }
+        let localhost = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        Self { own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect(), ..Self::default() }
     }
 
     /// Creates the schedulers of another partition, which share the node's rates.
     pub fn create_partition(&self, index: u8) -> Self {
         let schedulers = self.schedulers.each_ref().map(|scheduler| scheduler.create_partition(index));
-        Self { schedulers, base_delays: BaseDelays::default(), own_addresses: self.own_addresses.clone() }
+        Self { schedulers, own_addresses: self.own_addresses.clone(), ..Self::default() }
     }
 
     /// `is_minimum` tells whether `sample` is the lowest of its session, and `is_bulk` whether that session has transfers.
@@ -68,13 +70,16 @@ impl Transfers {
     #[inline]
     pub fn add_round_trip(&mut self, now: Time, peer: IpAddr, sample: Duration, is_minimum: bool, is_bulk: bool) {
         let is_signal = is_bulk && self.schedulers.iter().any(|scheduler| scheduler.is_contended(now));
-        if (is_minimum || is_signal) && !peer.is_loopback() && !self.own_addresses.contains(&peer) {
+        if (is_minimum || is_signal) && !self.own_addresses.contains(&peer) {
             let delay = sample - self.base_delays.add_sample(now, peer, sample);
-            self.schedulers
-                .iter_mut()
-                .filter(|_| is_signal)
-                .for_each(|scheduler| scheduler.add_delay(now, delay, sample));
+            let schedulers = self.schedulers.iter_mut().filter(|_| is_signal);
+            schedulers.for_each(|scheduler| scheduler.add_delay(now, delay, sample));
         }
+    }
+
+    /// While the CPU is the bottleneck, more transfers would only delay each other and the handshakes.
+    pub fn set_cpu_busy(&mut self, is_busy: bool) {
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.is_cpu_busy = is_busy);
     }
 
     /// Returns a queued session that has received an allowance.

@@ -9,7 +9,7 @@ use crate::io::SessionKey;
 
 /// Up to this many sessions are left to the congestion control of their own paths.
 pub(super) const MAX_UNSCHEDULED_SESSIONS: usize = 2;
-/// A session counts for this long after it has moved bulk data.
+/// A session counts for this long after it has moved bulk data, or for `CONGESTION_PERIOD` if the link was busy.
 const ACTIVITY_PERIOD: Duration = Duration::from_millis(20);
 /// The link counts as congested for this long after it last had a backlog.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(100);
@@ -53,7 +53,7 @@ pub(super) struct Reservation {
 impl Pacer {
     pub fn status(&self) -> PacerStatus {
         PacerStatus {
-            contended_until: self.recent_sessions[0].1,
+            contended_until: self.recent_sessions.iter().fold(Time::MAX, |time, session| time.min(session.1)),
             congested_until: self.congested_until,
             round_trip_bytes: self.controller.compute_round_trip_bytes(),
         }
@@ -61,7 +61,8 @@ impl Pacer {
 
     pub fn record_activity(&mut self, now: Time, name: SessionName) {
         let index = self.recent_sessions.iter().position(|session| session.0 == name).unwrap_or(0);
-        self.recent_sessions[index] = (name, now + ACTIVITY_PERIOD);
+        self.recent_sessions[index] =
+            (name, now + if self.free_at > now { CONGESTION_PERIOD } else { ACTIVITY_PERIOD });
         self.recent_sessions[index..].rotate_left(1);
     }
 
@@ -103,6 +104,10 @@ impl Pacer {
         let (start, byte_count) = (self.find_start(now), byte_count.clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES));
         self.free_at = start + self.compute_duration(byte_count);
         Reservation { start, byte_count }
+    }
+
+    pub fn pace_bytes(&self, now: Time, free_at: Time, byte_count: usize) -> Time {
+        (free_at.max(subtract_duration(now, MAX_BURST)) + self.compute_duration(byte_count)).min(now + MAX_DEBT)
     }
 
     fn find_start(&self, now: Time) -> Time {

@@ -11,16 +11,18 @@ pub(super) const INITIAL_RATE: f64 = 25e6;
 const MIN_RATE: f64 = 250e3;
 /// The queueing delay to keep, beyond an eighth of the round trip.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(2);
-/// The gains of a proportional-integral controller whose feedback takes two rounds.
-const ERROR_GAIN: f64 = 0.1;
-const GRADIENT_GAIN: f64 = 0.35;
+/// The exponents of a proportional-integral controller whose feedback takes two rounds.
+const PROPORTIONAL_GAIN: f64 = 0.5;
+const INTEGRAL_GAIN: f64 = 0.07;
+/// What remains of the peak throughput after each round.
+const PEAK_DECAY: f64 = 0.95;
 /// After this many rounds without a queue, the increase doubles with each round.
 const PROBE_ROUNDS: i32 = 8;
 /// The link counts as lossy for this many rounds after a loss.
 const LOSSY_ROUNDS: u32 = 128;
 /// The increase in each of those rounds grows by this fraction of the rate.
 const LOSSY_INCREASE: f64 = 0.001;
-/// A delay that outlasts this many decreases belongs to other traffic.
+/// A steady delay that outlasts this many decreases belongs to other traffic.
 const MAX_DELAYED_ROUNDS: u32 = 8;
 /// Beside other traffic, the node's transfers react to loss as this many TCP flows would.
 const EMULATED_FLOW_COUNT: f64 = 10.0;
@@ -37,6 +39,7 @@ pub(super) struct Observations {
     pub losses: Losses,
     /// A transfer had to wait for the rate.
     pub was_limited: bool,
+    pub was_cpu_busy: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,6 +55,7 @@ impl Observations {
         self.minimums = self.minimums.into_iter().chain(other.minimums).reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
         self.delivered_bytes += other.delivered_bytes;
         self.was_limited |= other.was_limited;
+        self.was_cpu_busy |= other.was_cpu_busy;
         let (losses, other) = (&mut self.losses, other.losses);
         losses.gap_count += other.gap_count;
         losses.is_shared |=
@@ -60,9 +64,11 @@ impl Observations {
 }
 
 pub(super) struct RateController {
+    /// The rate at the target delay. Only a lasting delay changes it, and not a short stall of a process.
+    base_rate: f64,
     rate: f64,
-    /// The smoothed throughput.
-    delivery_rate: f64,
+    /// The highest throughput of a recent round.
+    peak_throughput: f64,
     round_start: Time,
     round: Observations,
     /// The minimums of the latest round that had a sample.
@@ -80,7 +86,8 @@ impl Default for RateController {
     fn default() -> Self {
         Self {
             rate: INITIAL_RATE,
-            delivery_rate: 0.0,
+            base_rate: INITIAL_RATE,
+            peak_throughput: 0.0,
             round_start: Time::ZERO,
             round: Observations::default(),
             delay: Duration::ZERO,
@@ -100,7 +107,7 @@ impl RateController {
 
     /// Returns the bytes that the rate admits in a round trip with the expected delay, which includes that of repairs.
     pub fn compute_round_trip_bytes(&self) -> usize {
-        let delay = if self.is_competing() { self.delay } else { TARGET_DELAY * if self.is_lossy() { 8 } else { 1 } };
+        let delay = if self.is_competing() { self.delay } else { TARGET_DELAY * if self.is_lossy() { 2 } else { 1 } };
         (self.rate * (self.round_trip.saturating_sub(self.delay) + delay).as_secs_f64()) as usize
     }
 
@@ -115,27 +122,35 @@ impl RateController {
         let (round, previous_delay) = (std::mem::take(&mut self.round), self.delay);
         (self.round_start, self.delay, self.round_trip) = (now, delay, round_trip);
         let throughput = round.delivered_bytes as f64 / elapsed.as_secs_f64();
-        self.delivery_rate += (throughput - self.delivery_rate) / 4.0;
-        if round.was_limited {
+        self.peak_throughput = throughput.max(PEAK_DECAY * self.peak_throughput);
+        if round.was_limited && !round.was_cpu_busy {
             self.capacity.add_round(round.delivered_bytes, elapsed);
         }
         self.lossy_round_count =
             if round.losses.is_shared { LOSSY_ROUNDS } else { self.lossy_round_count.saturating_sub(1) };
 
-        let target = TARGET_DELAY + round_trip.saturating_sub(delay) / 8;
+        let base_delay = round_trip.saturating_sub(delay);
+        let target = TARGET_DELAY + base_delay / 8;
         self.delayed_round_count = match self.delayed_round_count {
             _ if delay <= target => 0,
-            count => count.saturating_add(u32::from(delay > 2 * target)),
+            count => count.saturating_add(u32::from(delay > 2 * target && delay.abs_diff(previous_delay) < delay / 4)),
         };
-        let rate = if self.is_competing() {
+        // The ratio by which the round trip is below its target.
+        let headroom = (base_delay + target).div_duration_f64(round_trip.max(base_delay + target / 4));
+        let base_rate = if self.is_competing() {
             self.compete_for_link(&round)
         } else {
-            // A rate far below the throughput already drains the queue.
-            self.follow_delay(&round, target, previous_delay).max(self.rate.min(0.75 * throughput))
+            self.follow_delay(&round, target, previous_delay, headroom)
         };
         // Nothing shows that the link supports much more than it has delivered.
-        let max_rate = if round.was_limited { 2.0 * throughput.max(self.delivery_rate) } else { 0.0 };
-        self.rate = rate.min(max_rate.max(self.rate)).max(MIN_RATE);
+        let max_rate = match (round.was_cpu_busy, round.was_limited) {
+            (true, _) => self.peak_throughput,
+            (false, true) => self.base_rate.max(2.0 * self.peak_throughput),
+            (false, false) => self.base_rate,
+        };
+        self.base_rate = base_rate.min(max_rate).max(MIN_RATE);
+        let is_proportional = !self.is_competing() && (headroom < 1.0 || !self.is_lossy());
+        self.rate = self.base_rate * if is_proportional { headroom.powf(PROPORTIONAL_GAIN) } else { 1.0 };
         if (self.delayed_round_count + 1).is_multiple_of(ROUNDS_PER_PAUSE) { delay } else { Duration::ZERO }
     }
 
@@ -147,34 +162,31 @@ impl RateController {
         self.delayed_round_count > MAX_DELAYED_ROUNDS
     }
 
-    fn follow_delay(&mut self, round: &Observations, target: Duration, previous_delay: Duration) -> f64 {
-        let horizon = (self.round_trip.saturating_sub(self.delay) + target).max(self.round_trip);
-        let [delay, previous_delay, target] =
-            [self.delay, previous_delay, target].map(|time| time.div_duration_f64(horizon));
-        let mut change = ERROR_GAIN * (target - delay) + GRADIENT_GAIN * (previous_delay - delay).clamp(-1.0, 0.5);
-        if delay > target / 2.0 {
+    fn follow_delay(&mut self, round: &Observations, target: Duration, previous_delay: Duration, headroom: f64) -> f64 {
+        let mut factor = headroom.max(0.5).powf(INTEGRAL_GAIN);
+        if self.delay > target / 2 {
             self.idle_round_count = 0;
+            // The throughput of a link with a queue is its capacity.
+            let is_queue_lasting = self.delay.min(previous_delay) > 2 * target || round.losses.is_shared;
+            return (factor * self.base_rate).min(if is_queue_lasting { self.peak_throughput } else { f64::MAX });
         } else if round.losses.is_shared {
             // The queue overflows before it reaches the target, or the loss is random.
             self.idle_round_count = 0;
-            return self.capacity.compute_rate().unwrap_or(self.rate.min(1.5 * self.delivery_rate));
+            let capacity = self.capacity.compute_rate().unwrap_or(self.base_rate.min(self.peak_throughput));
+            // Its average lags behind a rate that has just been doubling.
+            return capacity.max(self.base_rate.min(0.75 * self.peak_throughput));
+        } else if self.is_lossy() {
+            factor = 1.0 + LOSSY_INCREASE * f64::from(LOSSY_ROUNDS - self.lossy_round_count);
         } else if round.was_limited {
             self.idle_round_count = (self.idle_round_count + 1).min(PROBE_ROUNDS + 5);
-            let probe = 2f64.powi(self.idle_round_count - PROBE_ROUNDS - 5);
-            change = if self.is_lossy() {
-                LOSSY_INCREASE * f64::from(LOSSY_ROUNDS - self.lossy_round_count)
-            } else {
-                change + probe
-            };
+            factor += 2f64.powi(self.idle_round_count - PROBE_ROUNDS - 5);
         }
-        let rate = self.rate * (1.0 + change).max(0.5);
-        // The throughput of a link with a queue is its capacity.
-        if delay > 2.0 * target { rate.min(self.delivery_rate.max(self.rate / 2.0) * 1.25) } else { rate }
+        factor * self.base_rate
     }
 
     fn compete_for_link(&self, round: &Observations) -> f64 {
         let decrease =
             (1.0 - 0.5 / EMULATED_FLOW_COUNT).powf(f64::from(round.losses.gap_count).min(EMULATED_FLOW_COUNT));
-        self.rate * decrease + EMULATED_FLOW_COUNT * SEGMENT_BYTES / self.round_trip.as_secs_f64()
+        self.base_rate * decrease + EMULATED_FLOW_COUNT * SEGMENT_BYTES / self.round_trip.as_secs_f64()
     }
 }

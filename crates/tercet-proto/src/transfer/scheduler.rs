@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::flow::{Flow, Priority};
+use super::lengths::RecentLengths;
 use super::pacer::{MAX_UNSCHEDULED_SESSIONS, Pacer, PacerStatus, Reservation};
 use super::rate::{Losses, Observations};
 use super::{MIN_BULK_BYTES, Usage};
@@ -20,9 +21,11 @@ use crate::time::{Timer, TimerSet};
 /// The oldest flow gets one byte for this many that are granted by priority.
 const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
 /// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
-const CHARGE_LIFETIME: Duration = Duration::from_millis(25);
+const CHARGE_LIFETIME: Duration = Duration::from_millis(10);
 const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
 const MIN_FLOW_LIMIT_BYTES: usize = 32 * KIB;
+/// The time between two grants while the CPU is the bottleneck.
+const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that a single session's observations stay in its partition.
 const SYNC_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -43,11 +46,14 @@ pub(crate) struct TransferScheduler {
     /// The session whose activity the pacer got last, and until when that suffices.
     reported_activity: (SessionKey, Time),
     reservation: Option<Reservation>,
+    granted_at: Time,
+    pub(super) is_cpu_busy: bool,
 
     flows: FxHashMap<SessionKey, Flow>,
     queue: BTreeSet<(Priority, SessionKey)>,
     /// The queued flows that are not saturated, by their start.
     queue_by_age: BTreeSet<(Time, SessionKey)>,
+    lengths: RecentLengths,
     timers: TimerSet<SessionKey>,
     charged_bytes: usize,
     /// The next grant goes to the oldest flow if this is positive.
@@ -72,6 +78,17 @@ impl TransferScheduler {
         self.charged_bytes
     }
 
+    /// Returns the remainder of the transfer at `index` in the queue, if it waits for the link and not for its own path.
+    pub fn find_queued_remainder(&self, index: usize) -> Option<u64> {
+        let (priority, _) = self.queue.iter().nth(index)?;
+        (!priority.is_saturated).then_some(priority.remaining_bytes)
+    }
+
+    /// Returns when `byte_count` bytes have passed at the node's rate, if the previous ones have passed at `free_at`.
+    pub fn pace_bytes(&mut self, now: Time, free_at: Time, byte_count: u64) -> Time {
+        self.update_pacer(now, |pacer| pacer.pace_bytes(now, free_at, byte_count as usize))
+    }
+
     /// Returns how many bytes the session may take. If none, it is queued for a grant. `remaining_bytes` is the rest of
     /// its shortest transfer.
     pub fn poll_allowance(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) -> usize {
@@ -81,14 +98,11 @@ impl TransferScheduler {
             }
             return usize::MAX;
         }
-        let allowance = self.update_flow(now, key, |flow| {
-            if flow.allowance == 0 {
-                flow.request_grant(remaining_bytes);
-            }
-            flow.allowance
-        });
-        let is_granted = allowance == 0 && self.queue.len() == 1 && self.poll_grant(now).is_some();
-        if is_granted { self.flows[&key].allowance } else { allowance }
+        if let Some(allowance @ 1..) = self.flows.get(&key).map(|flow| flow.allowance) {
+            return allowance;
+        }
+        self.request_grant(now, key, remaining_bytes);
+        if self.queue.len() == 1 && self.poll_grant(now).is_some() { self.flows[&key].allowance } else { 0 }
     }
 
     /// Takes `byte_count` bytes that the session is about to write, or grants credit for.
@@ -177,7 +191,8 @@ impl TransferScheduler {
         self.queue.first()?;
         let limit = self.compute_node_limit();
         let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
-        (!is_at_limit).then(|| self.reservation.map_or(Time::ZERO, |reservation| reservation.start))
+        let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
+        (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
     }
 
     /// Returns a queued session that has received an allowance.
@@ -187,8 +202,9 @@ impl TransferScheduler {
             self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
         }
         let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
+        self.granted_at = now;
         let oldest = self.queue_by_age.first().filter(|_| self.oldest_deficit > 0).map(|&(_, key)| key);
-        let key = oldest.or(self.queue.first().map(|&(_, key)| key))?;
+        let key = oldest.or_else(|| self.find_shortest_flow(now))?;
         self.update_flow(now, key, |flow| (flow.allowance, flow.request) = (byte_count, None));
         let weight = if oldest.is_some() { -PRIORITY_BYTES_PER_OLDEST_BYTE } else { 1 };
         self.oldest_deficit = (self.oldest_deficit + weight * byte_count as isize).min(byte_count as isize);
@@ -197,7 +213,13 @@ impl TransferScheduler {
 
     pub(super) fn remove_session(&mut self, now: Time, key: SessionKey) {
         if self.flows.contains_key(&key) {
-            self.update_flow(now, key, |flow| flow.request = None);
+            let length = self.update_flow(now, key, |flow| {
+                flow.request = None;
+                flow.transferred_bytes
+            });
+            if length > 0 {
+                self.lengths.record_length(length);
+            }
             self.report_usage(now, key, Usage::default());
             self.flows.remove(&key);
             self.flows.shrink_to(4 * self.flows.len() + 16);
@@ -215,6 +237,25 @@ impl TransferScheduler {
                 flow.timer = Timer::default();
                 flow.charged_bytes = flow.charged_bytes.min(std::mem::take(&mut flow.recent_bytes));
             });
+        }
+    }
+
+    fn request_grant(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) {
+        let lengths = self.lengths;
+        self.update_flow(now, key, |flow| flow.request_grant(remaining_bytes, &lengths));
+    }
+
+    /// Renews the predictions at the front of the queue, since transfers may have ended after they were made.
+    fn find_shortest_flow(&mut self, now: Time) -> Option<SessionKey> {
+        loop {
+            let &(priority, key) = self.queue.first()?;
+            if self.flows[&key].request?.is_predicted {
+                self.request_grant(now, key, None);
+            }
+            // Small corrections would otherwise reorder the whole queue for each grant.
+            if self.queue.first()?.1 == key || self.flows[&key].priority?.is_close_to(priority) {
+                return Some(key);
+            }
         }
     }
 
@@ -238,6 +279,7 @@ impl TransferScheduler {
         pacer.correct_charge(now, std::mem::take(&mut self.charge_correction));
         if self.is_contended(now) {
             self.observations.was_limited |= !self.queue.is_empty();
+            self.observations.was_cpu_busy |= self.is_cpu_busy;
             pacer.add_observations(now, std::mem::take(&mut self.observations));
         }
         if self.queue.len() > MAX_UNSCHEDULED_SESSIONS {

@@ -86,9 +86,9 @@ impl Batch {
 
 #[test]
 fn finish_equal_transfers_one_after_another() {
-    for (length, is_known) in [(100_000, true), (100_000, false), (8 * MIB, false)] {
+    for (length, is_known) in [(100_000, true), (100_000, false), (MIB + MIB / 2, false), (12 * MIB, false)] {
         let median_bytes = Batch::start(vec![length; 100], is_known).finish_transfers(50);
-        assert!(median_bytes < 60 * length, "length={length} is_known={is_known} median_bytes={median_bytes}");
+        assert!(median_bytes < 62 * length, "length={length} is_known={is_known} median_bytes={median_bytes}");
     }
 }
 
@@ -112,7 +112,18 @@ fn stop_charging_the_bytes_of_paused_peers() {
     let (mut transfers, mut now) = (Transfers::default(), Time::ZERO);
     fill_link(&mut transfers, Outgoing);
     wait_for_grant(&mut transfers, &mut now);
-    assert!((20..100).contains(&(now - Time::ZERO).as_millis()), "now={now:?}");
+    assert!((10..50).contains(&(now - Time::ZERO).as_millis()), "now={now:?}");
+}
+
+#[test]
+fn grant_less_while_the_cpu_is_busy() {
+    let durations = [false, true].map(|is_busy| {
+        let mut batch = Batch::start(vec![100_000; 10], true);
+        batch.transfers.set_cpu_busy(is_busy);
+        batch.finish_transfers(5);
+        batch.now - Time::ZERO
+    });
+    assert!(durations[1] > 2 * durations[0], "durations={durations:?}");
 }
 
 /// A fluid model of a FIFO queue that holds `max_delay`, before a link of `capacity` bytes per second.
@@ -160,6 +171,7 @@ impl Bottleneck {
                 delivered_bytes: delivered_bytes as usize,
                 losses: Losses { gap_count: is_shared.into(), session: None, is_shared },
                 was_limited: true,
+                was_cpu_busy: false,
             };
             self.feedback.push_back((self.now + BASE_ROUND_TRIP + delay, observations));
             while let Some((_, observations)) = self.feedback.pop_front_if(|(time, _)| *time <= self.now) {
@@ -186,6 +198,20 @@ fn fill_a_bottleneck_with_a_short_queue() {
             );
         }
     }
+}
+
+#[test]
+fn keep_the_rate_despite_short_stalls_of_peers() {
+    let (mut controller, mut now) = (RateController::default(), Time::ZERO);
+    for index in 0..1000 {
+        let delay = if index % 4 == 0 { 12 * MILLISECOND } else { Duration::ZERO };
+        let delivered_bytes = (controller.rate().min(1e8) * BASE_ROUND_TRIP.as_secs_f64()) as usize;
+        now = now + BASE_ROUND_TRIP + delay;
+        let minimums = Some((delay, BASE_ROUND_TRIP + delay));
+        controller
+            .add_observations(now, Observations { minimums, delivered_bytes, was_limited: true, ..Default::default() });
+    }
+    assert!(controller.rate() >= 1e8, "rate={}", controller.rate());
 }
 
 #[test]

@@ -120,6 +120,11 @@ impl LinkHandle<'_> {
         }
     }
 
+    /// Asks for a connection for the stream bytes that are about to be written.
+    pub fn expect_bulk_data(&mut self) {
+        self.sessions.link_mut(self.key).map(Link::expect_bulk_data);
+    }
+
     /// Asks the peer to acknowledge the stream bytes written so far without delay.
     pub fn request_ack(&mut self) {
         if let Some(link) = self.sessions.schedule(self.key) {

@@ -37,7 +37,7 @@ use crate::packet::{Header, SealedHeader, Source, peek_session};
 use crate::pool::PoolEvent;
 use crate::prefetch::prefetch_value;
 use crate::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
-use crate::transfer::{Direction, Transfers};
+use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
 use crate::{
     Address, Config, ConnectionId, Counters, DatagramError, Entropy, HandshakeJob, HandshakeOutput, IoEvent, NodeId,
@@ -46,6 +46,9 @@ use crate::{
 
 /// Further stateless answers are dropped until the driver has sent these.
 const MAX_QUEUED_DATAGRAMS: usize = 4096;
+
+/// If more handshakes or bulk tasks wait, the CPU is the bottleneck.
+const MAX_CPU_BACKLOG: usize = 8;
 
 pub(crate) struct Transport {
     node_key: NodeKey,
@@ -303,6 +306,14 @@ impl Transport {
             bytes.len()
         });
         self.update_handshakes(|_, _| job)
+    }
+
+    pub fn outgoing_scheduler(&mut self) -> &mut TransferScheduler {
+        &mut self.context.transfers[Direction::Outgoing]
+    }
+
+    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize) {
+        self.context.transfers.set_cpu_busy(bulk_task_count.max(self.handshakes.queued_count()) > MAX_CPU_BACKLOG);
     }
 
     pub fn finish_handshake(&mut self, output: HandshakeOutput) {

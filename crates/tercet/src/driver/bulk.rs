@@ -37,6 +37,7 @@ impl Gates {
             has_handshakes: has_handshakes.clone(),
             permits: Semaphore::new(2 * thread_count - 1),
             byte_count: AtomicUsize::new(0),
+            waiter_count: AtomicUsize::new(0),
         };
         Self {
             connections: create_gate(),
@@ -45,6 +46,12 @@ impl Gates {
             accepts: create_gate(),
             has_handshakes,
         }
+    }
+
+    /// Returns how many connections and sources wait for the CPU.
+    #[inline]
+    pub(super) fn count_waiters(&self) -> usize {
+        self.connections.waiter_count.load(Relaxed) + self.sources.waiter_count.load(Relaxed)
     }
 
     /// Records whether a driver has found handshakes to run.
@@ -61,6 +68,7 @@ pub(crate) struct BulkGate {
     permits: Semaphore,
     /// The bytes that all connections have moved since one of them last yielded.
     byte_count: AtomicUsize,
+    waiter_count: AtomicUsize,
 }
 
 impl BulkGate {
@@ -94,7 +102,9 @@ impl Budget<'_> {
         if !self.is_exhausted() {
             return;
         }
+        let waiter = Waiter::new(&self.gate.waiter_count);
         let _permit = self.gate.permits.acquire().await;
+        drop(waiter);
         if self.gate.byte_count.load(Relaxed) >= QUANTUM_BYTES {
             self.gate.byte_count.store(0, Relaxed);
             for _ in 0..MAX_YIELDS_TO_HANDSHAKES {
@@ -118,5 +128,21 @@ impl Budget<'_> {
     /// Sets what the task may move after its next wait without passing the gate.
     pub fn reset(&mut self, byte_count: usize) {
         (self.remaining_bytes, self.has_passed) = (byte_count, false);
+    }
+}
+
+/// Counts a task while it waits, which can end by cancellation.
+struct Waiter<'a>(&'a AtomicUsize);
+
+impl<'a> Waiter<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }

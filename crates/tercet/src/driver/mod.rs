@@ -184,6 +184,7 @@ impl Driver {
         }
         let is_busy = is_busy || !jobs.is_empty();
         self.shared.gates.report_handshakes(!jobs.is_empty());
+        state.endpoint.report_cpu_backlog(self.shared.gates.count_waiters());
         if is_busy {
             self.spare_keys = SpareKeySchedule::start(now);
         }

@@ -107,7 +107,7 @@ impl Attachments {
     }
 
     fn add_to_message(&mut self, message: &mut OutgoingMessage, endpoint: &mut Endpoint) {
-        self.stream_ids = self.sources.iter().map(|_| endpoint.create_stream()).collect();
+        self.stream_ids = self.sources.iter().map(|source| source.create_stream(endpoint)).collect();
         message.streams = self.stream_ids.clone();
         message.references = self.references.iter().map(Reference::to_gift).collect();
     }

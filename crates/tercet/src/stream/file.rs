@@ -19,6 +19,7 @@ const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 pub(crate) struct FileReader {
     file: Arc<File>,
+    pub(super) expected_length: Option<u64>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
     /// Cleared if the file system cannot read without blocking.
@@ -26,13 +27,16 @@ pub(crate) struct FileReader {
 }
 
 impl FileReader {
-    pub(super) fn new(file: File) -> Self {
-        Self { file: Arc::new(file), allocator: BufferAllocator::default(), read: None, supports_cached_reads: true }
-    }
-
-    pub(super) fn find_remaining_bytes(&self) -> Option<u64> {
-        let metadata = self.file.metadata().ok().filter(Metadata::is_file)?;
-        metadata.len().checked_sub((&*self.file).stream_position().ok()?)
+    pub(super) fn new(mut file: File) -> Self {
+        let metadata = file.metadata().ok().filter(Metadata::is_file);
+        let expected_length = metadata.and_then(|metadata| metadata.len().checked_sub(file.stream_position().ok()?));
+        Self {
+            file: Arc::new(file),
+            expected_length,
+            allocator: BufferAllocator::default(),
+            read: None,
+            supports_cached_reads: true,
+        }
     }
 
     /// Returns an empty chunk at the end of the file.

@@ -18,9 +18,6 @@ use crate::shared::Shared;
 
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
 pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
-    if let Some(length) = source.find_length() {
-        shared.lock().endpoint.stream(id).set_expected_length(length);
-    }
     let mut sender =
         Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
     // Bytes that are in memory and fit the initial credit need no task.

@@ -458,6 +458,12 @@ impl Endpoint {
         self.0.transport.poll_handshake()
     }
 
+    /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
+    /// such tasks or handshakes wait, the endpoint admits few transfers.
+    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize) {
+        self.0.transport.report_cpu_backlog(bulk_task_count);
+    }
+
     /// Continues the handshake of a job. Jobs may finish in any order.
     pub fn finish_handshake(&mut self, output: HandshakeOutput) {
         self.0.transport.finish_handshake(output);

@@ -1,5 +1,6 @@
 //! A set of sessions that one thread serves. It runs the effects that the sessions and the application have queued.
 
+mod bulk_methods;
 pub(super) mod giving;
 mod message;
 mod outbox;
@@ -161,6 +162,9 @@ impl Partition {
         let mut request = None;
         while request.is_none() {
             self.run_tasks();
+            if !self.tables.bulk_methods.is_empty() {
+                self.resume_deferred_call();
+            }
             let Some(key) = self.sessions.select_runnable(self.tables.outbox.now()) else { break };
             self.update_session(key, |session| session.exports.start_call(&mut session.context, &mut request));
         }
@@ -182,6 +186,7 @@ impl Partition {
                 .next_deadline()
                 .into_iter()
                 .chain(self.transport.next_deadline())
+                .chain(self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler()))
                 .min()
                 .map(|time| time.max(now))
         };
@@ -229,6 +234,13 @@ impl Partition {
 
     pub fn fail_stream(&mut self, id: StreamId, error: StreamError) {
         apply_to_stream!(self, fail(id, error));
+    }
+
+    fn resume_deferred_call(&mut self) {
+        let (now, scheduler) = (self.transport.now(), self.transport.outgoing_scheduler());
+        if let Some(key) = self.tables.bulk_methods.poll_session(now, scheduler) {
+            self.update_session(key, |session| session.exports.resume_deferred_call());
+        }
     }
 
     fn insert_session(&mut self, key: SessionKey, session: Session) {

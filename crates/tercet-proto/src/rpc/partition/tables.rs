@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use super::bulk_methods::BulkMethods;
 use super::{ExportMessage, HolderMessage, HolderTimer, MIN_STEP_SIZE, Outbox, SessionMessage};
 use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation};
 use crate::rpc::ids::{ReferenceNumber, Route};
@@ -20,6 +21,7 @@ pub(in crate::rpc) struct Tables {
     pub calls: Calls,
     pub revokers: Revokers,
     pub streams: StreamTable,
+    pub bulk_methods: BulkMethods,
     pub outbox: Outbox,
     pub node: Arc<NodeState>,
     timers: TimerSet<TimerKey>,
@@ -68,6 +70,7 @@ impl Tables {
             calls: Calls::new(),
             revokers: Revokers::new(),
             streams: StreamTable::default(),
+            bulk_methods: BulkMethods::default(),
             timers: TimerSet::new(),
             teardown_budget: MIN_STEP_SIZE,
             spare_queues: SpareQueues::default(),

@@ -16,11 +16,14 @@ use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload};
 use crate::rpc::node::Rights;
 use crate::stream::PayloadKind;
+use crate::transfer::Direction;
 use crate::{
     CallError, Event, Limit, RejectReason, Request, RequestError, StreamError, StreamId, Time, UnknownReason,
     log_limited,
 };
 
+/// A call is deferred for at most this long, and for at most half of its remaining time.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 /// Each resumed handler may add a large reply, so only a few are resumed for each change of the session.
 const RESUME_BATCH: usize = 4;
 
@@ -29,6 +32,14 @@ pub(super) struct Dispatcher {
     throttle: Throttle,
     /// Ready exports that a gift has waited too long for.
     forced: LazyBox<Vec<ReferenceNumber>>,
+    deferral: Option<Box<Deferral>>,
+}
+
+/// A call that waits for the node's link. It starts at once if anything arrives that it would delay.
+struct Deferral {
+    call: CallName,
+    /// `None` once the call may start.
+    end: Option<Time>,
 }
 
 /// What remains of a call that has left its export.
@@ -45,6 +56,10 @@ impl Dispatcher {
     #[inline]
     pub fn start_call(&mut self, context: &mut Context<'_>, table: &mut ExportTable, output: &mut Option<Request>) {
         let has_room = self.throttle.update(context, table.usage().running_count);
+        if self.deferral.take().is_none() && !context.tables.bulk_methods.is_empty() && self.defer_call(context, table)
+        {
+            return;
+        }
         let schedule = if has_room { Schedule::Normal } else { Schedule::Forced };
         while let Some(number) = if has_room { table.pop_ready() } else { self.forced.pop() } {
             table.update(context, number, |export, context| export.start_call(context, schedule, output));
@@ -53,6 +68,28 @@ impl Dispatcher {
                 return;
             }
         }
+    }
+
+    pub fn resume_deferred_call(&mut self) {
+        self.deferral.iter_mut().for_each(|deferral| deferral.end = None);
+    }
+
+    fn defer_call(&mut self, context: &mut Context<'_>, table: &ExportTable) -> bool {
+        let (now, key) = (context.now(), context.link.key());
+        if let Some(((name, call), transfers)) = table.find_lone_call().zip(context.link.transfers())
+            && context.tables.bulk_methods.defer_call(&transfers[Direction::Outgoing], &call.method, key)
+        {
+            let end = now + ((call.made_at + call.timeout - now) / 2).min(MAX_DEFERRAL);
+            self.deferral = Some(Box::new(Deferral { call: name, end: Some(end) }));
+        }
+        self.deferral.is_some()
+    }
+
+    /// Returns until when the session's next call is deferred.
+    #[inline]
+    fn find_deferral_end(&self, table: &ExportTable) -> Option<Time> {
+        let deferral = self.deferral.as_ref()?;
+        deferral.end.filter(|_| table.find_lone_call().is_some_and(|(name, _)| name == deferral.call))
     }
 
     pub fn poll_reply_capacity(
@@ -101,6 +138,9 @@ impl Dispatcher {
                 admit_streams(context, export, &reply.streams);
                 finished.rights = (!reply.offers.is_empty()).then(|| Box::new(export.rights().clone()));
             }
+            if let Some(reply) = reply {
+                record_result_length(context, &call, reply);
+            }
             if let Some(large_reply) = reply.as_mut().filter(|reply| reply.payload.len() > LARGE_REPLY_BYTES) {
                 if let Err(error) = admit_large_reply(context, &call, large_reply) {
                     send_error(context, export, name, call.flags, error);
@@ -143,7 +183,11 @@ impl Dispatcher {
 
     #[inline]
     pub fn is_runnable(&self, table: &ExportTable) -> bool {
-        if self.throttle.is_stalled() { !self.forced.is_empty() } else { table.has_ready() }
+        if self.throttle.is_stalled() {
+            !self.forced.is_empty()
+        } else {
+            table.has_ready() && self.find_deferral_end(table).is_none()
+        }
     }
 
     pub fn is_congested(&self) -> bool {
@@ -160,7 +204,12 @@ impl Dispatcher {
         }
         table.shrink_to_fit();
         self.forced = LazyBox::default();
-        let deadline = self.throttle.next_deadline(context.now()).unwrap_or(Time::MAX);
+        let deferral_end = self.find_deferral_end(table).filter(|&end| end > context.now());
+        if deferral_end.is_none() {
+            self.resume_deferred_call();
+        }
+        let deadline =
+            self.throttle.next_deadline(context.now()).into_iter().chain(deferral_end).min().unwrap_or(Time::MAX);
         if table.delaying_gifts().is_empty() { deadline } else { deadline.min(self.expedite_gifts(context, table)) }
     }
 
@@ -191,6 +240,16 @@ fn resume_call(context: &mut Context<'_>, table: &mut ExportTable, name: CallNam
     let previous = table.update_running_call(context, name, |call| std::mem::replace(&mut call.schedule, schedule));
     if previous == Some(Schedule::Suspended) {
         context.emit(Event::RequestResumed(context.create_request_id(name)));
+    }
+}
+
+#[inline]
+fn record_result_length(context: &mut Context<'_>, call: &IncomingCall, reply: &Reply) {
+    let now = context.now();
+    if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
+        let lengths = reply.streams.iter().filter_map(|&id| context.tables.streams.get_expected_length(id));
+        let byte_count = lengths.fold(reply.payload.len() as u64, u64::saturating_add);
+        context.tables.bulk_methods.record_result(&call.method, byte_count);
     }
 }
 

@@ -57,6 +57,14 @@ impl ExportTable {
         self.entries.values().next().map(|entry| &entry.export)
     }
 
+    /// Returns the call that would start next, if the session has no other queued call and no gift waits for it.
+    #[inline]
+    pub fn find_lone_call(&self) -> Option<(CallName, &IncomingCall)> {
+        let reference = self.first_ready.filter(|_| self.usage.queued_count == 1 && self.delaying_gifts.is_empty())?;
+        let call = &self.get(reference)?.queue().peek_startable()?.call;
+        Some((CallName { reference, position: call.position }, call))
+    }
+
     pub fn has_ready(&self) -> bool {
         self.first_ready.is_some()
     }

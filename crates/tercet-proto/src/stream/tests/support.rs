@@ -95,6 +95,8 @@ impl StreamLink for MockLink {
         self.is_peer_congested
     }
 
+    fn expect_bulk_data(&mut self) {}
+
     fn request_ack(&mut self) {}
 
     fn open_channel(&mut self, key: ChannelKey) {

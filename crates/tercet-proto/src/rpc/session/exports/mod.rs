@@ -254,6 +254,10 @@ impl Exports {
         self.dispatcher.start_call(context, &mut self.table, output);
     }
 
+    pub fn resume_deferred_call(&mut self) {
+        self.dispatcher.resume_deferred_call();
+    }
+
     pub fn mark_started(&mut self, context: &mut Context<'_>, call: CallName, blocks_queue: bool) {
         self.update(context, call.reference, |export, _| export.queue_mut().mark_started(call.position, blocks_queue));
     }

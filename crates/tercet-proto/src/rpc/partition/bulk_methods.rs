@@ -1,0 +1,82 @@
+//! Defers the calls whose results would only wait for the node's link.
+//!
+//! A handler that returns its data in memory would otherwise build thousands of results in a stampede, which takes the CPU
+//! from handshakes. A method is deferred only if all of its recent results were large, since a deferred call has no length
+//! to be scheduled by.
+
+use std::collections::VecDeque;
+
+use crate::config::KIB;
+use crate::io::SessionKey;
+use crate::transfer::TransferScheduler;
+use crate::{MethodName, Time};
+
+const MAX_METHODS: usize = 16;
+const MIN_RESULT_BYTES: u64 = 8 * KIB as u64;
+/// This many transfers ahead of a result keep the link busy while its handler runs.
+const MAX_TRANSFERS_AHEAD: usize = 32;
+
+#[derive(Default)]
+pub(in crate::rpc) struct BulkMethods(Vec<BulkMethod>);
+
+struct BulkMethod {
+    name: MethodName,
+    /// At most the length of the latest result. It rises slowly, so it stays near the shortest recent one.
+    result_bytes: u64,
+    /// It can name sessions whose call is no longer deferred.
+    sessions: VecDeque<SessionKey>,
+    /// Handlers may finish late, so calls resume no faster than at twice the link's rate.
+    resume_at: Time,
+}
+
+impl BulkMethods {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Records a result that was built while transfers were waiting.
+    pub fn record_result(&mut self, name: &MethodName, byte_count: u64) {
+        let has_room = self.0.len() < MAX_METHODS;
+        match self.0.iter_mut().find(|method| method.name == *name) {
+            Some(method) => {
+                method.result_bytes = byte_count.min(method.result_bytes.saturating_mul(5) / 4).max(MIN_RESULT_BYTES)
+            }
+            None if byte_count > MIN_RESULT_BYTES && has_room => {
+                let (name, sessions) = (name.clone(), VecDeque::new());
+                self.0.push(BulkMethod { name, result_bytes: MIN_RESULT_BYTES, sessions, resume_at: Time::ZERO });
+            }
+            None => {}
+        }
+    }
+
+    /// Returns whether the session must wait for [`Self::poll_session`] before it starts a call of `name`.
+    pub fn defer_call(&mut self, scheduler: &TransferScheduler, name: &MethodName, key: SessionKey) -> bool {
+        let method = self.0.iter_mut().find(|method| method.name == *name && method.result_bytes > MIN_RESULT_BYTES);
+        let method = method.filter(|method| !method.sessions.is_empty() || method.is_link_full(scheduler));
+        method.map(|method| method.sessions.push_back(key)).is_some()
+    }
+
+    /// Returns a session whose deferred call may start.
+    pub fn poll_session(&mut self, now: Time, scheduler: &mut TransferScheduler) -> Option<SessionKey> {
+        self.0.retain(|method| !method.sessions.is_empty() || scheduler.is_congested(now));
+        let method =
+            self.0.iter_mut().find(|method| method.find_resume_time(scheduler).is_some_and(|time| time <= now))?;
+        method.resume_at = scheduler.pace_bytes(now, method.resume_at, method.result_bytes / 2);
+        method.sessions.pop_front()
+    }
+
+    pub fn next_deadline(&self, scheduler: &TransferScheduler) -> Option<Time> {
+        self.0.iter().filter_map(|method| method.find_resume_time(scheduler)).min()
+    }
+}
+
+impl BulkMethod {
+    fn is_link_full(&self, scheduler: &TransferScheduler) -> bool {
+        scheduler.find_queued_remainder(MAX_TRANSFERS_AHEAD).is_some_and(|length| length / 2 <= self.result_bytes)
+    }
+
+    fn find_resume_time(&self, scheduler: &TransferScheduler) -> Option<Time> {
+        (!self.sessions.is_empty() && !self.is_link_full(scheduler)).then_some(self.resume_at)
+    }
+}

@@ -1,0 +1,62 @@
+//! Calls whose results would only wait for the host's link.
+
+use super::*;
+use crate::transfer::tests::create_keys;
+
+const RESULT_BYTES: usize = 50_000;
+
+/// Queues transfers that never use their grants, and renews them for `duration`.
+fn run_with_full_link(network: &mut Network, duration: Duration) {
+    for _ in 0..duration.as_millis() / 5 {
+        let (now, scheduler) = (network.now, network.endpoints[CALLEE].0.transport.outgoing_scheduler());
+        for key in create_keys(200) {
+            scheduler.record_delivery(now, key, RESULT_BYTES);
+            scheduler.report_usage(now, key, Default::default());
+            scheduler.poll_allowance(now, key, Some(1000));
+        }
+        network.run_for(Duration::from_millis(5));
+    }
+}
+
+/// Returns a host that has learned the size of its method's results.
+fn create_network(result_bytes: usize) -> (Network, ReferenceId) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, CALLEE);
+    run_with_full_link(&mut network, Duration::from_millis(10));
+    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), result_bytes as u64);
+    network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), result_bytes as u64);
+    (network, reference)
+}
+
+/// Makes a call, and returns how many have started 20 ms later.
+fn start_call(network: &mut Network, reference: ReferenceId) -> usize {
+    network.endpoints[CALLER].reference(reference).start_call(create_call(Vec::new())).unwrap();
+    run_with_full_link(network, Duration::from_millis(20));
+    network.requests[CALLEE].len()
+}
+
+#[test]
+fn defer_a_call_with_large_results_until_the_link_is_free() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    assert_eq!(start_call(&mut network, reference), 0);
+    assert!(network.run_until(|network| network.requests[CALLEE].len() == 1) < Duration::from_secs(1));
+}
+
+#[test]
+fn never_defer_a_call_with_small_results_or_with_another_behind_it() {
+    let (mut network, reference) = create_network(100);
+    assert_eq!(start_call(&mut network, reference), 1);
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    assert_eq!([(); 2].map(|()| start_call(&mut network, reference).min(1)), [0, 1]);
+}
+
+#[test]
+fn start_a_deferred_call_within_half_of_its_timeout() {
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    let call = OutgoingCall { timeout: Some(Duration::from_secs(1)), ..OutgoingCall::default() };
+    network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+    for (duration_ms, expected_count) in [(450, 0), (100, 1)] {
+        run_with_full_link(&mut network, Duration::from_millis(duration_ms));
+        assert_eq!(network.requests[CALLEE].len(), expected_count);
+    }
+}
