@@ -93,15 +93,10 @@ impl Partition {
             self.handshakes.push((end, job.run()));
             world.timeline.schedule_event(end, Event::WakeNode(self.node));
         }
-        let Some((_, mut output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
+        let Some((_, output)) = self.handshakes.extract_if(.., |(end, _)| *end <= world.timeline.now).next() else {
             return false;
         };
-        if world.random.choose_item([false, true])
-            && let Some((datagram, destinations)) = output.take_datagram()
-        {
-            for destination in destinations {
-                world.network.send_datagram(&mut world.timeline, self.node, destination, &datagram);
-            }
+        if world.random.choose_item([false, true]) {
             self.endpoint().compute_spare_key();
         }
         let handled_count = self.endpoint().statistics().counters.calls_handled;

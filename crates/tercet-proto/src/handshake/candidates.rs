@@ -13,11 +13,10 @@ use crate::address::{self, MAX_ADDRESSES};
 use crate::packet::Source;
 use crate::{Address, Paths, SessionId, Time};
 
-/// The silence after which the other addresses are tried too.
+/// The silence after which the other addresses are tried too, and the first backoff of a failed dial.
 pub(super) const ALTERNATIVE_DELAY: Duration = Duration::from_millis(25);
 /// The time between the dials of consecutive addresses.
 pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(100);
-const DIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BLOCKED_ADDRESSES: usize = 4096;
 
 /// What a partition knows about the addresses that it dials.
@@ -202,9 +201,7 @@ impl Candidates {
         earliest_redial: Time,
     ) {
         let Some(candidate) = self.find_candidate(address) else { return };
-        // A host also closes the connection when it rejects a ticket, so the first failure has no backoff.
-        let backoff_count = candidate.dial_failure_count.checked_sub(1);
-        let backoff = backoff_count.map_or(Duration::ZERO, |count| context.compute_backoff(DIAL_BACKOFF, count));
+        let backoff = context.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count);
         (candidate.dial_at, candidate.is_tcp_closed) = (Some(earliest_redial.max(now + backoff)), is_refused);
         candidate.dial_failure_count += 1;
     }

@@ -147,7 +147,6 @@ impl Context {
         if attempt_count == 0 {
             return base;
         }
-        let max_backoff = MAX_BACKOFF.min(self.config().lease_duration / 16).max(base);
-        self.add_jitter((base * (1 << attempt_count.min(8))).min(max_backoff))
+        self.add_jitter((base * (1 << attempt_count.min(8))).min(MAX_BACKOFF.max(base)))
     }
 }

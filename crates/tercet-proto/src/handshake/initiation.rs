@@ -1,6 +1,5 @@
 //! The initiator's two jobs: sealing the first message, and opening the response.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,7 +27,6 @@ pub(super) struct InitiationJob {
     pub credential: Arc<Credential>,
     pub keys: InitiationKeys,
     pub payload: Payload,
-    pub destinations: Vec<SocketAddr>,
 }
 
 /// The parameters, the credential proof and the first bytes of the message channel.
@@ -58,9 +56,6 @@ pub(super) struct SealedMessage {
     pub packet: Bytes,
     pub continuations: Vec<Bytes>,
     pub exchange: Arc<Exchange>,
-    pub destinations: Vec<SocketAddr>,
-    /// The bytes that the driver has taken to send by itself.
-    pub taken_byte_count: usize,
 }
 
 pub(super) enum SealError {
@@ -76,7 +71,7 @@ impl InitiationJob {
     }
 
     pub fn run(self) -> Result<SealedMessage, SealError> {
-        let Self { node, filter, id, host, credential, keys, payload, destinations } = self;
+        let Self { node, filter, id, host, credential, keys, payload } = self;
         if filter.is_some_and(|filter| !filter.allows(host)) {
             return Err(SealError::PeerNotAllowed);
         }
@@ -98,7 +93,7 @@ impl InitiationJob {
         };
         let continuations = seal_continuations(&noise, id, initiator, later_bytes);
         let exchange = Arc::new(Exchange { noise, key, credential });
-        Ok(SealedMessage { packet: packet.into(), continuations, exchange, destinations, taken_byte_count: 0 })
+        Ok(SealedMessage { packet: packet.into(), continuations, exchange })
     }
 }
 

@@ -222,7 +222,7 @@ impl Initiator {
             Some(ticket) => InitiationKeys::Resumed { ticket, nonce: context.entropy.generate_bytes() },
             None => InitiationKeys::Full(context.take_ephemeral_key()),
         };
-        (self.stage, self.retransmission.count, self.retransmission.due_at) = (Stage::Sealing, 0, now);
+        self.stage = Stage::Sealing;
         InitiationJob {
             node: context.node.clone(),
             filter,
@@ -231,7 +231,6 @@ impl Initiator {
             credential: self.credential.clone(),
             keys,
             payload,
-            destinations: self.take_destinations(now, context),
         }
     }
 
@@ -261,8 +260,8 @@ impl Initiator {
         Payload { early_start, continuation_start: capacity.min(bytes.len()), bytes: bytes.into() }
     }
 
-    pub fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
-        let SealedMessage { packet, continuations, exchange, destinations, taken_byte_count } = match result {
+    pub fn finish_sealing(&mut self, now: Time, context: &mut Context, result: Result<SealedMessage, SealError>) {
+        let SealedMessage { packet, continuations, exchange } = match result {
             Ok(message) => message,
             Err(SealError::PeerNotAllowed) => {
                 context.counters.peers_refused += 1;
@@ -273,8 +272,8 @@ impl Initiator {
                     .fail(context, SessionError::ProtocolViolation("the host's node ID is not a valid key".into()));
             }
         };
-        context.counters.bytes_sent += taken_byte_count as u64;
-        for destination in destinations {
+        (self.retransmission.count, self.retransmission.due_at) = (0, now);
+        for destination in self.take_destinations(now, context) {
             for packet in [&packet].into_iter().chain(&continuations).cloned() {
                 context.emit(HandshakeAction::Datagram { destination, packet });
             }
@@ -381,20 +380,14 @@ impl Initiator {
         }
     }
 
-    /// The host is busy. A retry in a datagram also shows that datagrams arrive, so the dials are postponed further.
-    pub fn handle_retry(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        source: Source,
-        retry: Retry,
-    ) -> Result<(), Malformed> {
+    /// The host is busy, so neither a copy nor a dial would help.
+    pub fn handle_retry(&mut self, now: Time, context: &mut Context, retry: Retry) -> Result<(), Malformed> {
         if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.credential.key) {
             return Err(Malformed);
         }
         let due_at = now + context.add_jitter(retry.delay.min(context.config().handoff_timeout / 4));
         (self.last_retry, self.retransmission.count, self.retransmission.due_at) = (Some(retry.sent_at), 0, due_at);
-        self.candidates.postpone_dials(if source.connection.is_some() { due_at } else { due_at + 4 * FALLBACK_DELAY });
+        self.candidates.postpone_dials(due_at + FALLBACK_DELAY);
         Ok(())
     }
 

@@ -1,9 +1,5 @@
 //! The steps of handshakes that a driver runs without the endpoint: public-key work, and the peer filter.
 
-use std::net::SocketAddr;
-
-use bytes::Bytes;
-
 use super::initiation::{CompletionJob, InitiationJob, Response, SealError, SealedMessage};
 use super::rekey::{RekeyJob, RekeyOutput};
 use super::response::{Attempt, ResponseInput, ResponseJob, ResponseOutcome};
@@ -54,19 +50,5 @@ impl HandshakeJob {
     /// Performs the step. It may call the [`PeerFilter`](crate::PeerFilter), so hold no lock.
     pub fn run(self) -> HandshakeOutput {
         HandshakeOutput(Box::new(self.0.run()))
-    }
-}
-
-impl HandshakeOutput {
-    /// Takes a first message and its destinations, so that the thread which computed it can send it. The output must
-    /// then reach the endpoint before any datagram that is received later. Without this call, the endpoint sends it.
-    pub fn take_datagram(&mut self) -> Option<(Bytes, Vec<SocketAddr>)> {
-        let Output::Initiation(_, Ok(message)) = &mut *self.0 else { return None };
-        // The endpoint sends continuations, which must not overtake their first message.
-        if !message.continuations.is_empty() {
-            return None;
-        }
-        message.taken_byte_count += message.packet.len() * message.destinations.len();
-        Some((message.packet.clone(), std::mem::take(&mut message.destinations)))
     }
 }

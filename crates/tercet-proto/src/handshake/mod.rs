@@ -172,10 +172,7 @@ impl Handshakes {
     }
 
     pub fn needs_spare_keys(&self) -> bool {
-        let Context { node, counters, spare_keys, .. } = &self.context;
-        // A client of a single host is unlikely to need another key.
-        let full_count = counters.handshakes_completed - counters.handshakes_resumed;
-        spare_keys.len() < node.config.spare_key_count && (full_count > 1 || !node.addresses.is_empty())
+        self.context.spare_keys.len() < self.context.config().spare_key_count
     }
 
     pub fn compute_spare_key(&mut self) {
@@ -281,7 +278,7 @@ impl Handshakes {
                 return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { packet.len() - body.len() });
             }
             Header::Retry(retry) => self.update_initiator(now, retry.session, |initiator, context, _| {
-                initiator.handle_retry(now, context, source, retry)
+                initiator.handle_retry(now, context, retry)
             }),
             Header::VersionMismatch { version, session } => self
                 .update_initiator(now, session, |initiator, context, _| {
@@ -374,15 +371,11 @@ impl Handshakes {
             }
         }
         // Rekeys and incoming handshakes alternate, so that neither starves.
-        let has_incoming = self.responder.has_work();
-        if !(has_incoming && std::mem::take(&mut self.has_polled_rekey))
-            && let Some(job) = rekey::poll_job(&mut self.context)
-        {
-            self.has_polled_rekey = true;
-            return Some(HandshakeJob(Box::new(Job::Rekey(job))));
-        }
-        let job = has_incoming.then(|| self.responder.poll_job(now, &mut self.context))?;
-        job.or_else(|| rekey::poll_job(&mut self.context).map(Job::Rekey)).map(|job| HandshakeJob(Box::new(job)))
+        let is_incoming_next = std::mem::take(&mut self.has_polled_rekey) && self.responder.queued_count() > 0;
+        let rekey_job = if is_incoming_next { None } else { rekey::poll_job(&mut self.context) };
+        self.has_polled_rekey = rekey_job.is_some();
+        let job = rekey_job.map(Job::Rekey).or_else(|| self.responder.poll_job(now, &mut self.context));
+        job.map(|job| HandshakeJob(Box::new(job)))
     }
 
     pub fn finish_job(&mut self, now: Time, output: HandshakeOutput) {
@@ -392,7 +385,7 @@ impl Handshakes {
     fn handle_output(&mut self, now: Time, output: Output) {
         match output {
             Output::Initiation(id, result) => {
-                self.update_initiator(now, id, |initiator, context, _| initiator.finish_sealing(context, result));
+                self.update_initiator(now, id, |initiator, context, _| initiator.finish_sealing(now, context, result));
             }
             Output::Response((attempt, outcome)) => self.responder.finish_job(now, &mut self.context, attempt, outcome),
             Output::Rekey(id, output) => rekey::finish_job(&mut self.context, id, output),
@@ -421,7 +414,6 @@ impl Handshakes {
 
     pub fn add_counters(&self, total: &mut Counters) {
         let counters = &self.context.counters;
-        total.bytes_sent += counters.bytes_sent;
         total.packets_dropped += counters.packets_dropped;
         total.handshakes_completed += counters.handshakes_completed;
         total.handshakes_resumed += counters.handshakes_resumed;

@@ -22,12 +22,8 @@ use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// Retry packets sent for each handshake. Sending one costs several times as much as queuing its attempt.
-const RETRIES_PER_HANDSHAKE: usize = 32;
-const MAX_QUEUED_RETRIES: usize = 16_384;
 /// Behind this many waiting handshakes, continuations are dropped. That bounds their memory to 12 MiB.
-const MAX_QUEUED_WITH_CONTINUATIONS: usize = 1024;
+pub(super) const MAX_QUEUED_WITH_CONTINUATIONS: usize = 1024;
 const MAX_IMPERSONATED_NODES: usize = 4096;
 
 /// A first message whose credential the RPC layer must look up.
@@ -66,7 +62,6 @@ pub(super) struct Responder {
     /// The pre-shared keys of nodes whose first message was forged, as the thief of a certificate can. Further
     /// forgeries are then recognized on arrival, without public-key work, and take none of that node's slots.
     impersonated_nodes: HashMap<NodeId, Secret>,
-    retries: VecDeque<(Source, Retry)>,
 }
 
 enum Progress {
@@ -83,16 +78,11 @@ impl Responder {
             resumptions: VecDeque::new(),
             progress: HashMap::new(),
             impersonated_nodes: HashMap::new(),
-            retries: VecDeque::new(),
         }
     }
 
     pub fn queued_count(&self) -> usize {
         self.admission.len() + self.resumptions.len()
-    }
-
-    pub fn has_work(&self) -> bool {
-        self.queued_count() + self.retries.len() > 0
     }
 
     pub fn handle_first_message(&mut self, context: &mut Context, source: Source, message: FirstMessage) {
@@ -256,16 +246,12 @@ impl Responder {
             None if is_queued && queue_delay < MIN_RETRY_DELAY / 2 + expected_delay / 3 => return,
             _ => context.counters.handshakes_deferred += 1,
         }
-        let retry = Retry::new(&authorization.key, session, now, (queue_delay + MIN_RETRY_DELAY).min(MAX_RETRY_DELAY));
-        if source.connection.is_some() {
-            send_header(context, source, &Header::Retry(retry));
-        } else if self.retries.len() < MAX_QUEUED_RETRIES {
-            self.retries.push_back((source, retry));
-        }
+        let retry = Retry::new(&authorization.key, session, now, queue_delay + MIN_RETRY_DELAY);
+        send_header(context, source, &Header::Retry(retry));
     }
 
     pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
-        let job = self.resumptions.pop_front().or_else(|| {
+        self.resumptions.pop_front().or_else(|| {
             let mut attempt = self.admission.pop()?;
             // Deferring the ephemeral agreement costs more in total, so it is done only for the handshakes that wait,
             // and not while earlier ones are due.
@@ -277,12 +263,7 @@ impl Responder {
                 None => ResponseInput::Full(context.take_ephemeral_key()),
             };
             Some(Job::Response(create_job(now, context, attempt), input))
-        });
-        let max_retry_count = if self.admission.len() == 0 { usize::MAX } else { RETRIES_PER_HANDSHAKE };
-        for (source, retry) in self.retries.drain(..max_retry_count.min(self.retries.len())) {
-            send_header(context, source, &Header::Retry(retry));
-        }
-        job
+        })
     }
 
     pub fn finish_job(&mut self, now: Time, context: &mut Context, attempt: Attempt, outcome: ResponseOutcome) {

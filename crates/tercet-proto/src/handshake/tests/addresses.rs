@@ -84,6 +84,53 @@ fn send_a_datagram_between_any_two_refused_dials() {
     }
 }
 
+/// Returns an initiator whose handshake with the host at `ADDRESS` was answered on a connection.
+fn connect_without_datagrams() -> TestNode {
+    let [mut host, mut initiator] = [1, 2].map(TestNode::new);
+    let response = host.answer_packet(&initiator.create_first_message(&host));
+    let source = Source::connection(ADDRESS, ConnectionId(0));
+    initiator.handshakes.handle_packet(Time::ZERO, source, &response).unwrap();
+    initiator
+}
+
+#[test]
+fn dial_at_once_where_datagrams_were_blocked() {
+    let other_address = SocketAddr::new(ADDRESS.ip(), 2);
+    for (has_received_datagram, address, expects_dial) in
+        [(true, ADDRESS, true), (true, other_address, false), (false, other_address, true)]
+    {
+        let mut initiator = connect_without_datagrams();
+        has_received_datagram.then(|| initiator.handshakes.record_datagram());
+        initiator.connect_to_addresses(&TestNode::new(3), &[address.into()]);
+        initiator.run_jobs();
+        assert_eq!(initiator.dials == [address], expects_dial);
+    }
+}
+
+#[test]
+fn retransmit_later_to_a_host_that_is_expected_to_be_busy() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    initiator.credential.expected_delay = Duration::from_secs(2);
+    initiator.create_first_message(&host);
+    let packet_counts = [(); 2].map(|()| {
+        initiator.advance_time(INITIAL_TIMEOUT);
+        initiator.packets.len()
+    });
+    assert_eq!(packet_counts, [0, 1]);
+}
+
+#[test]
+fn postpone_the_dial_while_the_host_asks_for_a_retry() {
+    let (mut initiator, id, [_]) = start_handshake(Paths::Auto);
+    let retry = packet::Retry::new(&CREDENTIAL_KEY, id, Time::ZERO, Duration::from_secs(1));
+    initiator.receive_packet(&Header::Retry(retry).encode_to_vec());
+    let dial_counts = [(); 2].map(|()| {
+        initiator.advance_time(Duration::from_secs(1));
+        initiator.dials.len()
+    });
+    assert_eq!(dial_counts, [0, 1]);
+}
+
 #[test]
 fn resolve_a_name_only_when_the_address_before_it_is_silent() {
     let [host, mut initiator] = [1, 2].map(TestNode::new);
