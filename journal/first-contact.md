@@ -69,3 +69,10 @@ Five client cores limit that load, so it shows only large effects.
 | Addresses that needed a connection are dialled at once; so are all, on a node that never received a datagram | 250 ms more for each session | Kept, with a new test |
 | At most 1,024 messages wait for continuations | Their memory has no bound | Kept, with a new test |
 | The address race, a datagram before each redial, the repeated mismatch, known forgeries, four messages a node, inline resumption, no retry within the expected delay | A test fails for each | Kept |
+
+## A response with a false source
+
+A session keeps the candidate address from which its response came, and nothing authenticates that source. In one simulator seed, the
+original response was lost, and a copy had the initiator's own address, which was also among the host's. The session's lease then expired.
+An initiator now prefers any other candidate to its own address. A copy whose source is a third, unreachable candidate still has that effect.
+Closing that needs a session that tries the other candidates until it is answered, which was not built.

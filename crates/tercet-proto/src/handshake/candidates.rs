@@ -215,10 +215,12 @@ impl Candidates {
     }
 
     /// Returns the address of a session whose response came from `source`. A host with several interfaces may answer
-    /// from one that was not dialled.
-    pub fn select_address(&self, source: SocketAddr) -> Option<SocketAddr> {
+    /// from one that was not dialled. `source` is not authenticated, and one of `own_addresses` cannot be the host's.
+    pub fn select_address(&self, source: SocketAddr, own_addresses: &[Address]) -> Option<SocketAddr> {
         let addresses = self.resolved.iter().map(|candidate| candidate.address);
-        addresses.min_by_key(|&address| (address != source, address.is_ipv4() != source.is_ipv4()))
+        addresses.min_by_key(|&address| {
+            (own_addresses.contains(&address.into()), address != source, address.is_ipv4() != source.is_ipv4())
+        })
     }
 
     pub fn unregister(&self, table: &mut AddressTable) {

@@ -353,7 +353,7 @@ impl Initiator {
             id: self.id,
             node_id: self.host,
             source,
-            dial_address: self.candidates.select_address(source.address),
+            dial_address: self.candidates.select_address(source.address, &context.node.addresses),
             fingerprint: None,
             role: Role::Initiator { early_byte_count },
             remote,
