@@ -14,6 +14,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [dropped-calls](dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
 | [call-options](call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [skip-decisions](skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
+| [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
 
 ## Sessions and transport

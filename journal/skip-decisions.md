@@ -29,8 +29,18 @@ A second pass over every way to lose a call found four more:
 | An awaited call was skipped without asking, and then dropped | Its update breaks the reference at the host, before the calls that follow it |
 | Breaking an unconfirmed reference reported `Failed` while its calls could start | The report waits for the end of the start window |
 
-The decision in advance stays, by reasoning: an overloaded host refuses only at the head of a queue, so without it each refusal
-would idle that queue for a round trip.
+## Goodput
+
+An overloaded host refuses only at the head of a queue, so each refusal that needs a decision idles that queue for a round trip. The
+table has the goodput at twice the capacity as a part of that capacity, with a timeout of 1 s, for calls that are sent before their first poll.
+
+| Design | 100 callers | One caller |
+|---|---|---|
+| Before any decision (aea54ba) | 0.98 (0.96 to 1.00) | 1.02 (0.99 to 1.02) |
+| The wait for a decision counts as blocked time, which hid the queueing delay | 0.77 (one run) | |
+| It counts as queueing delay | 0.89 and 0.92 | 0.93 (one run) |
+| After a refusal, a call that is polled late sends its decision in advance | 0.96 (0.95 to 1.02) | 0.92 (0.68 to 1.02) |
+| Chosen: the first refusal also sends it for the calls that are already waiting | | 0.98 (0.97 to 0.99) |
 
 ## The hold and the provisional mark
 
@@ -43,7 +53,7 @@ that a handler which copies its deadline at once can copy the default one. `Cont
 
 It exempted every refused call, and any early skip during a declared outage. It now treats a refusal like any other missing call,
 and knows of detachment. A caller that times out never learns of a refusal, so the host records its count of refusals, and each
-early skip must be matched with one. Naming each refused call was rejected: an overloaded host does not decode arguments.
+early skip must be matched with one that no caller has reported. Naming each refused call was rejected: an overloaded host does not decode arguments.
 
 ## Deadlines across a pause
 

@@ -77,6 +77,8 @@ pub enum Outcome {
     Unknown,
     /// Like `NotExecuted`, because the call had not started at its deadline. It must not occur earlier.
     Expired,
+    /// Like `NotExecuted`, because the host was overloaded. This accounts for one call of an [`Event::Refuse`].
+    Overloaded,
 }
 
 /// Something that one node did or learned.

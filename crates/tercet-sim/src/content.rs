@@ -31,6 +31,7 @@ pub fn convert_outcome(result: Result<Digest, &CallError>) -> Outcome {
     match result {
         Ok(digest) => Outcome::Result(digest),
         Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
+        Err(CallError::NotExecuted(RejectReason::Overloaded { .. })) => Outcome::Overloaded,
         Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
         Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
     }

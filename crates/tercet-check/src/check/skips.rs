@@ -1,5 +1,7 @@
 //! Checks the calls that ran behind one of their reference that never ran.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 
 use super::index::JoinedReference;
@@ -8,18 +10,18 @@ use crate::report::add_violation;
 use crate::summary::{RefusalPeriod, Summary};
 use crate::{CallId, NodeName, Options, Report};
 
-/// A call of unknown outcome that was skipped before its deadline. Only a refusal by its host explains that.
-#[derive(Clone, Copy)]
-struct EarlySkip {
-    skipped: CallId,
-    later: CallId,
-    send_us: u64,
-    later_run_us: u64,
+/// The calls that each need one of a host's refusals.
+struct RefusedCalls<'a> {
+    periods: &'a [RefusalPeriod],
+    /// The calls that their callers saw refused, each from its start to its end.
+    reported: Vec<Range<u64>>,
+    /// The calls of unknown outcome that were skipped before their deadlines, each from its start to the next run.
+    skipped: Vec<(Range<u64>, CallId)>,
 }
 
 #[derive(Default)]
 pub(super) struct SkipChecker<'a> {
-    early_skips: FxHashMap<NodeName, (&'a [RefusalPeriod], Vec<EarlySkip>)>,
+    hosts: FxHashMap<NodeName, RefusedCalls<'a>>,
 }
 
 impl<'a> SkipChecker<'a> {
@@ -31,6 +33,11 @@ impl<'a> SkipChecker<'a> {
         options: &Options,
         report: &mut Report,
     ) {
+        let mut refused_calls = host.filter(|_| options.shared_clock).map(|host| {
+            let create = || RefusedCalls { periods: &host.refusals, reported: Vec::new(), skipped: Vec::new() };
+            self.hosts.entry(host.node).or_insert_with(create)
+        });
+        refused_calls.iter_mut().for_each(|calls| calls.reported.extend_from_slice(&reference.held.overloaded_calls));
         let Some(execution) = reference.execution else { return };
         for call in lineage.missing_calls.iter_calls() {
             let runs = &execution.runs_after_gaps;
@@ -48,32 +55,37 @@ impl<'a> SkipChecker<'a> {
             } else if call.precedes_early_result && call.details.first_dependent.is_none() {
                 // A refusal would have reached the caller before that result.
                 add_violation!(report, ReferenceOrder, "call {later} ran, although {skipped} had not");
-            } else if let Some(host) = host.filter(|_| options.shared_clock && later_run_us < call.expiry_us) {
-                let skip = EarlySkip { skipped, later, send_us: call.details.send_us, later_run_us };
-                self.early_skips.entry(host.node).or_insert((&host.refusals, Vec::new())).1.push(skip);
+            } else if let Some(calls) = refused_calls.as_mut().filter(|_| later_run_us < call.expiry_us) {
+                calls.skipped.push((call.details.send_us..later_run_us, skipped));
             }
         }
     }
 
-    /// Assigns each early skip a refusal of its own, from a period between its call and the next run.
+    /// Checks that each early skip has a refusal of its own, beside those that callers have reported.
     pub fn finish(self, report: &mut Report) {
-        for (periods, mut skips) in self.early_skips.into_values() {
-            let mut periods = periods.to_vec();
-            // Taking the earliest refusal for the earliest run finds an assignment if one exists.
-            skips.sort_unstable_by_key(|skip| skip.later_run_us);
-            for EarlySkip { skipped, later, send_us, later_run_us } in skips {
-                let first_index = periods.partition_point(|period| period.end_us < send_us);
-                let mut candidates =
-                    periods[first_index..].iter_mut().take_while(|period| period.start_us <= later_run_us);
-                match candidates.find(|period| period.call_count > 0) {
-                    Some(period) => period.call_count -= 1,
-                    None => add_violation!(
-                        report,
-                        ReferenceOrder,
-                        "call {later} ran, although {skipped} had neither run, expired nor been refused"
-                    ),
-                }
+        for RefusedCalls { periods, reported, skipped } in self.hosts.into_values() {
+            let Some((_, first)) = skipped.first() else { continue };
+            let all_calls = reported.iter().chain(skipped.iter().map(|skip| &skip.0)).cloned().collect();
+            if let count @ 1.. = count_unmatched_calls(periods, all_calls) - count_unmatched_calls(periods, reported) {
+                let total = skipped.len();
+                add_violation!(
+                    report,
+                    ReferenceOrder,
+                    "of {total} calls that were skipped before their deadlines, such as {first}, {count} had no refusal"
+                );
             }
         }
     }
+}
+
+/// Gives the call that ends first the earliest refusal in its interval, which matches as many calls as possible.
+fn count_unmatched_calls(periods: &[RefusalPeriod], mut calls: Vec<Range<u64>>) -> usize {
+    let mut periods = periods.to_vec();
+    calls.sort_unstable_by_key(|interval| interval.end);
+    let is_unmatched = |interval: &&Range<u64>| {
+        let first_index = periods.partition_point(|period| period.end_us < interval.start);
+        let mut candidates = periods[first_index..].iter_mut().take_while(|period| period.start_us <= interval.end);
+        candidates.find(|period| period.call_count > 0).map(|period| period.call_count -= 1).is_none()
+    };
+    calls.iter().filter(is_unmatched).count()
 }

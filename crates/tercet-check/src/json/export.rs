@@ -65,13 +65,13 @@ fn convert_event(event: Event) -> JsonEvent {
             reply_digest: reply_digest.map(format_digest),
         },
         Event::End { call, outcome } => {
-            let expired = outcome == Outcome::Expired;
+            let (expired, overloaded) = (outcome == Outcome::Expired, outcome == Outcome::Overloaded);
             let (outcome, reply_digest) = match outcome {
                 Outcome::Result(digest) => (CallOutcome::Result, Some(format_digest(digest))),
-                Outcome::NotExecuted | Outcome::Expired => (CallOutcome::NotExecuted, None),
+                Outcome::NotExecuted | Outcome::Expired | Outcome::Overloaded => (CallOutcome::NotExecuted, None),
                 Outcome::Unknown => (CallOutcome::Unknown, None),
             };
-            JsonEvent::End { call: call.to_string(), outcome, reply_digest, expired }
+            JsonEvent::End { call: call.to_string(), outcome, reply_digest, expired, overloaded }
         }
         Event::Detach { call } => JsonEvent::Detach { call: call.to_string() },
         Event::Abandon { call } => JsonEvent::Abandon { call: call.to_string() },

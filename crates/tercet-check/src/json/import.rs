@@ -117,6 +117,9 @@ impl<'a> Importer<'a> {
             JsonEvent::End { call, outcome: CallOutcome::NotExecuted, expired: true, .. } => {
                 Event::End { call: self.get_call(call), outcome: Outcome::Expired }
             }
+            JsonEvent::End { call, outcome: CallOutcome::NotExecuted, overloaded: true, .. } => {
+                Event::End { call: self.get_call(call), outcome: Outcome::Overloaded }
+            }
             JsonEvent::End { call, outcome, reply_digest, .. } => {
                 Event::End { call: self.get_call(call), outcome: self.get_outcome(outcome, reply_digest.as_ref()) }
             }

@@ -75,6 +75,8 @@ enum JsonEvent {
         reply_digest: Option<Value>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         expired: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        overloaded: bool,
     },
     Exit,
     Restrict {

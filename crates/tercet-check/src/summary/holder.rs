@@ -39,6 +39,9 @@ pub(crate) struct HeldReference {
     pub listed_calls: Vec<ListedCall>,
     /// Sorted by position.
     pub unanswered_calls: Vec<UnansweredCall>,
+    /// From the start to the end of each call that ended as overloaded. Stored in [`super::Supplement`].
+    #[serde(skip)]
+    pub overloaded_calls: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -257,6 +260,7 @@ impl<'a> HolderSummarizer<'a> {
             not_executed: Vec::new(),
             listed_calls: Vec::new(),
             unanswered_calls: Vec::new(),
+            overloaded_calls: Vec::new(),
         };
         let state = ReferenceState { held, pending_count: 0, is_released: false, last_fence: 0, results: Vec::new() };
         insert_new(&mut self.references, id, state)
@@ -302,8 +306,9 @@ impl<'a> HolderSummarizer<'a> {
         held.unanswered_calls.extend(match outcome {
             Outcome::Result(_) => None,
             Outcome::Unknown | Outcome::Expired => Some(unanswered),
-            Outcome::NotExecuted => (position < state.last_fence || pending.first_dependent.is_some())
-                .then_some(UnansweredCall { expiry_us: 0, ..unanswered }),
+            Outcome::NotExecuted | Outcome::Overloaded => (position < state.last_fence
+                || pending.first_dependent.is_some())
+            .then_some(UnansweredCall { expiry_us: 0, ..unanswered }),
         });
         match outcome {
             Outcome::Result(reply_digest) => {
@@ -319,7 +324,8 @@ impl<'a> HolderSummarizer<'a> {
                     held.listed_calls.push(ListedCall { position, method, digest, reply_digest: Some(reply_digest) });
                 }
             }
-            Outcome::NotExecuted | Outcome::Expired => {
+            Outcome::NotExecuted | Outcome::Expired | Outcome::Overloaded => {
+                held.overloaded_calls.extend((outcome == Outcome::Overloaded).then_some(start.time_us..time_us));
                 counts.expired_calls += u64::from(outcome == Outcome::Expired);
                 counts.not_executed_calls += 1;
                 held.not_executed.push(position..position + 1);

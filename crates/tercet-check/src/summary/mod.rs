@@ -49,17 +49,28 @@ pub(crate) struct Supplement {
     refusals: Vec<RefusalPeriod>,
     /// One for each unanswered call.
     call_details: Vec<CallDetails>,
+    /// One list for each reference.
+    overloaded_calls: Vec<Vec<Range<u64>>>,
 }
 
 impl Summary {
     pub fn create_supplement(&self) -> Supplement {
         let calls = self.references.iter().flat_map(|held| &held.unanswered_calls);
-        Supplement { refusals: self.refusals.clone(), call_details: calls.map(|call| call.details).collect() }
+        let overloaded_calls = self.references.iter().map(|held| held.overloaded_calls.clone()).collect();
+        Supplement {
+            refusals: self.refusals.clone(),
+            overloaded_calls,
+            call_details: calls.map(|call| call.details).collect(),
+        }
     }
 
     pub fn apply_supplement(&mut self, supplement: Supplement) {
         let calls = self.references.iter_mut().flat_map(|held| &mut held.unanswered_calls);
         calls.zip(supplement.call_details).for_each(|(call, details)| call.details = details);
+        self.references
+            .iter_mut()
+            .zip(supplement.overloaded_calls)
+            .for_each(|(held, calls)| held.overloaded_calls = calls);
         self.refusals = supplement.refusals;
     }
 }

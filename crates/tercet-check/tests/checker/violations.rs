@@ -247,6 +247,13 @@ fn each_skip_before_a_deadline_needs_a_refusal_of_its_own() {
     time_out(&refuse(&sent.run_call(GIVER, 2), 2)).assert_violations([]);
     time_out(&sent.run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
     time_out(&refuse(&sent, 1).run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
+    let other_call = sent.add_event(RECIPIENT, Event::Acquire { reference: get_reference(RECIPIENT), object: OBJECT });
+    let refuse_three_calls = |call_count| {
+        let refused = refuse(&other_call.send_call(RECIPIENT), call_count).end_call(RECIPIENT, 0, Outcome::Overloaded);
+        time_out(&refused.run_call(GIVER, 2))
+    };
+    refuse_three_calls(3).assert_violations([]);
+    refuse_three_calls(2).assert_violations([ReferenceOrder]);
     // These refusals precede the calls, or follow the run.
     time_out(&send_calls(&refuse(&start, 2)).run_call(GIVER, 2)).assert_violations([ReferenceOrder]);
     time_out(&refuse(&refuse(&sent.run_call(GIVER, 2), 0), 2)).assert_violations([ReferenceOrder]);
@@ -449,4 +456,15 @@ fn gift_order_is_checked_along_a_chain_of_100_000_gifts() {
         history.push(10, Event::Receive { gift: GiftId(id), reference });
     }
     assert_eq!(get_kinds(&scenario.run_call(RECIPIENT, 0).get_report()), [GiftOrder, RunWithoutSend].into());
+}
+
+/// Release 0.1.0 compacted this scenario: a gift runs behind a call whose outcome was unknown.
+#[test]
+fn compact_file_of_the_previous_format_is_still_checked() {
+    let given = Scenario::new().send_call(GIVER).complete_handoff(GIVER, RECIPIENT).complete_call(RECIPIENT);
+    let scenario =
+        (0..4).fold(given.end_call(GIVER, 0, Outcome::Unknown), |scenario, node| scenario.add_event(node, Event::Exit));
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/checker/format-2.compact");
+    let report = tercet_check::check_compacted(&[path.into()], &Options::default()).unwrap();
+    assert_eq!((get_kinds(&report), report.counts), ([GiftOrder].into(), scenario.get_report().counts));
 }

@@ -80,6 +80,7 @@ impl ReferenceHistory {
         let outcome = match result {
             Ok(reply) => Outcome::Result(reply.compute_digest()),
             Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
+            Err(CallError::NotExecuted(RejectReason::Overloaded { .. })) => Outcome::Overloaded,
             Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
             Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
         };

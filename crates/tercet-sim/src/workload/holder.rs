@@ -139,6 +139,7 @@ impl Holder {
         record_event(Event::Give { gift, reference: self.id, recipient: to_name(recipient) });
         let mut dependencies = self.start_operation(OperationKind::Handoff).dependencies;
         dependencies.is_restricted |= matches!(kind, GiftKind::Revocable | GiftKind::Restricted(_));
+        dependencies.lacks_method |= matches!(kind, GiftKind::Restricted(_));
         let (revocable, revoker) = matches!(kind, GiftKind::Revocable).then(|| self.service.revocable()).unzip();
         let carrier = match kind {
             GiftKind::Restricted(grant) => {
@@ -225,7 +226,12 @@ impl Roots {
             return Some(holder);
         }
         let start = application.environment.elapsed();
-        let dependencies = Dependencies { nodes: vec![application.index, host], since: start, is_restricted: false };
+        let dependencies = Dependencies {
+            nodes: vec![application.index, host],
+            since: start,
+            is_restricted: false,
+            lacks_method: false,
+        };
         let operation = Operation {
             kind: OperationKind::Connect,
             reference: ReferenceId(0),

@@ -59,6 +59,8 @@ pub struct Dependencies {
     pub nodes: Vec<usize>,
     pub since: Duration,
     pub is_restricted: bool,
+    /// A grant in the chain lacks `create`, so an onward gift can follow a refused call.
+    pub lacks_method: bool,
 }
 
 impl fmt::Display for Operation {
@@ -92,18 +94,13 @@ impl Operation {
     }
 
     fn has_failed(&self) -> bool {
-        // A restricted gift refuses `create`, and with it the calls on its pipelined result and the gifts behind it.
-        let causes = [
-            "calldropped",
-            "revoked",
-            "giftexpired",
-            "lifetime",
-            "onwardgiftforbidden",
-            "notgranted",
-            "pipelinefailed",
-        ];
+        // A restricted gift refuses `create`, and with it the calls on its pipelined result.
+        let causes = ["revoked", "giftexpired", "lifetime", "onwardgiftforbidden", "notgranted", "pipelinefailed"];
         let is_restriction = |error: &str| causes.iter().any(|cause| error.to_lowercase().contains(cause));
-        self.error.as_deref().is_some_and(|error| !(self.dependencies.is_restricted && is_restriction(error)))
+        let Dependencies { is_restricted, lacks_method, .. } = self.dependencies;
+        let is_expected =
+            |error: &str| (is_restricted && is_restriction(error)) || (lacks_method && error.contains("CallDropped"));
+        !self.error.as_deref().is_none_or(is_expected)
     }
 
     fn has_lost_session(&self) -> bool {

@@ -64,14 +64,15 @@ fn assert_near(remaining: Option<Duration>, timeout: Duration) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn handler_always_sees_a_deadline() -> Result<()> {
-    let (_client, host) = start_pair().await;
+    let (client, host) = start_pair().await;
+    let call_timeout = client.config().call_timeout;
     let call_count = if cfg!(debug_assertions) { 8_000 } else { 1_000_000 };
     let tasks = (0..16).map(|_| {
         let service = host.service.clone();
         tokio::spawn(async move {
             for _ in 0..call_count / 16 {
                 let (_, remaining) = service.inspect_context().timeout(LONG_TIMEOUT).await.unwrap();
-                assert!(remaining.is_some_and(|remaining| remaining <= LONG_TIMEOUT), "{remaining:?}");
+                assert_near(remaining, if remaining > Some(call_timeout) { LONG_TIMEOUT } else { call_timeout });
             }
         })
     });
@@ -87,6 +88,10 @@ async fn late_timeout_moves_the_deadlines_of_the_handler_and_its_nested_call() -
     let [initial, last] = call.timeout(LONG_TIMEOUT).await?;
     assert_near(initial, client.config().call_timeout);
     assert_near(last, LONG_TIMEOUT);
+
+    let call = relay.forward_wait(RelayRef::new(&client, ()), host.service.clone());
+    host.server.wait_for_log(&[1, 1]).await;
+    assert_eq!(call.timeout(Duration::MAX).await?[1], None);
     Ok(())
 }
 

@@ -200,6 +200,7 @@ fn convert_outcome(result: Result<u32, CallError>) -> Outcome {
     match result {
         Ok(reply_digest) => Outcome::Result(reply_digest),
         Err(CallError::NotExecuted(RejectReason::Expired { .. })) => Outcome::Expired,
+        Err(CallError::NotExecuted(RejectReason::Overloaded { .. })) => Outcome::Overloaded,
         Err(CallError::NotExecuted(_)) => Outcome::NotExecuted,
         Err(CallError::OutcomeUnknown(_)) => Outcome::Unknown,
     }

@@ -19,6 +19,8 @@ pub(in crate::rpc) struct Call {
     pub(super) outcome: Outcome,
     /// The driver reports when the program has read an error.
     pub(super) tracks_error: bool,
+    /// The program has polled it.
+    pub(super) is_awaited: bool,
     /// The program never reads the outcome.
     pub(super) is_ignored: bool,
     /// Present until the call is sent, and while a callee that is not the host may return it.

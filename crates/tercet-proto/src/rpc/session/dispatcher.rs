@@ -24,8 +24,6 @@ use crate::{
 
 /// A call is deferred for at most this long, and for at most half of its remaining time.
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
-/// Each resumed handler may add a large reply, so only a few are resumed for each change of the session.
-const RESUME_BATCH: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Dispatcher {
@@ -198,8 +196,8 @@ impl Dispatcher {
     #[inline]
     pub fn advance(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
         self.throttle.update(context, table.usage().running_count);
-        for _ in 0..RESUME_BATCH {
-            let Some(name) = self.throttle.pop_resumable(context) else { break };
+        // Each resumed handler may add a large reply, so each change of the session resumes only one.
+        if let Some(name) = self.throttle.pop_resumable(context) {
             resume_call(context, table, name, Schedule::Normal);
         }
         table.shrink_to_fit();

@@ -138,14 +138,16 @@ fn keep_serving_an_overloaded_queue_whose_calls_are_awaited_after_they_were_sent
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
     let ids =
-        [(); 3].map(|()| network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap().0);
+        [(); 4].map(|()| network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap().0);
     let first = network.take_request(HOST).unwrap();
     let arrived_at = first.arrived_at;
+    network.endpoints[CALLER].call(ids[1]).mark_awaited();
     assert!(refuse_as_overloaded(&mut network, first).is_none());
     let second = network.take_request(HOST).unwrap();
     assert_eq!(second.arrived_at, arrived_at, "the wait for a decision has hidden the queueing delay");
 
-    network.endpoints[CALLER].call(ids[1]).mark_awaited();
+    network.endpoints[CALLER].call(ids[2]).mark_awaited();
     network.run_for(SECOND);
-    assert!(refuse_as_overloaded(&mut network, second).is_some());
+    let third = refuse_as_overloaded(&mut network, second).unwrap();
+    assert!(refuse_as_overloaded(&mut network, third).is_some());
 }

@@ -73,7 +73,12 @@ impl Calls {
     ) -> Option<(CallId, usize)> {
         let list = self.lists.get_mut(reference)?;
         let id = list.find_sent(position)?;
+        let is_first_drop = is_dropped && !list.has_drops();
         list.record_answer(outbox.now(), is_dropped);
+        if is_first_drop {
+            let later_calls = list.sent().filter(|&(later, id)| later > position && self.entries[id].is_awaited);
+            later_calls.collect::<Vec<_>>().into_iter().for_each(|(_, id)| self.mark_awaited(outbox, id));
+        }
         Some((id, self.unlist(outbox, id)))
     }
 

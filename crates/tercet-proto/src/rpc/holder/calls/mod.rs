@@ -126,6 +126,7 @@ impl Calls {
             delivery: Delivery::Unsent { has_yielded: false },
             outcome: Outcome::Pending,
             tracks_error,
+            is_awaited: false,
             is_ignored: false,
             has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
@@ -149,12 +150,14 @@ impl Calls {
         id
     }
 
-    /// Lets the host skip the call without asking. After the call is sent, that costs a frame, which only a host that has
-    /// refused calls is sent.
+    /// Lets the host skip the call without asking. After the call is sent, that costs a frame, so it waits until the host
+    /// has refused a call.
     #[inline]
     pub fn mark_awaited(&mut self, outbox: &mut Outbox, id: CallId) {
         let Some(call) = self.entries.get_mut(id) else { return };
-        if call.is_unsent() || self.lists.get(call.reference).is_some_and(CallList::has_drops) {
+        call.is_awaited = true;
+        let has_drops = || self.lists.get(call.reference).is_some_and(CallList::has_drops);
+        if !call.flags.contains(CallFlags::AWAITED) && (call.is_unsent() || has_drops()) {
             call.flags.set(CallFlags::AWAITED, true);
             self.update_host(outbox, id, CallUpdate::Await);
         }
