@@ -14,7 +14,7 @@ endpoints in one thread, test harness included.
 |---|---|---|
 | The 2 ms hold and the provisional mark | See [skip decisions](skip-decisions.md) | Removed in f878371 |
 | `MIN_GIVER_SILENCE` | No test fails. A giver is interrupted only once it is suspect, which takes nearly as long. | Removed in 5f13216 |
-| `RESUME_BATCH`, 4 handlers instead of 1 | 2,000 replies of 1 MiB end after 5.8 s (3.4 to 5.9), against 4.3 s (3.8 to 13.6), with the same peak memory | Removed: no gain above the noise |
+| `RESUME_BATCH`, 4 handlers instead of 1 | 2,000 replies of 1 MiB end after 5.8 s (3.4 to 5.9), against 4.3 s (3.8 to 13.6), with the same peak memory | Removed in 9404502: no gain above the noise |
 | `prioritize` | Jobs of 8 to 32 references are ready after 2.62 ms (2.62 to 2.88) at the median, against 2.37 ms (2.34 to 2.37) | Kept |
 | `try_yield` | The wormhole lacks an earlier call if the recipient was called first | Kept, with a new test |
 | `DELAY_PER_GIFT` | A test of the fallback dial fails; [stampede collapse](stampede-collapse.md) has the figures | Kept |
