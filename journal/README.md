@@ -24,7 +24,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [transport-and-handshake](transport-and-handshake.md) | A session owns no socket, and its first message carries calls. |
 | [tcp-or-datagrams](tcp-or-datagrams.md) | Datagrams with TCP beat TCP alone by 3x to 24x in the tail under loss. |
 | [session-cost](session-cost.md) | Tickets spare a returning peer the public-key work. |
-| [first-contact](first-contact.md) | A busy host defers the ephemeral agreement; the steps that lose nothing gained at most 6%. |
+| [first-contact](first-contact.md) | Deferring the ephemeral agreement gained less than 2x and was removed; the steps that lose nothing gained at most 6%. |
 | [session-ownership](session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |
 | [first-contact-under-loss](first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
 | [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |

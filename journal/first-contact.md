@@ -23,6 +23,8 @@ None was worth keeping.
 
 ## The introduced handshake
 
+It was added in 9852c66, corrected in 1f65711, and then removed, because it did not halve the fleet's cold p99.
+
 The first sketch used the certificate's MAC as the pre-shared key of a resumed handshake, always. Four things changed.
 
 **The secret is not the MAC.** A first message carries the MAC under node keys alone. A forged `TicketRejected` would make the initiator

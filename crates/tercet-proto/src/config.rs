@@ -13,8 +13,6 @@ pub(crate) const KIB: usize = 1 << 10;
 pub(crate) const MIB: usize = 1 << 20;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
-/// Also the time for which packets under provisional keys are accepted after a rekey.
-pub(crate) const MAX_REKEY_DELAY: Duration = Duration::from_secs(10);
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
@@ -103,10 +101,6 @@ pub struct Config {
     /// The lower of the two peers' values applies. Default: 24 h.
     #[serde(with = "humantime_serde")]
     pub ticket_lifetime: Duration,
-    /// Time for which a busy host defers the ephemeral key agreement of a session that starts with a gift. Zero disables
-    /// that for every session of this node. Default: 2 s.
-    #[serde(with = "humantime_serde")]
-    pub rekey_delay: Duration,
     /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 65,536.
     pub max_tickets: usize,
     /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
@@ -185,7 +179,6 @@ impl Default for Config {
             socket_buffer_bytes: 4 * MIB,
             max_offload_threads: 7,
             ticket_lifetime: Duration::from_hours(24),
-            rekey_delay: Duration::from_secs(2),
             max_tickets: 65_536,
             stream_queue_timeout: Duration::from_hours(1),
             max_partitions: 16,
@@ -226,7 +219,6 @@ impl Config {
         check!(spare_key_count in 0..=MIB);
         check!(max_offload_threads in 0..=256);
         check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
-        check!(rekey_delay in Duration::ZERO..=MAX_REKEY_DELAY);
         check!(max_tickets in 1..=max_size);
         check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
         check!(max_partitions in 1..=64);

@@ -114,8 +114,6 @@ define_totals! {
         pub peers_suspected: u64,
         /// Sessions established with a resumption ticket.
         pub handshakes_resumed: u64,
-        /// Sessions whose busy host deferred the ephemeral key agreement.
-        pub handshakes_introduced: u64,
         /// First messages with an unknown resumption ticket.
         pub tickets_rejected: u64,
         /// Handshakes that the peer filter refused.

@@ -65,9 +65,6 @@ impl Process {
         let counters = self.applications().map(|application| application.endpoint.statistics().counters);
         *world.timeline.coverage.entry("resumed sessions".to_owned()).or_default() +=
             counters.map(|counters| counters.handshakes_resumed).sum::<u64>();
-        let counters = self.applications().map(|application| application.endpoint.statistics().counters);
-        *world.timeline.coverage.entry("introduced sessions".to_owned()).or_default() +=
-            counters.map(|counters| counters.handshakes_introduced).sum::<u64>();
         let interface = &mut world.network.interfaces[self.node];
         (interface.is_running, interface.is_listening) = (false, false);
         let backlog = std::mem::take(&mut interface.backlog);

@@ -29,7 +29,6 @@ fn seeded_batch_passes_and_reaches_rare_outcomes() {
         "handoff: Err PipelineFailed",
         "improper presentation: Err AlreadyRedeemed",
         "improper presentation: Err WrongRecipient",
-        "introduced sessions",
         "resumed sessions",
         "stream: Ok",
     ] {

@@ -1,27 +1,23 @@
 //! The keys of one direction of a session.
 //!
 //! Packet numbers are divided into epochs. Each epoch's secret is a one-way function of the previous one, which is
-//! erased, so the memory of a node opens only its latest packets. A rekey continues with an unrelated secret.
+//! erased, so the memory of a node opens only its latest packets.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN};
 use zeroize::Zeroizing;
 
-use super::{
-    BoxedSecret, Secret, TAG_BYTES, Tag, compute_tag, create_aead_key, create_nonce, derive_secret, run_and_erase_stack,
-};
+use super::{BoxedSecret, Secret, TAG_BYTES, create_aead_key, create_nonce, derive_secret, run_and_erase_stack};
 use crate::Time;
-use crate::wire::{Wire, wire_struct};
+use crate::wire::Wire;
 
 /// A key seals 2^20 packets of at most 256 KiB, which is within AES-GCM's limit of 2^38.5 bytes.
 const EPOCH_BITS: u32 = 20;
 const EPOCHS_PER_LEASE: u32 = 2;
 /// Bounds the hashes that a forged packet number costs. A session ends long before it loses this many epochs.
 const MAX_EPOCH_GAP: u64 = 32;
-/// The epoch of the secret that a rekey installs. A session is rekeyed long before it has used the earlier ones.
-const REKEYED_EPOCH: u64 = 1 << 14;
 
 /// The key of one epoch.
 pub(crate) struct PacketKey {
@@ -60,68 +56,11 @@ impl PacketKey {
     }
 }
 
-/// The secrets of the epochs that are not erased.
-struct Ratchet {
+pub(crate) struct KeySchedule {
     /// The secret of `oldest_epoch`.
-    secret: Zeroizing<Secret>,
+    secret: BoxedSecret,
     /// A sender's current epoch. A receiver also keeps the previous one, for reordered packets.
     oldest_epoch: u64,
-    /// The secret of `REKEYED_EPOCH`, while an earlier epoch is kept.
-    successor: Option<BoxedSecret>,
-}
-
-impl Ratchet {
-    fn erase_epochs_before(&mut self, epoch: u64) {
-        if let Some(secret) = self.derive_epoch_secret(epoch) {
-            (*self.secret, self.oldest_epoch) = (*secret, epoch);
-            self.successor.take_if(|_| epoch >= REKEYED_EPOCH);
-        }
-    }
-
-    /// Returns `None` for an epoch that is erased or too far ahead.
-    fn derive_epoch_secret(&self, epoch: u64) -> Option<Zeroizing<Secret>> {
-        let (first_secret, first_epoch) = match &self.successor {
-            Some(successor) if epoch >= REKEYED_EPOCH => (&**successor, REKEYED_EPOCH),
-            _ => (&self.secret, self.oldest_epoch),
-        };
-        let gap = epoch.checked_sub(first_epoch).filter(|&gap| gap <= MAX_EPOCH_GAP)?;
-        let mut secret = first_secret.clone();
-        (0..gap).for_each(|_| *secret = derive_secret(&secret, "ratchet", &[]));
-        Some(secret)
-    }
-
-    fn derive_introduction(&self, epoch: u64, mac: &Secret) -> Option<Introduction> {
-        Some(Introduction { epoch, secret: compute_tag(&*self.derive_epoch_secret(epoch)?, "introduction", mac) })
-    }
-}
-
-/// A secret of one certificate that only its giver, its recipient and its host know.
-#[derive(Clone, Copy)]
-pub(crate) struct Introduction {
-    /// The epoch of the giver's packets to the host from which `secret` derives.
-    pub epoch: u64,
-    pub secret: Tag,
-}
-
-wire_struct!(Introduction { epoch, secret });
-
-/// Lets any partition of a host derive a giver's introductions, until their epoch is erased or the session ends.
-#[derive(Clone, Default)]
-pub(crate) struct IntroductionSource(Weak<Mutex<Ratchet>>);
-
-impl IntroductionSource {
-    pub fn derive_introduction(&self, epoch: u64, mac: &Secret) -> Option<Introduction> {
-        run_and_erase_stack(|| lock_ratchet(&*self.0.upgrade()?).derive_introduction(epoch, mac))
-    }
-}
-
-fn lock_ratchet(ratchet: &Mutex<Ratchet>) -> MutexGuard<'_, Ratchet> {
-    ratchet.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-pub(crate) struct KeySchedule {
-    /// A packet whose key is cached does not lock it.
-    ratchet: Arc<Mutex<Ratchet>>,
     epoch_duration: Duration,
     epoch_end: Time,
     /// The latest epoch's key. It takes about 700 bytes, so an idle session drops it.
@@ -129,43 +68,9 @@ pub(crate) struct KeySchedule {
 }
 
 impl KeySchedule {
-    pub fn new(secret: &Secret, now: Time, lease_duration: Duration) -> Self {
+    pub fn new(secret: BoxedSecret, now: Time, lease_duration: Duration) -> Self {
         let epoch_duration = lease_duration / EPOCHS_PER_LEASE;
-        let ratchet =
-            Arc::new(Mutex::new(Ratchet { secret: Zeroizing::new(*secret), oldest_epoch: 0, successor: None }));
-        Self { ratchet, epoch_duration, epoch_end: now + epoch_duration, cached_key: None }
-    }
-
-    /// Lets a receiver open the packets that follow its peer's `replace_secret`.
-    pub fn add_secret(&mut self, secret: BoxedSecret) {
-        lock_ratchet(&self.ratchet).successor = Some(secret);
-    }
-
-    /// Erases the secrets from before `add_secret`.
-    pub fn erase_replaced_secret(&mut self) {
-        self.cached_key.take_if(|key| key.epoch < REKEYED_EPOCH);
-        run_and_erase_stack(|| lock_ratchet(&self.ratchet).erase_epochs_before(REKEYED_EPOCH));
-    }
-
-    pub fn is_erased(&self, number: u64) -> bool {
-        number >> EPOCH_BITS < lock_ratchet(&self.ratchet).oldest_epoch
-    }
-
-    /// Erases a sender's secret, and returns the first packet number under the new one.
-    pub fn replace_secret(&mut self, secret: BoxedSecret) -> u64 {
-        self.add_secret(secret);
-        self.erase_replaced_secret();
-        REKEYED_EPOCH << EPOCH_BITS
-    }
-
-    /// Derives a sender's introduction for the certificate with `mac`.
-    pub fn create_introduction(&self, mac: &Secret) -> Option<Introduction> {
-        let ratchet = lock_ratchet(&self.ratchet);
-        run_and_erase_stack(|| ratchet.derive_introduction(ratchet.oldest_epoch, mac))
-    }
-
-    pub fn create_introduction_source(&self) -> IntroductionSource {
-        IntroductionSource(Arc::downgrade(&self.ratchet))
+        Self { secret, oldest_epoch: 0, epoch_duration, epoch_end: now + epoch_duration, cached_key: None }
     }
 
     pub fn cached_key(&self) -> Option<&Arc<PacketKey>> {
@@ -190,13 +95,10 @@ impl KeySchedule {
     #[inline]
     pub fn rotate_to(&mut self, number: u64) -> &Arc<PacketKey> {
         if self.cached_key.as_ref().is_none_or(|key| !key.covers(number)) {
+            self.erase_epochs_before(number >> EPOCH_BITS);
             self.cached_key = None;
         }
-        self.cached_key.get_or_insert_with(|| {
-            let mut ratchet = lock_ratchet(&self.ratchet);
-            ratchet.erase_epochs_before(number >> EPOCH_BITS);
-            Arc::new(PacketKey::new(&ratchet.secret, "packet", number))
-        })
+        self.cached_key.get_or_insert_with(|| Arc::new(PacketKey::new(&self.secret, "packet", number)))
     }
 
     /// Opens a packet of any epoch that is not erased. Only an authentic packet changes the schedule.
@@ -204,10 +106,9 @@ impl KeySchedule {
         if let Some(key) = self.cached_key.as_ref().filter(|key| key.covers(number)) {
             return key.open(number, packet, header_length);
         }
-        let secret = lock_ratchet(&self.ratchet).derive_epoch_secret(number >> EPOCH_BITS)?;
-        let key = PacketKey::new(&secret, "packet", number);
+        let key = PacketKey::new(&*self.derive_epoch_secret(number >> EPOCH_BITS)?, "packet", number);
         let plaintext = key.open(number, packet, header_length)?;
-        lock_ratchet(&self.ratchet).erase_epochs_before(key.epoch.saturating_sub(1));
+        self.erase_epochs_before(key.epoch.saturating_sub(1));
         if self.cached_key.as_ref().is_none_or(|cached| cached.epoch < key.epoch) {
             self.cached_key = Some(Arc::new(key));
         }
@@ -217,20 +118,33 @@ impl KeySchedule {
     /// Returns the epoch, the ciphertext and the tag. A wormhole has a key of its own, so it cannot pass as a packet.
     pub fn seal_wormhole(&self, serial: u64, plaintext: &[u8]) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(plaintext.len() + 2 * TAG_BYTES);
-        let ratchet = lock_ratchet(&self.ratchet);
-        ratchet.oldest_epoch.encode(&mut sealed);
+        self.oldest_epoch.encode(&mut sealed);
         let header_length = sealed.len();
         sealed.resize(header_length + plaintext.len() + TAG_BYTES, 0);
         let (header, output) = sealed.split_at_mut(header_length);
-        PacketKey::new(&ratchet.secret, "wormhole", serial).seal(serial, header, header_length, plaintext, output);
+        PacketKey::new(&self.secret, "wormhole", serial).seal(serial, header, header_length, plaintext, output);
         sealed
     }
 
     pub fn open_wormhole<'a>(&self, serial: u64, sealed: &'a mut [u8]) -> Option<&'a [u8]> {
         let mut ciphertext = &*sealed;
-        let secret = lock_ratchet(&self.ratchet).derive_epoch_secret(u64::decode(&mut ciphertext).ok()?)?;
+        let secret = self.derive_epoch_secret(u64::decode(&mut ciphertext).ok()?)?;
         let header_length = sealed.len() - ciphertext.len();
         PacketKey::new(&secret, "wormhole", serial).open(serial, sealed, header_length)
+    }
+
+    fn erase_epochs_before(&mut self, epoch: u64) {
+        if let Some(secret) = self.derive_epoch_secret(epoch) {
+            (**self.secret, self.oldest_epoch) = (*secret, epoch);
+        }
+    }
+
+    /// Returns `None` for an epoch that is erased or too far ahead.
+    fn derive_epoch_secret(&self, epoch: u64) -> Option<Zeroizing<Secret>> {
+        let gap = epoch.checked_sub(self.oldest_epoch).filter(|&gap| gap <= MAX_EPOCH_GAP)?;
+        let mut secret = Zeroizing::new(**self.secret);
+        (0..gap).for_each(|_| *secret = derive_secret(&secret, "ratchet", &[]));
+        Some(secret)
     }
 }
 
@@ -243,7 +157,7 @@ mod tests {
     const EPOCH: u64 = 1 << EPOCH_BITS;
 
     fn create_schedules() -> [KeySchedule; 2] {
-        [(); 2].map(|()| KeySchedule::new(&[1; 32], Time::ZERO, LEASE))
+        [(); 2].map(|()| KeySchedule::new(box_secret(&[1; 32]), Time::ZERO, LEASE))
     }
 
     fn seal_packet(sender: &mut KeySchedule, number: u64) -> (u64, Vec<u8>) {
@@ -264,7 +178,7 @@ mod tests {
         assert_eq!(results, [true, true, true, true, false]);
         assert!(receiver.cached_key().unwrap().covers(third.0));
         assert_eq!([&second, &third].map(|packet| can_open(&mut sender, packet)), [false, true]);
-        assert!([sender, receiver].iter().all(|schedule| *lock_ratchet(&schedule.ratchet).secret != [1; 32]));
+        assert!([sender, receiver].iter().all(|schedule| **schedule.secret != [1; 32]));
     }
 
     #[test]
@@ -287,31 +201,6 @@ mod tests {
         });
         assert_eq!(numbers, [0, 1, EPOCH, EPOCH + 1, 2 * EPOCH, 3 * EPOCH]);
         assert!(can_open(&mut receiver, &seal_packet(&mut sender, next_number)));
-    }
-
-    #[test]
-    fn open_the_epoch_before_a_rekey_until_the_one_after_it_ends() {
-        let [mut sender, mut receiver] = create_schedules();
-        let earlier = seal_packet(&mut sender, 0);
-        let number = sender.replace_secret(box_secret(&[2; 32]));
-        let [first, second] = [number, number + EPOCH].map(|number| seal_packet(&mut sender, number));
-        assert_eq!([can_open(&mut receiver, &first), can_open(&mut sender, &earlier)], [false; 2]);
-        receiver.add_secret(box_secret(&[2; 32]));
-        let results = [&first, &earlier, &second, &earlier].map(|packet| can_open(&mut receiver, packet));
-        assert_eq!(results, [true, true, true, false]);
-    }
-
-    #[test]
-    fn derive_an_introduction_until_its_epoch_is_erased() {
-        let [mut sender, mut receiver] = create_schedules();
-        let (Introduction { epoch, secret }, source) =
-            (sender.create_introduction(&[5; 32]).unwrap(), receiver.create_introduction_source());
-        let derive_secret = |mac| source.derive_introduction(epoch, &[mac; 32]).map(|derived| derived.secret);
-        let other_sender = KeySchedule::new(&[2; 32], Time::ZERO, LEASE);
-        assert_ne!(other_sender.create_introduction(&[5; 32]).unwrap().secret, secret);
-        assert_eq!([5, 6].map(|mac| derive_secret(mac) == Some(secret)), [true, false]);
-        assert!(can_open(&mut receiver, &seal_packet(&mut sender, 2 * EPOCH)));
-        assert_eq!(derive_secret(5), None);
     }
 
     #[test]

@@ -10,10 +10,9 @@ use super::context::{Context, Side};
 use super::noise::SessionSecrets;
 use super::packet::Fingerprint;
 use super::parameters::{HostLimits, Parameters};
-use super::rekey::{InitiatorKey, Rekey};
 use super::tickets::Ticket;
 use crate::address::{self, Observation};
-use crate::crypto::keys::{IntroductionSource, KeySchedule};
+use crate::crypto::keys::KeySchedule;
 use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
 use crate::packet::Source;
@@ -60,30 +59,6 @@ pub(crate) struct SessionInfo {
     pub issuing_key: Secret,
     /// Authenticates the certificates that the peer issues for this node's objects.
     pub verifying_key: Secret,
-    /// Derives the introductions of those certificates.
-    pub introductions: IntroductionSource,
-    /// This node's packets and certificates are not forward secret yet, so it neither creates nor sends introductions.
-    pub is_provisional: bool,
-    pub rekeyed: Option<Box<RekeyedIssuer>>,
-}
-
-/// How the certificates of a peer are verified after a rekey.
-pub(crate) struct RekeyedIssuer {
-    /// Authenticates those whose issuer is the session's ID after [`SessionId::to_rekeyed`].
-    pub verifying_key: Secret,
-    /// The latest expiry of one under the provisional key.
-    pub max_provisional_expiry: Time,
-}
-
-pub(crate) fn derive_certificate_key(direction_secret: &Secret) -> Secret {
-    crypto::derive_secret(direction_secret, "certificate", &[])
-}
-
-impl SessionId {
-    /// Returns the name of a session in the certificates that are issued after its rekey.
-    pub(crate) fn to_rekeyed(self) -> Self {
-        Self(!self.0)
-    }
 }
 
 /// A handshake whose two messages are authentic, on either side.
@@ -96,23 +71,14 @@ pub(super) struct Completion {
     pub role: Role,
     pub remote: Parameters,
     pub secrets: SessionSecrets,
-    pub keying: Keying,
-}
-
-/// What a handshake's secrets derive from.
-pub(super) enum Keying {
-    Full,
-    Resumed {
-        ticket_expiry: Time,
-    },
-    /// The secrets are provisional until a rekey.
-    Introduced(InitiatorKey),
+    /// The expiry of the ticket that a resumed handshake used.
+    pub ticket_expiry: Option<Time>,
 }
 
 impl Completion {
     /// Stores the next ticket, and emits the session.
     pub fn establish(self, now: Time, context: &mut Context) {
-        let Self { id, node_id, source, dial_address, fingerprint, role, remote, secrets, keying } = self;
+        let Self { id, node_id, source, dial_address, fingerprint, role, remote, secrets, ticket_expiry } = self;
         let (side, send_secret, receive_secret, observation) = match role {
             Role::Initiator { .. } => {
                 (Side::Initiator, secrets.initiator, secrets.responder, dial_address.map(Observation::Dialed))
@@ -124,46 +90,28 @@ impl Completion {
             }
         };
 
-        let expiry = now + remote.ticket_lifetime.min(context.config().ticket_lifetime);
-        let is_provisional = matches!(keying, Keying::Introduced(_));
-        context.counters.handshakes_completed += 1;
-        match keying {
-            Keying::Resumed { ticket_expiry } => {
-                context.counters.handshakes_resumed += 1;
-                context.store_ticket(side, node_id, Ticket { secret: secrets.ticket, expiry: ticket_expiry });
-            }
-            Keying::Introduced(initiator_key) => {
-                context.counters.handshakes_introduced += 1;
-                let rekey = Rekey { chaining_key: secrets.ticket, initiator_key };
-                context.rekeys.insert(now, &context.node.config, (id, node_id), expiry, rekey);
-            }
-            Keying::Full if expiry <= now => {}
-            Keying::Full => {
-                let (ticket, may_be_replayed) =
-                    (Ticket { secret: secrets.ticket, expiry }, matches!(side, Side::Responder));
-                if may_be_replayed && context.node.lock_tickets(side).get(now, node_id).is_some() {
-                    context.unconfirmed_tickets.insert(id, (node_id, ticket));
-                } else {
-                    context.store_ticket(side, node_id, ticket);
-                }
+        let expiry = ticket_expiry.unwrap_or(now + remote.ticket_lifetime.min(context.config().ticket_lifetime));
+        if now < expiry {
+            let ticket = Ticket { secret: secrets.ticket, expiry };
+            let may_be_replayed = matches!(side, Side::Responder) && ticket_expiry.is_none();
+            if may_be_replayed && context.node.lock_tickets(side).get(now, node_id).is_some() {
+                context.unconfirmed_tickets.insert(id, (node_id, ticket));
+            } else {
+                context.store_ticket(side, node_id, ticket);
             }
         }
+        context.counters.handshakes_completed += 1;
+        context.counters.handshakes_resumed += u64::from(ticket_expiry.is_some());
 
         let lease_duration = remote.lease_duration.min(context.config().lease_duration).max(MIN_LEASE);
-        let (issuing_key, verifying_key) =
-            (derive_certificate_key(&send_secret), derive_certificate_key(&receive_secret));
-        let receive_keys = KeySchedule::new(&receive_secret, now, lease_duration);
         let info = SessionInfo {
             incarnation: remote.incarnation,
             remote_session: remote.session,
             addresses: address::rank_addresses(remote.addresses.0, source.address.ip(), observation),
             limits: remote.limits,
             lease_duration,
-            issuing_key,
-            verifying_key,
-            introductions: receive_keys.create_introduction_source(),
-            is_provisional,
-            rekeyed: None,
+            issuing_key: crypto::derive_secret(&send_secret, "certificate", &[]),
+            verifying_key: crypto::derive_secret(&receive_secret, "certificate", &[]),
         };
         context.emit(HandshakeAction::Established(Agreement {
             id,
@@ -173,8 +121,8 @@ impl Completion {
             remote_id: remote.session,
             remote_reset_token: remote.reset_token,
             remote_clock: remote.clock,
-            send_keys: KeySchedule::new(&send_secret, now, lease_duration),
-            receive_keys,
+            send_keys: KeySchedule::new(send_secret, now, lease_duration),
+            receive_keys: KeySchedule::new(receive_secret, now, lease_duration),
             fingerprint,
             role,
             info: Box::new(info),

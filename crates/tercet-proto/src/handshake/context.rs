@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 
 use super::ephemeral::{EphemeralKey, SpareKeys};
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
-use super::rekey::Rekeys;
 use super::tickets::{Ticket, TicketStore};
 use super::{HandshakeAction, PeerFilter};
 use crate::crypto::{self, Entropy, Secret, Tag};
@@ -76,7 +75,6 @@ pub(super) struct Context {
     pub spare_keys: SpareKeys,
     /// Each replaces its peer's stored ticket once its session is confirmed, which a replayed handshake never is.
     pub unconfirmed_tickets: FxHashMap<SessionId, (NodeId, Ticket)>,
-    pub rekeys: Rekeys,
     pub counters: Counters,
     pub actions: VecDeque<HandshakeAction>,
     partition_index: u8,
@@ -94,7 +92,6 @@ impl Context {
             entropy,
             spare_keys: SpareKeys::default(),
             unconfirmed_tickets: FxHashMap::default(),
-            rekeys: Rekeys::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             partition_index,

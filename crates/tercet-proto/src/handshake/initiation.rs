@@ -5,14 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::PeerFilter;
-use super::agreement::Keying;
 use super::context::LocalNode;
 use super::continuation::{CONTINUATION_DATA_BYTES, seal_continuations};
 use super::ephemeral::EphemeralKey;
 use super::noise::{Ephemeral, Mode, Noise, SessionSecrets};
-use super::packet::{Credential, FirstMessage, Header, ResponseMode};
+use super::packet::{Credential, FirstMessage, Header};
 use super::parameters::Answer;
-use super::rekey::InitiatorKey;
 use super::tickets::Ticket;
 use crate::crypto::{KeyPair, Secret};
 use crate::packet::Source;
@@ -92,7 +90,7 @@ impl InitiationJob {
             }
         };
         let continuations = seal_continuations(&noise, id, initiator, later_bytes);
-        let exchange = Arc::new(Exchange { noise, key, credential });
+        let exchange = Arc::new(Exchange { noise, key });
         Ok(SealedMessage { packet: packet.into(), continuations, exchange })
     }
 }
@@ -101,7 +99,6 @@ impl InitiationJob {
 pub(super) struct Exchange {
     noise: Noise,
     key: ExchangeKey,
-    credential: Arc<Credential>,
 }
 
 enum ExchangeKey {
@@ -116,7 +113,7 @@ enum ExchangeKey {
 pub(super) struct Response {
     pub answer: Result<Answer, Malformed>,
     pub secrets: SessionSecrets,
-    pub keying: Keying,
+    pub ticket_expiry: Option<Time>,
 }
 
 impl Exchange {
@@ -127,24 +124,15 @@ impl Exchange {
         }
     }
 
-    /// Returns the agreement of a full exchange's ephemeral key with `host_key`.
-    pub fn agree(&self, host_key: &Ephemeral) -> Option<Secret> {
-        let ExchangeKey::Ephemeral(key) = &self.key else { return None };
-        key.agree(host_key)
-    }
-
-    pub fn open_response(self: &Arc<Self>, mut packet: &[u8]) -> Option<Response> {
-        let Ok(Header::Response { noise_message, mode, .. }) = Header::decode(&mut packet) else { return None };
-        let (agreement, keying) = match (&self.key, mode) {
-            (&ExchangeKey::Ticket { expiry }, _) => (None, Keying::Resumed { ticket_expiry: expiry }),
-            (_, ResponseMode::Introduced) => (
-                Some(***self.credential.introduction_key.as_ref()?),
-                Keying::Introduced(InitiatorKey::Private(self.clone())),
-            ),
-            _ => (Some(self.agree(noise_message.first_chunk()?)?), Keying::Full),
+    pub fn open_response(&self, mut packet: &[u8]) -> Option<Response> {
+        let Ok(Header::Response { noise_message, .. }) = Header::decode(&mut packet) else { return None };
+        let ephemeral: &Ephemeral = noise_message.first_chunk()?;
+        let (agreement, ticket_expiry) = match &self.key {
+            ExchangeKey::Ephemeral(key) => (Some(key.agree(ephemeral)?), None),
+            ExchangeKey::Ticket { expiry } => (None, Some(*expiry)),
         };
         let (noise, payload) = self.noise.clone().read_message(noise_message, agreement.as_ref())?;
-        Some(Response { answer: Answer::decode(&mut payload.as_slice()), secrets: noise.split(), keying })
+        Some(Response { answer: Answer::decode(&mut payload.as_slice()), secrets: noise.split(), ticket_expiry })
     }
 }
 

@@ -17,7 +17,7 @@ use super::initiation::{
 };
 use super::job::Job;
 use super::noise::Mode;
-use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST_MESSAGE_BYTES, ResponseMode, Retry};
+use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST_MESSAGE_BYTES, Retry};
 use super::parameters::{Answer, Refusal};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::packet::Source;
@@ -290,11 +290,11 @@ impl Initiator {
         context: &mut Context,
         table: &mut AddressTable,
         source: Source,
-        mode: ResponseMode,
+        mode: Mode,
         packet: &[u8],
     ) -> Result<bool, Malformed> {
-        let exchange = self.exchanges[mode.first_message_mode() as usize].as_ref().ok_or(Malformed)?;
-        if mode != ResponseMode::Full || source.connection.is_some() {
+        let exchange = self.exchanges[mode as usize].as_ref().ok_or(Malformed)?;
+        if mode == Mode::Resumed || source.connection.is_some() {
             let response = exchange.open_response(packet).ok_or(Malformed)?;
             self.complete(now, context, table, source, response);
             return Ok(false);
@@ -358,7 +358,7 @@ impl Initiator {
             role: Role::Initiator { early_byte_count },
             remote,
             secrets: response.secrets,
-            keying: response.keying,
+            ticket_expiry: response.ticket_expiry,
         };
         completion.establish(now, context);
         // Each datagram can continue with a sealed packet, for which there is now a key.

@@ -1,7 +1,6 @@
 //! The steps of handshakes that a driver runs without the endpoint: public-key work, and the peer filter.
 
 use super::initiation::{CompletionJob, InitiationJob, Response, SealError, SealedMessage};
-use super::rekey::{RekeyJob, RekeyOutput};
 use super::response::{Attempt, ResponseInput, ResponseJob, ResponseOutcome};
 use crate::{SessionId, crypto};
 
@@ -16,7 +15,6 @@ pub(super) enum Job {
     Initiation(InitiationJob),
     Response(ResponseJob, ResponseInput),
     Completion(CompletionJob),
-    Rekey(RekeyJob),
 }
 
 pub(super) enum Output {
@@ -24,7 +22,6 @@ pub(super) enum Output {
     Response((Attempt, ResponseOutcome)),
     /// The response is `None` if the datagram was not authentic.
     Completion(CompletionJob, Option<Response>),
-    Rekey(SessionId, Option<RekeyOutput>),
 }
 
 impl Job {
@@ -32,7 +29,6 @@ impl Job {
         crypto::run_and_erase_stack(|| match self {
             Self::Initiation(job) => Output::Initiation(job.id, job.run()),
             Self::Response(job, input) => Output::Response(job.run(input)),
-            Self::Rekey(job) => Output::Rekey(job.id, job.run()),
             Self::Completion(job) => {
                 let response = job.exchange.open_response(&job.datagram);
                 Output::Completion(job, response)

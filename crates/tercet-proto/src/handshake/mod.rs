@@ -16,7 +16,6 @@ mod noise;
 mod packet;
 mod parameters;
 mod peer_filter;
-mod rekey;
 mod responder;
 mod response;
 #[cfg(test)]
@@ -31,11 +30,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::agreement::{Agreement, RekeyedIssuer, Role, SessionInfo, derive_certificate_key};
+pub(crate) use self::agreement::{Agreement, Role, SessionInfo};
 pub use self::job::{HandshakeJob, HandshakeOutput};
-pub(crate) use self::packet::{Credential, Fingerprint, derive_introduction_key};
+pub(crate) use self::packet::{Credential, Fingerprint};
 pub use self::peer_filter::PeerFilter;
-pub(crate) use self::rekey::{RekeyFrame, RekeyStep};
 pub(crate) use self::responder::{Authorization, Initiation};
 
 use self::candidates::AddressTable;
@@ -62,7 +60,6 @@ pub(crate) enum HandshakeAction {
     /// The host, in this incarnation and at this reading of its clock, did not accept the credential.
     Refused(SessionId, Incarnation, Time),
     Failed(SessionId, SessionError),
-    Rekey(SessionId, RekeyStep),
     /// Resolve a host name, and call `handle_resolved`.
     Resolve {
         session: SessionId,
@@ -106,8 +103,6 @@ pub(crate) struct Handshakes {
     due_initiators: VecDeque<SessionId>,
     address_table: AddressTable,
     timers: TimerSet<SessionId>,
-    /// Whether the latest job was a rekey.
-    has_polled_rekey: bool,
 }
 
 impl Handshakes {
@@ -131,7 +126,6 @@ impl Handshakes {
             due_initiators: VecDeque::new(),
             address_table: AddressTable::default(),
             timers: TimerSet::new(),
-            has_polled_rekey: false,
         }
     }
 
@@ -165,9 +159,6 @@ impl Handshakes {
             lease_duration: node.config.lease_duration,
             issuing_key: certificate_key,
             verifying_key: certificate_key,
-            introductions: Default::default(),
-            is_provisional: false,
-            rekeyed: None,
         }
     }
 
@@ -226,27 +217,10 @@ impl Handshakes {
 
     /// Forgets a handshake or a session that has ended.
     pub fn remove(&mut self, id: SessionId, fingerprint: Option<Fingerprint>) {
-        self.context.rekeys.remove(id);
         if let Some(fingerprint) = fingerprint {
             self.responder.forget(fingerprint);
             self.context.unconfirmed_tickets.remove(&id);
-        } else {
-            self.remove_initiator(id);
-        }
-    }
-
-    /// Returns the steps that precede the next frame of session `id`, or an error if `frame` is out of order.
-    pub fn handle_rekey_frame(
-        &mut self,
-        now: Time,
-        id: SessionId,
-        frame: &RekeyFrame,
-    ) -> Result<Vec<RekeyStep>, Malformed> {
-        rekey::handle_frame(now, &mut self.context, id, frame)
-    }
-
-    fn remove_initiator(&mut self, id: SessionId) {
-        if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
+        } else if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
             initiator.candidates_mut().unregister(&mut self.address_table);
             self.timers.disarm(&mut timer, id);
         }
@@ -326,15 +300,10 @@ impl Handshakes {
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        [
-            self.timers.next_deadline(),
-            self.responder.next_deadline(),
-            self.context.ticket_purge_at(),
-            self.context.rekeys.next_deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [self.timers.next_deadline(), self.responder.next_deadline(), self.context.ticket_purge_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -345,7 +314,6 @@ impl Handshakes {
             self.update_initiator(now, id, |_, _, _| ());
         }
         self.responder.handle_timeout(now, &mut self.context);
-        rekey::handle_timeout(now, &mut self.context);
         self.context.purge_tickets(now);
     }
 
@@ -370,12 +338,7 @@ impl Handshakes {
                 None => {}
             }
         }
-        // Rekeys and incoming handshakes alternate, so that neither starves.
-        let is_incoming_next = std::mem::take(&mut self.has_polled_rekey) && self.responder.queued_count() > 0;
-        let rekey_job = if is_incoming_next { None } else { rekey::poll_job(&mut self.context) };
-        self.has_polled_rekey = rekey_job.is_some();
-        let job = rekey_job.map(Job::Rekey).or_else(|| self.responder.poll_job(now, &mut self.context));
-        job.map(|job| HandshakeJob(Box::new(job)))
+        self.responder.poll_job(now, &mut self.context).map(|job| HandshakeJob(Box::new(job)))
     }
 
     pub fn finish_job(&mut self, now: Time, output: HandshakeOutput) {
@@ -388,7 +351,6 @@ impl Handshakes {
                 self.update_initiator(now, id, |initiator, context, _| initiator.finish_sealing(now, context, result));
             }
             Output::Response((attempt, outcome)) => self.responder.finish_job(now, &mut self.context, attempt, outcome),
-            Output::Rekey(id, output) => rekey::finish_job(&mut self.context, id, output),
             Output::Completion(job, response) => {
                 self.update_initiator(now, job.id, |initiator, context, table| {
                     initiator.finish_opening(now, context, table, job, response);
@@ -417,7 +379,6 @@ impl Handshakes {
         total.packets_dropped += counters.packets_dropped;
         total.handshakes_completed += counters.handshakes_completed;
         total.handshakes_resumed += counters.handshakes_resumed;
-        total.handshakes_introduced += counters.handshakes_introduced;
         total.handshakes_deferred += counters.handshakes_deferred;
         total.tickets_rejected += counters.tickets_rejected;
         total.peers_refused += counters.peers_refused;
@@ -434,7 +395,7 @@ impl Handshakes {
         let was_due = initiator.needs_job();
         let result = change(initiator, &mut self.context, &mut self.address_table);
         let Some(deadline) = initiator.advance(now, &mut self.context, &mut self.address_table) else {
-            self.remove_initiator(id);
+            self.remove(id, None);
             return Some(result);
         };
         self.timers.arm(timer, id, deadline);

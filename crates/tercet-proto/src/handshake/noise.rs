@@ -41,19 +41,6 @@ pub(super) struct SessionSecrets {
     pub ticket: BoxedSecret,
 }
 
-/// Continues an introduced handshake with the `e` and `ee` tokens that its response lacked. `chaining_key` is the third
-/// output of its `split`.
-pub(super) fn derive_rekeyed_secrets(
-    chaining_key: BoxedSecret,
-    host_key: &Ephemeral,
-    agreement: &Secret,
-) -> SessionSecrets {
-    let mut noise = Noise { chaining_key, hash: [0; 32] };
-    noise.mix_key(host_key);
-    noise.mix_key(agreement);
-    noise.split()
-}
-
 impl Noise {
     /// Processes the concatenation of `prologue`, and the `psk` token.
     pub fn new(mode: Mode, prologue: &[&[u8]], pre_shared_key: &Secret) -> Self {

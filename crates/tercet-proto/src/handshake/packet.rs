@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use super::noise::{self, Ephemeral, Mode, Noise};
 use crate::config::MAX_DATAGRAM_BYTES;
-use crate::crypto::keys::Introduction;
-use crate::crypto::{self, BoxedSecret, Secret, TAG_BYTES, Tag};
+use crate::crypto::{self, Secret, TAG_BYTES, Tag};
 use crate::wire::{Malformed, Wire, wire_enum, wire_struct};
 use crate::{NodeId, SessionId, Time};
 
@@ -25,7 +24,7 @@ pub(super) enum Header<'a> {
     /// May be followed by a sealed packet.
     Response {
         session: SessionId,
-        mode: ResponseMode,
+        mode: Mode,
         noise_message: &'a [u8],
     },
     Retry(Retry),
@@ -47,35 +46,12 @@ wire_enum!(Header<'a> {
     7 => TicketRejected { session },
 });
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ResponseMode {
-    Full,
-    Resumed,
-    /// Answers a full first message with a nonce for `e`, and the credential's introduction for `ee`.
-    Introduced,
-}
-
-wire_enum!(ResponseMode { 0 => Full, 1 => Resumed, 2 => Introduced });
-
-impl ResponseMode {
-    pub fn first_message_mode(self) -> Mode {
-        if self == Self::Resumed { Mode::Resumed } else { Mode::Full }
-    }
-}
-
-/// Returns the input that replaces the ephemeral agreement in an introduced response.
-pub(crate) fn derive_introduction_key(introduction: &Introduction, credential_key: &Secret) -> BoxedSecret {
-    crypto::box_secret(&crypto::derive_secret(credential_key, "introduced", &introduction.secret))
-}
-
 /// Proof, cheap to check, that the initiator holds a certificate or a URI of the host.
 #[derive(Clone)]
 pub(crate) struct Credential {
     /// Sent in clear. The host computes `key` from it.
     pub identifier: Vec<u8>,
     pub key: Secret,
-    /// Lets a busy host defer the ephemeral agreement.
-    pub introduction_key: Option<BoxedSecret>,
     /// Silence for this long means that the host is busy, not that datagrams are blocked. Dialling or
     /// retransmitting early would add to a stampede.
     pub expected_delay: Duration,
@@ -161,8 +137,8 @@ impl FirstMessage {
         &self.bytes[self.credential.clone()]
     }
 
-    pub fn ephemeral(&self) -> &Ephemeral {
-        self.bytes[self.credential.end..].first_chunk().expect("`parse` has checked the length")
+    pub fn ephemeral(&self) -> &[u8] {
+        &self.bytes[self.credential.end..][..size_of::<Ephemeral>()]
     }
 
     pub fn has_valid_tag(&self, credential_key: &Secret) -> bool {

@@ -13,10 +13,8 @@ use super::job::Job;
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
 use super::parameters::Refusal;
-use super::response::{
-    Acceptance, Attempt, AuthenticationError, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome,
-};
-use crate::crypto::{self, BoxedSecret, Secret};
+use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
+use crate::crypto::{self, Secret};
 use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
@@ -44,7 +42,6 @@ impl Initiation {
 pub(crate) struct Authorization {
     /// The key of the first message's tag.
     pub key: Secret,
-    pub introduction_key: Option<BoxedSecret>,
     /// Names the giver's session or the published object. Classes are served round-robin.
     pub class: u64,
     /// The silence that the initiator expects, as in its `Credential`.
@@ -100,7 +97,6 @@ impl Responder {
                     source,
                     fingerprint,
                     credential: CredentialStatus::Unknown,
-                    introduction_key: None,
                 };
                 HandshakeAction::Authorize(Box::new(Initiation(attempt)))
             }
@@ -120,11 +116,9 @@ impl Responder {
             Some(Authorization { key, .. }) => CredentialStatus::WrongTag(packet::compute_credential_proof(key)),
             None => CredentialStatus::Unknown,
         };
-        let Some(mut authorization) = authorization.filter(|_| attempt.is_authorized()) else {
+        let Some(authorization) = authorization.filter(|_| attempt.is_authorized()) else {
             return self.process_attempt(now, context, attempt, None);
         };
-        attempt.introduction_key =
-            authorization.introduction_key.take().filter(|_| !context.config().rekey_delay.is_zero());
         let is_incomplete = attempt.message.continuation_count > 0 && attempt.source.connection.is_none();
         if let Some((earlier, earlier_authorization)) = self.reassembler.remove(attempt.fingerprint) {
             self.process_attempt(now, context, earlier, Some(earlier_authorization));
@@ -252,17 +246,8 @@ impl Responder {
 
     pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
         self.resumptions.pop_front().or_else(|| {
-            let mut attempt = self.admission.pop()?;
-            // Deferring the ephemeral agreement costs more in total, so it is done only for the handshakes that wait,
-            // and not while earlier ones are due.
-            let may_defer = self.admission.len() > 0 && !context.rekeys.has_due_jobs();
-            let input = match attempt.introduction_key.take().filter(|_| may_defer) {
-                Some(introduction_key) => {
-                    ResponseInput::Introduced { introduction_key, nonce: context.entropy.generate_bytes() }
-                }
-                None => ResponseInput::Full(context.take_ephemeral_key()),
-            };
-            Some(Job::Response(create_job(now, context, attempt), input))
+            let job = create_job(now, context, self.admission.pop()?);
+            Some(Job::Response(job, ResponseInput::Full(context.take_ephemeral_key())))
         })
     }
 
@@ -275,7 +260,7 @@ impl Responder {
                 context.counters.peers_refused += u64::from(refusal == Refusal::PeerFilter);
                 context.emit(HandshakeAction::Send { destination: source, packet });
             }
-            ResponseOutcome::Failed(AuthenticationError::Forged(pre_shared_key)) if attempt.is_authorized() => {
+            ResponseOutcome::Forged(pre_shared_key) if attempt.is_authorized() => {
                 if self.impersonated_nodes.len() == MAX_IMPERSONATED_NODES {
                     self.impersonated_nodes.clear();
                 }
@@ -291,7 +276,7 @@ impl Responder {
     }
 
     fn establish_session(&mut self, now: Time, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
-        let Acceptance { id, remote, early_bytes, response, secrets, keying } = acceptance;
+        let Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry } = acceptance;
         let (source, length) = (attempt.source, attempt.message.len());
         let packet_length = length + attempt.continuations.iter().map(Vec::len).sum::<usize>();
         // The responder dials only the IP address from which the session came.
@@ -306,7 +291,7 @@ impl Responder {
             role: Role::Responder { response, early_bytes, packet_length },
             remote,
             secrets,
-            keying,
+            ticket_expiry,
         };
         completion.establish(now, context);
         if let Some(Progress::Pending(Some(copy))) =

@@ -5,15 +5,13 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 
 use super::PeerFilter;
-use super::agreement::Keying;
 use super::context::LocalNode;
 use super::continuation::open_continuations;
 use super::ephemeral::EphemeralKey;
 use super::noise::{self, Ephemeral, Noise, SessionSecrets};
-use super::packet::{Fingerprint, FirstMessage, Header, ResponseMode};
+use super::packet::{Fingerprint, FirstMessage, Header};
 use super::parameters::{Answer, Parameters, Refusal};
-use super::rekey::InitiatorKey;
-use crate::crypto::{self, BoxedSecret, Secret, Tag};
+use crate::crypto::{self, Secret, Tag};
 use crate::packet::Source;
 use crate::wire::Wire;
 use crate::{NodeId, SessionId, Time};
@@ -26,8 +24,6 @@ pub(super) struct Attempt {
     pub source: Source,
     pub fingerprint: Fingerprint,
     pub credential: CredentialStatus,
-    /// Present if the credential is valid and has an introduction.
-    pub introduction_key: Option<BoxedSecret>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -70,10 +66,6 @@ impl Attempt {
 
 pub(super) enum ResponseInput {
     Full(EphemeralKey),
-    Introduced {
-        introduction_key: BoxedSecret,
-        nonce: Ephemeral,
-    },
     /// The responder has opened the message and consumed its ticket.
     Resumed {
         message: OpenedMessage,
@@ -90,14 +82,9 @@ pub(super) struct ResponseJob {
     pub attempt: Attempt,
 }
 
-#[expect(clippy::large_enum_variant, reason = "a whole output is boxed")]
 pub(super) enum ResponseOutcome {
     Accepted(Acceptance),
     Refused(Refusal, Bytes),
-    Failed(AuthenticationError),
-}
-
-pub(super) enum AuthenticationError {
     /// The sender does not have the initiator's key. Holds the pre-shared key that showed it.
     Forged(Secret),
     /// A public key in the message is a low-order point.
@@ -110,29 +97,26 @@ pub(super) struct Acceptance {
     pub early_bytes: Bytes,
     pub response: Bytes,
     pub secrets: SessionSecrets,
-    pub keying: Keying,
+    pub ticket_expiry: Option<Time>,
 }
 
 impl ResponseJob {
     pub fn run(self, input: ResponseInput) -> (Attempt, ResponseOutcome) {
-        let outcome = self.respond(input).unwrap_or_else(ResponseOutcome::Failed);
+        let outcome = self.respond(input).unwrap_or(ResponseOutcome::InvalidKey);
         (self.attempt, outcome)
     }
 
-    fn respond(&self, input: ResponseInput) -> Result<ResponseOutcome, AuthenticationError> {
-        let (session, initiator_key) = (self.attempt.message.session, self.attempt.message.ephemeral());
-        let (message, ephemeral, agreement, mode, keying) = match input {
-            ResponseInput::Resumed { message, nonce, ticket_expiry } => {
-                (message, nonce, None, ResponseMode::Resumed, Keying::Resumed { ticket_expiry })
-            }
-            ResponseInput::Introduced { introduction_key, nonce } => {
-                let keying = Keying::Introduced(InitiatorKey::Public(*initiator_key));
-                (self.open_full_message()?, nonce, Some(**introduction_key), ResponseMode::Introduced, keying)
-            }
+    fn respond(&self, input: ResponseInput) -> Option<ResponseOutcome> {
+        let FirstMessage { session, initiator, mode, .. } = self.attempt.message;
+        let (message, ephemeral, agreement, ticket_expiry) = match input {
+            ResponseInput::Resumed { message, nonce, ticket_expiry } => (message, nonce, None, Some(ticket_expiry)),
             ResponseInput::Full(key) => {
-                let (message, key) = (self.open_full_message()?, key.into_key_pair());
-                let agreement = key.agree(initiator_key).ok_or(AuthenticationError::InvalidKey)?;
-                (message, key.public_key, Some(agreement), ResponseMode::Full, Keying::Full)
+                let pre_shared_key = self.node.key.derive_pre_shared_key(initiator)?;
+                let Some(message) = self.attempt.open(self.node.key.id(), &pre_shared_key) else {
+                    return Some(ResponseOutcome::Forged(pre_shared_key));
+                };
+                let key = key.into_key_pair();
+                (message, key.public_key, Some(key.agree(self.attempt.message.ephemeral())?), None)
             }
         };
 
@@ -149,22 +133,13 @@ impl ResponseJob {
         buffer.clear();
         Header::Response { session, mode, noise_message: &noise_message }.encode(&mut buffer);
         let response = Bytes::copy_from_slice(&buffer);
-        Ok(match refusal {
+        Some(match refusal {
             Some(refusal) => ResponseOutcome::Refused(refusal, response),
             None => {
                 let (id, secrets) = (self.id, noise.split());
-                ResponseOutcome::Accepted(Acceptance { id, remote, early_bytes, response, secrets, keying })
+                ResponseOutcome::Accepted(Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry })
             }
         })
-    }
-
-    fn open_full_message(&self) -> Result<OpenedMessage, AuthenticationError> {
-        let pre_shared_key = self
-            .node
-            .key
-            .derive_pre_shared_key(self.attempt.message.initiator)
-            .ok_or(AuthenticationError::InvalidKey)?;
-        self.attempt.open(self.node.key.id(), &pre_shared_key).ok_or(AuthenticationError::Forged(pre_shared_key))
     }
 
     fn find_refusal(&self, remote: &Parameters) -> Option<Refusal> {

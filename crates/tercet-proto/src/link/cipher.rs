@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::crypto::keys::{Introduction, KeySchedule, PacketKey};
-use crate::crypto::{BoxedSecret, Secret, TAG_BYTES};
+use crate::crypto::TAG_BYTES;
+use crate::crypto::keys::{KeySchedule, PacketKey};
 use crate::packet::{Header, PathKind, SealedHeader};
 use crate::record::RecordPacket;
 use crate::wire::Wire;
@@ -29,7 +29,7 @@ pub(super) enum Freshness {
     FreshAfterLoss,
 }
 
-pub(crate) struct PacketCipher {
+pub(super) struct PacketCipher {
     remote_id: SessionId,
     send_keys: KeySchedule,
     receive_keys: KeySchedule,
@@ -62,21 +62,21 @@ impl PacketCipher {
     }
 
     /// Appends the header of the next packet.
-    pub(super) fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
+    pub fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
         let (number, start) = (self.send_keys.ratchet(self.next_number, now), buffer.len());
         self.next_number = number + 1;
         Header::Sealed(SealedHeader { session: self.remote_id, path, number }).encode(buffer);
         UnsealedPacket { number, start, header_length: buffer.len() - start }
     }
 
-    pub(super) fn seal_packet(&mut self, packet: UnsealedPacket, buffer: &mut Vec<u8>) {
+    pub fn seal_packet(&mut self, packet: UnsealedPacket, buffer: &mut Vec<u8>) {
         let (UnsealedPacket { number, start, header_length }, mut tag) = (packet, [0; TAG_BYTES]);
         self.send_keys.rotate_to(number).seal(number, &mut buffer[start..], header_length, &[], &mut tag);
         buffer.extend(tag);
     }
 
     /// Returns a packet that the driver seals without the endpoint.
-    pub(super) fn attach_key(&mut self, packet: UnsealedPacket, head: Vec<u8>, body: Bytes) -> RecordPacket {
+    pub fn attach_key(&mut self, packet: UnsealedPacket, head: Vec<u8>, body: Bytes) -> RecordPacket {
         let UnsealedPacket { number, header_length, .. } = packet;
         RecordPacket::Plaintext { key: self.send_keys.rotate_to(number).clone(), number, head, header_length, body }
     }
@@ -86,7 +86,7 @@ impl PacketCipher {
     }
 
     /// Records the number of an authentic packet.
-    pub(super) fn record_number(&mut self, SealedHeader { path, number, .. }: SealedHeader) -> Freshness {
+    pub fn record_number(&mut self, SealedHeader { path, number, .. }: SealedHeader) -> Freshness {
         let expected = self.fresh_numbers[path as usize];
         if number < expected || number == u64::MAX {
             return Freshness::Stale;
@@ -95,26 +95,6 @@ impl PacketCipher {
         // Both paths draw from one sequence, so a gap shows a loss only if the peer has used no connection.
         let is_after_loss = number - expected == 1 && self.fresh_numbers[PathKind::Connection as usize] == 0;
         if is_after_loss { Freshness::FreshAfterLoss } else { Freshness::Fresh }
-    }
-
-    pub fn add_receive_secret(&mut self, secret: BoxedSecret) {
-        self.receive_keys.add_secret(secret);
-    }
-
-    pub fn erase_replaced_receive_secret(&mut self) {
-        self.receive_keys.erase_replaced_secret();
-    }
-
-    pub fn is_receive_key_erased(&self, number: u64) -> bool {
-        self.receive_keys.is_erased(number)
-    }
-
-    pub fn replace_send_secret(&mut self, secret: BoxedSecret) {
-        self.next_number = self.next_number.max(self.send_keys.replace_secret(secret));
-    }
-
-    pub fn create_introduction(&self, mac: &Secret) -> Option<Introduction> {
-        self.send_keys.create_introduction(mac)
     }
 
     pub fn seal_wormhole(&self, serial: u64, plaintext: &[u8]) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::handshake::{Initiation, RekeyStep, SessionInfo};
+use crate::handshake::{Initiation, SessionInfo};
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Segment};
@@ -14,7 +14,6 @@ pub(crate) enum TransportEvent {
     Established(SessionKey, NodeId, Box<SessionInfo>),
     /// The initiator's first sealed packet has arrived, so its first message was not a replay.
     Confirmed(SessionKey),
-    Rekey(SessionKey, RekeyStep),
     /// The host, in this incarnation and at this time, did not accept the credential. The session has ended.
     Refused(SessionKey, Incarnation, Time),
     /// The next bytes of a channel.

@@ -33,7 +33,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::cipher::PacketCipher;
 pub(crate) use self::context::Context;
 pub(crate) use self::datagram_writer::DatagramWriter;
 pub(crate) use self::event::{Input, TransportEvent};
@@ -46,7 +45,7 @@ pub(crate) use self::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backo
 pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;
 
 use self::acks::AckScheduler;
-use self::cipher::UnsealedPacket;
+use self::cipher::{PacketCipher, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
 use self::datagram_path::DatagramPath;
@@ -252,10 +251,6 @@ impl Link {
 
     pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
         self.cipher.receive_key()
-    }
-
-    pub fn cipher_mut(&mut self) -> &mut PacketCipher {
-        &mut self.cipher
     }
 
     pub fn sender(&self) -> &Sender {

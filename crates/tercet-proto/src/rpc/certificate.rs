@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use super::ids::{Fence, Position, ReferenceNumber, RevokerId, Serial};
 use crate::config::{KIB, MAX_WORMHOLE_BYTES};
-use crate::crypto::keys::Introduction;
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
 use crate::wire::{Malformed, Wire, decode_list};
@@ -22,7 +21,7 @@ pub(super) const MAX_CERTIFICATE_BYTES: usize = KIB + address::MAX_ADDRESS_BYTES
 pub(super) const PROMISED_OBJECT_NUMBER: u64 = 0;
 
 /// The right of one named node to obtain one reference, once, before an expiry.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Certificate {
     pub(super) claims: Claims,
     /// Authenticates `claims`, and keys the MAC of the recipient's first handshake message.
@@ -30,8 +29,6 @@ pub struct Certificate {
     pub(super) addresses: Vec<Address>,
     /// The giver's unacknowledged bytes up to the fence, sealed for the host. May be empty.
     pub(super) wormhole: Vec<u8>,
-    /// A secret, so the stored form omits it.
-    pub(super) introduction: Option<Introduction>,
 }
 
 /// The authenticated part of a certificate.
@@ -172,15 +169,12 @@ impl Certificate {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
         let (&version, body) = bytes.split_first().ok_or_else(|| ParseError::new(SUBJECT, "it is empty"))?;
         text::check_format_version(SUBJECT, version)?;
-        Self::decode_stored_fields(body).map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
-    }
-
-    fn decode_stored_fields(mut input: &[u8]) -> Result<Self, Malformed> {
-        let mut certificate = Self::decode_required_fields(&mut input)?;
-        if !input.is_empty() {
-            certificate.claims.decode_pending_calls(&mut input)?;
-        }
-        if input.is_empty() { Ok(certificate) } else { Err(Malformed) }
+        let mut rest = body;
+        let certificate = match Self::decode_required_fields(&mut rest) {
+            Ok(_) if !rest.is_empty() => Self::decode_exact(body),
+            result => result,
+        };
+        certificate.map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
     }
 
     /// Returns the size of the fields of variable length.
@@ -205,11 +199,7 @@ impl Certificate {
         let (claims, mac) = (Claims::decode_required_fields(input)?, Wire::decode(input)?);
         let (addresses, wormhole) = (decode_list(input, address::MAX_ADDRESSES)?, <&[u8]>::decode(input)?);
         let is_valid = address::is_within_limits(&addresses) && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES;
-        if is_valid {
-            Ok(Self { claims, mac, addresses, wormhole: wormhole.to_vec(), introduction: None })
-        } else {
-            Err(Malformed)
-        }
+        if is_valid { Ok(Self { claims, mac, addresses, wormhole: wormhole.to_vec() }) } else { Err(Malformed) }
     }
 }
 
@@ -217,24 +207,13 @@ impl Wire<'_> for Certificate {
     fn encode(&self, output: &mut Vec<u8>) {
         self.encode_required_fields(output);
         self.claims.encode_pending_calls(output);
-        self.introduction.encode(output);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
         let mut certificate = Self::decode_required_fields(input)?;
-        certificate.claims.decode_pending_calls(input)?;
-        Ok(Self { introduction: Wire::decode(input)?, ..certificate })
+        certificate.claims.decode_pending_calls(input).map(|()| certificate)
     }
 }
-
-/// Compares the stored forms.
-impl PartialEq for Certificate {
-    fn eq(&self, other: &Self) -> bool {
-        self.to_bytes() == other.to_bytes()
-    }
-}
-
-impl Eq for Certificate {}
 
 impl fmt::Display for Certificate {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

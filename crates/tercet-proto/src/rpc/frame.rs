@@ -8,7 +8,6 @@ use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial}
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
-use crate::handshake::RekeyFrame;
 use crate::stream::StreamFrame;
 use crate::wire::{Malformed, Wire, decode_list, wire_enum, wire_struct};
 use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, Time};
@@ -34,7 +33,6 @@ pub(super) enum Frame<'a> {
     Export(ExportFrame<'a>),
     Import(ImportFrame<'a>),
     Stream(StreamFrame),
-    Rekey(RekeyFrame),
     /// A later release defines it.
     Unknown,
 }
@@ -55,7 +53,6 @@ impl<'a> Frame<'a> {
             tag if ExportFrame::TAGS.contains(tag) => Self::Export(Wire::decode(&mut body)?),
             tag if ImportFrame::TAGS.contains(tag) => Self::Import(Wire::decode(&mut body)?),
             tag if StreamFrame::TAGS.contains(tag) => Self::Stream(Wire::decode(&mut body)?),
-            tag if RekeyFrame::TAGS.contains(tag) => Self::Rekey(Wire::decode(&mut body)?),
             _ => Self::Unknown,
         }))
     }
@@ -316,11 +313,7 @@ impl Wire<'_> for IssueHistory {
 /// The cleartext part of a handshake's credential.
 pub(super) enum CredentialIdentifier {
     Publication(Tag),
-    /// The initiator has the certificate's introduction if it names its epoch.
-    Certificate {
-        claims: Box<Claims>,
-        introduction_epoch: Option<u64>,
-    },
+    Certificate(Box<Claims>),
 }
 
-wire_enum!(CredentialIdentifier { 0 => Publication(id), 1 => Certificate { claims, introduction_epoch } });
+wire_enum!(CredentialIdentifier { 0 => Publication(id), 1 => Certificate(claims) });

@@ -18,7 +18,6 @@ pub fn reencode_frames(mut input: &[u8]) -> Vec<u8> {
             Frame::Export(frame) => encode_with_prefix(&frame, &mut output),
             Frame::Import(frame) => encode_with_prefix(&frame, &mut output),
             Frame::Stream(frame) => encode_with_prefix(&frame, &mut output),
-            Frame::Rekey(frame) => encode_with_prefix(&frame, &mut output),
             Frame::Unknown => {}
         }
     }

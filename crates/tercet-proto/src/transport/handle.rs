@@ -7,10 +7,9 @@ use bytes::Bytes;
 use super::loopback::Loopback;
 use super::table::{SessionTable, State};
 use super::{ChannelId, SessionKey, TransportEvent};
-use crate::handshake::{Handshakes, RekeyFrame, RekeyStep};
-use crate::link::{Backlog, Context, Input, Link, PacketCipher, Sender, Status, create_connection_limit_error};
+use crate::handshake::Handshakes;
+use crate::link::{Backlog, Context, Input, Link, Sender, Status, create_connection_limit_error};
 use crate::transfer::{Direction, Transfers};
-use crate::wire::Malformed;
 use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 
 /// The unacknowledged bytes of a session.
@@ -263,15 +262,6 @@ impl LinkHandle<'_> {
         if link.and_then(|link| link.receive_wormhole(self.context, serial, &mut sealed)) == Some(true) {
             self.sessions.schedule(self.key);
         }
-    }
-
-    pub fn cipher_mut(&mut self) -> Option<&mut PacketCipher> {
-        self.sessions.link_mut(self.key).map(Link::cipher_mut)
-    }
-
-    /// Returns the steps that precede the session's next frame, or an error if `frame` is out of order.
-    pub fn handle_rekey_frame(&mut self, frame: &RekeyFrame) -> Result<Vec<RekeyStep>, Malformed> {
-        self.handshakes.handle_rekey_frame(self.now(), self.id(), frame)
     }
 
     /// Ends the session once its messages are acknowledged, and tells the peer why.

@@ -341,14 +341,13 @@ impl Transport {
             }
             HandshakeAction::Failed(id, error) => {
                 let key = self.sessions.find(id)?;
-                let lacks_slot = self.context.config.paths == Paths::TcpOnly
-                    && self.sessions.pending_mut(key).is_some_and(|pending| pending.is_queued());
+                let lacks_slot =
+                    self.context.config.paths == Paths::TcpOnly && self.sessions.pending_mut(key)?.is_queued();
                 self.end_session(
                     key,
                     if lacks_slot { create_connection_limit_error(self.context.pool.limit()).into() } else { error },
                 );
             }
-            HandshakeAction::Rekey(id, step) => self.context.emit(TransportEvent::Rekey(self.sessions.find(id)?, step)),
             HandshakeAction::Resolve { session, host, port } => {
                 self.resolutions.push_back(IoEvent::Resolve { session, host, port })
             }
@@ -613,14 +612,6 @@ impl Transport {
             ReceivedPacket::Encoded(mut packet) => self.handle_packet(source, &mut packet),
             ReceivedPacket::Plaintext(header, plaintext) => {
                 let key = self.sessions.find(header.session).ok_or(Malformed)?;
-                // A reader keeps its copy of a key.
-                if self
-                    .sessions
-                    .link_mut(key)
-                    .is_some_and(|link| link.cipher_mut().is_receive_key_erased(header.number))
-                {
-                    return Err(Malformed);
-                }
                 self.handle_plaintext(source, key, header, &plaintext, Some(&plaintext))
             }
         });

@@ -56,7 +56,6 @@ pub enum Invariant {
     NamedRecipient,
     Revocation,
     DefiniteHandoffError,
-    Secrecy,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]

@@ -3,7 +3,6 @@
 mod addresses;
 mod authentication;
 mod continuation;
-mod introduction;
 mod negotiation;
 mod resumption;
 
@@ -38,12 +37,7 @@ impl TestNode {
         Self {
             handshakes: Handshakes::from_context(Context::new(node.into(), 0, Entropy::from_seed([index; 32]))),
             now: Time::ZERO,
-            credential: Credential {
-                identifier: Vec::new(),
-                key: CREDENTIAL_KEY,
-                introduction_key: None,
-                expected_delay: Duration::ZERO,
-            },
+            credential: Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO },
             early_bytes: b"call".to_vec(),
             packets: VecDeque::new(),
             dials: Vec::new(),
@@ -130,8 +124,8 @@ impl TestNode {
         while let Some(action) = self.handshakes.poll_action() {
             match action {
                 HandshakeAction::Authorize(initiation) => {
-                    let Credential { key, introduction_key, expected_delay, .. } = self.credential.clone();
-                    let authorization = Authorization { key, introduction_key, class: 0, expected_delay };
+                    let Credential { key, expected_delay, .. } = self.credential;
+                    let authorization = Authorization { key, class: 0, expected_delay };
                     self.handshakes.admit_initiation(self.now, *initiation, Some(authorization));
                 }
                 HandshakeAction::Datagram { destination, packet } => self.packets.push_back((destination, packet)),

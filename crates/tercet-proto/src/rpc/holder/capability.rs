@@ -1,13 +1,12 @@
 //! A URI or a certificate, which a host exchanges for a reference.
 
 use crate::crypto::Tag;
-use crate::handshake::derive_introduction_key;
 use crate::identity::Incarnation;
 use crate::rpc::frame::CredentialIdentifier;
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::transport::{Credential, SessionKey};
 use crate::wire::Wire;
-use crate::{Address, Certificate, Config, NodeId, ReferenceError, SessionId, Time, Uri};
+use crate::{Address, Certificate, NodeId, ReferenceError, SessionId, Time, Uri};
 
 #[derive(Clone)]
 pub(in crate::rpc) enum Capability {
@@ -43,23 +42,18 @@ impl Capability {
         }
     }
 
-    pub fn create_credential(&self, holder: NodeId, config: &Config) -> Credential {
-        let (identifier, key, introduction, expected_delay) = match self {
+    pub fn create_credential(&self, holder: NodeId) -> Credential {
+        let (identifier, key, expected_delay) = match self {
             Self::Uri(uri) => {
                 let identifier = CredentialIdentifier::Publication(compute_publication_id(&uri.secret));
-                (identifier, compute_lookup_proof(&uri.secret, holder), None, Default::default())
+                (identifier, compute_lookup_proof(&uri.secret, holder), Default::default())
             }
             Self::Certificate(certificate) => {
-                let introduction = certificate.introduction.filter(|_| !config.rekey_delay.is_zero());
-                let identifier = CredentialIdentifier::Certificate {
-                    claims: Box::new(certificate.claims.clone()),
-                    introduction_epoch: introduction.map(|introduction| introduction.epoch),
-                };
-                (identifier, certificate.mac, introduction, certificate.claims.expected_delay)
+                let identifier = CredentialIdentifier::Certificate(Box::new(certificate.claims.clone()));
+                (identifier, certificate.mac, certificate.claims.expected_delay)
             }
         };
-        let introduction_key = introduction.map(|introduction| derive_introduction_key(&introduction, &key));
-        Credential { identifier: identifier.encode_to_vec(), key, introduction_key, expected_delay }
+        Credential { identifier: identifier.encode_to_vec(), key, expected_delay }
     }
 }
 

@@ -59,20 +59,15 @@ impl NodeState {
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.
     pub fn authorize(&self, initiator: NodeId, identifier: &[u8]) -> Option<Authorization> {
-        let ((key, introduction_key), class, expected_delay) =
-            match CredentialIdentifier::decode_exact(identifier).ok()? {
-                CredentialIdentifier::Publication(id) => (
-                    (self.publications.compute_proof(id, initiator)?, None),
-                    u128::from_be_bytes(id) as u64,
-                    Default::default(),
-                ),
-                CredentialIdentifier::Certificate { claims, introduction_epoch } => (
-                    self.issuers.compute_keys(initiator, &claims, introduction_epoch)?,
-                    claims.issuer.0,
-                    claims.expected_delay,
-                ),
-            };
-        Some(Authorization { key, introduction_key, class, expected_delay })
+        let (key, class, expected_delay) = match CredentialIdentifier::decode_exact(identifier).ok()? {
+            CredentialIdentifier::Publication(id) => {
+                (self.publications.compute_proof(id, initiator)?, u128::from_be_bytes(id) as u64, Default::default())
+            }
+            CredentialIdentifier::Certificate(claims) => {
+                (self.issuers.compute_mac(initiator, &claims)?, claims.issuer.0, claims.expected_delay)
+            }
+        };
+        Some(Authorization { key, class, expected_delay })
     }
 }
 

@@ -282,9 +282,6 @@ impl Partition {
             }
             TransportEvent::Established(key, node_id, info) => self.handle_established(key, node_id, info),
             TransportEvent::Confirmed(key) => routing::handle_confirmed_session(self, key),
-            TransportEvent::Rekey(key, step) => {
-                _ = self.update_session(key, |session| session.context.apply_rekey_step(step))
-            }
             TransportEvent::Refused(key, incarnation, host_time) => {
                 let (dial, now) = (self.sessions.get(key).and_then(Session::dial), self.tables.outbox.now());
                 if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, host_time)) {

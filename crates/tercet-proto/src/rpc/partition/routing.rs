@@ -157,11 +157,7 @@ fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKe
     let mut peer = Peer::new(capability.host(), &node.quota);
     Limit::Sessions.check(sessions.count_live() + 1, tables.outbox.config().max_sessions)?;
     peer.assign_quota(&giver_quota.open_child(capability.host()))?;
-    let key = transport.start_session(
-        capability.host(),
-        capability.addresses(),
-        capability.create_credential(node.id, tables.outbox.config()),
-    );
+    let key = transport.start_session(capability.host(), capability.addresses(), capability.create_credential(node.id));
     let dial = Dial::new(capability, capability.describe_origin(node.id, giver), tables.outbox.now());
     partition.insert_session(key, Session::new(peer, Some(dial)));
     Ok(key)

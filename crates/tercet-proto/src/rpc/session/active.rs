@@ -252,7 +252,6 @@ impl<'a> ActiveSession<'a> {
                         .map_err(Violation)?;
                     self.handle_stream_events();
                 }
-                Frame::Rekey(frame) => self.context.handle_rekey_frame(&frame)?,
                 Frame::Unknown => {}
             }
         }

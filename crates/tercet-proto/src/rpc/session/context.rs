@@ -73,7 +73,7 @@ impl Context<'_> {
         {
             let node = &self.tables.node;
             let issuer = Issuer { address: self.address(), quota: self.peer.quota().unwrap_or(&node.quota).clone() };
-            node.issuers.insert(self.issuer_id(), issuer, info);
+            node.issuers.insert(self.issuer_id(), issuer, &info.verifying_key);
             if let Some(name) = node.name.get().cloned() {
                 self.send(&ImportFrame::Name(name));
             }

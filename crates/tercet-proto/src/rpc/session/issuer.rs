@@ -64,7 +64,7 @@ impl CertificateIssuer {
         let wormhole = context.link.seal_wormhole(claims.serial.0, wormhole_end).unwrap_or_default();
         self.bind_revokers(context, &gift.revokers, claims.expiry());
         context.link.counters().certificates_issued += 1;
-        Some(Certificate { claims, mac, addresses, wormhole, introduction: context.create_introduction(&mac) })
+        Some(Certificate { claims, mac, addresses, wormhole })
     }
 
     fn record_certificate(&mut self, claims: &Claims) {

@@ -19,7 +19,6 @@ mod imports;
 mod issuer;
 mod ledger;
 mod peer;
-mod rekey;
 mod skip_barrier;
 mod throttle;
 mod usage;

@@ -48,10 +48,6 @@ impl Peer {
         self.info.as_deref()
     }
 
-    pub(super) fn info_mut(&mut self) -> Option<&mut SessionInfo> {
-        self.info.as_deref_mut()
-    }
-
     pub fn quota(&self) -> Option<&Quota> {
         self.permit.as_ref().map(Permit::quota)
     }

@@ -3,7 +3,6 @@
 mod bulk_calls;
 mod closed_ports;
 mod frames;
-mod introduction;
 mod limits;
 mod liveness;
 mod lying_giver;

@@ -2,7 +2,7 @@
 
 use super::*;
 
-pub(super) fn take_first_message(endpoint: &mut Endpoint) -> Vec<u8> {
+fn take_first_message(endpoint: &mut Endpoint) -> Vec<u8> {
     let mut datagram = Vec::new();
     endpoint.handle_timeout();
     endpoint.run_handshakes();

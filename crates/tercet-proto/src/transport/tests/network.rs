@@ -142,12 +142,7 @@ impl Network {
     }
 
     pub fn connect_at(&mut self, client: usize, host: usize, addresses: &[crate::Address]) {
-        let credential = Credential {
-            identifier: Vec::new(),
-            key: CREDENTIAL_KEY,
-            introduction_key: None,
-            expected_delay: Duration::ZERO,
-        };
+        let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
         let node = &mut self.nodes[client];
         node.keys.insert(host, node.transport.start_session(self.ids[host], addresses, credential));
     }
@@ -254,12 +249,8 @@ impl Network {
         while let Some(event) = node.transport.poll_event() {
             match event {
                 TransportEvent::Initiation(initiation) => {
-                    let authorization = Authorization {
-                        key: CREDENTIAL_KEY,
-                        introduction_key: None,
-                        class: 0,
-                        expected_delay: Duration::from_secs(3),
-                    };
+                    let authorization =
+                        Authorization { key: CREDENTIAL_KEY, class: 0, expected_delay: Duration::from_secs(3) };
                     node.transport.admit_initiation(*initiation, Some(authorization));
                 }
                 TransportEvent::Established(key, node_id, _) => {
@@ -275,10 +266,7 @@ impl Network {
                 TransportEvent::PortClosed(_, peer) => node.errors.push(SessionError::PortClosed(peer)),
                 TransportEvent::StatusChanged(_) => node.status_change_count += 1,
                 TransportEvent::Ended { error, .. } => node.errors.push(error),
-                TransportEvent::Confirmed(_)
-                | TransportEvent::Rekey(..)
-                | TransportEvent::Refused(..)
-                | TransportEvent::BacklogReduced(_) => {}
+                TransportEvent::Confirmed(_) | TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
             }
         }
     }

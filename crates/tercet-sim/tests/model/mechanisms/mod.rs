@@ -2,7 +2,6 @@
 
 mod acceptance;
 mod dropped_calls;
-mod introduction;
 mod partitions;
 mod promise_gifts;
 mod skipped_calls;

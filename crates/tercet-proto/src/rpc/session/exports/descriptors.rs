@@ -47,7 +47,7 @@ impl Exports {
     pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
         context.link.prioritize();
-        let descriptor = match offer {
+        match offer {
             Offer::Certificate { certificate, is_lazy } => Descriptor::Certificate { certificate, is_lazy },
             Offer::Fork { gift, object_number } => {
                 let reference = ReferenceNumber(2 * self.allocate_number() + 1);
@@ -68,8 +68,7 @@ impl Exports {
             }
             Offer::Promise => Descriptor::Promise,
             Offer::Broken(error) => Descriptor::Broken(error),
-        };
-        context.protect_introduction(descriptor)
+        }
     }
 
     pub(in crate::rpc::session) fn resolve_placeholder(
