@@ -23,7 +23,9 @@ None was worth keeping.
 
 ## The introduced handshake
 
-It was added in 9852c66, corrected in 1f65711, and then removed, because it did not halve the fleet's cold p99.
+It was added in 9852c66, corrected in 1f65711, and then removed, because it did not halve the fleet's cold p99. In eight alternating pairs on two
+fleets of 112 machines, that was 48.9 (26.1 to 56.3) ms with it and 58.6 (33.3 to 128) ms without: 1.2 times. It gains only where the shard's core is
+slow enough to queue. Otherwise the givers' lateness and the workers set the p99, which the local figures below do not show. It had about 1,400 lines with its tests.
 
 The first sketch used the certificate's MAC as the pre-shared key of a resumed handshake, always. Four things changed.
 
