@@ -3,7 +3,7 @@
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::statistics::MeanLatency;
 use crate::transport::SessionInfo;
-use crate::{LimitError, NodeId, ObjectId};
+use crate::{LimitError, NodeId, ObjectId, Time};
 
 pub(in crate::rpc) struct Peer {
     node_id: NodeId,
@@ -17,6 +17,8 @@ pub(in crate::rpc) struct Peer {
     is_ended: bool,
     is_issuer: bool,
     has_redeemed: bool,
+    /// The latest time of issue among the certificates of an unconfirmed session. Its first message is no older.
+    pub(super) first_message_bound: Option<Time>,
     /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
     pub name: Box<str>,
     pub outgoing_latency: MeanLatency,
@@ -34,6 +36,7 @@ impl Peer {
             is_ended: false,
             is_issuer: false,
             has_redeemed: false,
+            first_message_bound: None,
             name: Box::default(),
             outgoing_latency: MeanLatency::default(),
             incoming_latency: MeanLatency::default(),

@@ -60,3 +60,28 @@ fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
     network.run_for(Duration::from_secs(2));
     assert_eq!(network.endpoints[CALLER].statistics().session_count, 0);
 }
+
+#[test]
+fn start_no_call_of_a_delayed_first_message_after_its_deadline() {
+    let (zero, delay) = (Duration::ZERO, Duration::from_millis(1200));
+    // The counts of started calls before the host's first round trip, and after it.
+    for (certificate_age, message_delay, expected_counts) in
+        [(zero, zero, [1, 1]), (delay, zero, [0, 1]), (zero, delay, [0, 0])]
+    {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = network.issue_certificate(reference);
+        network.run_for(certificate_age);
+        let gift = network.endpoints[CALLEE].redeem(certificate);
+        let call = OutgoingCall { timeout: Some(Duration::from_millis(86)), ..OutgoingCall::default() };
+        network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+        let first_message = take_first_message(&mut network.endpoints[CALLEE]);
+        network.isolated = Some(CALLEE);
+        network.run_for(message_delay);
+        network.isolated = None;
+        deliver_to_host(&mut network, CALLEE, first_message);
+        let early_count = network.requests[HOST].len();
+        network.run_for(Duration::from_secs(2));
+        assert_eq!([early_count, network.requests[HOST].len()], expected_counts);
+    }
+}

@@ -1,5 +1,7 @@
 //! The calls of an export, from their arrival to their start or their drop.
 
+use std::time::Duration;
+
 use super::expiry::SCAN_INTERVAL_PER_CALL;
 use super::{Acceptance, Export};
 use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
@@ -87,8 +89,11 @@ impl Export {
         if is_droppable && (deadline <= now || caller_deadline <= context.link.latest_peer_time()) {
             return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
         }
-        // Either the call has expired in a socket or the caller's clock has stopped. A round trip tells which.
-        if is_droppable && caller_deadline <= context.link.estimate_peer_time() {
+        // A retransmitted first message has its original clock reading, so only its certificates limit its age.
+        context.peer.first_message_bound.take_if(|_| context.link.is_confirmed());
+        let max_hidden_age = context.peer.first_message_bound.map_or(Duration::ZERO, |bound| arrived_at - bound);
+        // Either the call has expired on its way or the caller's clock has stopped. A round trip tells which.
+        if is_droppable && caller_deadline <= context.link.estimate_peer_time() + max_hidden_age {
             let delay = (now - arrived_at).max(context.link.min_round_trip()).max(SCAN_INTERVAL_PER_CALL);
             (self.awaits_caller_time, self.scan_at) = (true, deadline.min(now + delay));
             return context.link.probe();

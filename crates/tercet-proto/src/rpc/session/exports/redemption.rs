@@ -38,6 +38,9 @@ impl Exports {
         let address = ExportAddress { session: issuer.address, number: claims.reference };
         let parent = Parent { address, fence: claims.fence.end, blocking_method: None };
         let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
+        if !context.link.is_confirmed() {
+            context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
+        }
         let source = Source::Certificate { parent, start_deadline };
         let refusal = self.table.insert(context, reference, source, Some(&issuer.quota)).err();
         let redemption = Redemption { claims, fork: create_fork(context, reference), refusal };
