@@ -23,7 +23,6 @@ mod log;
 mod memory;
 mod packet;
 mod pool;
-mod prefetch;
 mod record;
 mod rpc;
 mod statistics;

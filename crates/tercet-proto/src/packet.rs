@@ -47,11 +47,6 @@ impl SealedHeader {
     pub const MIN_OVERHEAD_BYTES: usize = 11 + TAG_BYTES;
 }
 
-/// Returns the session that a sealed packet names, without authenticating it.
-pub(crate) fn peek_session(mut packet: &[u8]) -> Option<SessionId> {
-    if let Ok(Header::Sealed(header)) = Header::decode(&mut packet) { Some(header.session) } else { None }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PathKind {
     Datagram,

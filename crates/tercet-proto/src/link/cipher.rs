@@ -47,10 +47,6 @@ impl PacketCipher {
         self.receive_keys.cached_key()
     }
 
-    pub fn cached_keys(&self) -> impl Iterator<Item = &PacketKey> {
-        self.receive_key().into_iter().chain(self.send_keys.cached_key()).map(Arc::as_ref)
-    }
-
     pub fn drop_cached_keys(&mut self) {
         self.send_keys.drop_cached_key();
         self.receive_keys.drop_cached_key();

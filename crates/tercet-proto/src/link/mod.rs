@@ -60,7 +60,6 @@ use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
-use crate::prefetch::prefetch_value;
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
@@ -311,11 +310,6 @@ impl Link {
         if self.recovery.is_ack_deferred() && self.sender.messages().backlog().in_datagrams > 0 {
             self.paths.datagram.request_ping();
         }
-    }
-
-    pub fn prefetch_buffers(&self) {
-        self.cipher.cached_keys().for_each(prefetch_value);
-        self.sender.messages().prefetch_tail();
     }
 
     /// Seals the unacknowledged message bytes before `end`, if there are between 1 and `max_length`.

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
 use crate::packet::PathKind;
-use crate::prefetch::prefetch_bytes;
 
 /// Fewer bytes are copied; more are kept by reference.
 pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;
@@ -186,10 +185,6 @@ impl SendChannel {
     /// Repeats the last bytes in datagrams. If earlier ones are missing too, the receiver then reports the gap.
     pub(super) fn repeat_tail(&mut self, length: usize) {
         (self.repair, self.gap_end) = (self.reliable.max(self.sent.saturating_sub(length as u64))..self.sent, 0);
-    }
-
-    pub(super) fn prefetch_tail(&self) {
-        prefetch_bytes(self.tail.as_ptr(), self.tail.capacity().min(MIN_TAIL_CAPACITY));
     }
 
     pub(super) fn shrink(&mut self, keeps_small_tail: bool) {

@@ -33,9 +33,8 @@ use crate::link::{
     Context, DatagramWriter, Input, Link, PROBE_INTERVAL, PacketReader, PathController, RecordWriter, Sender,
     compute_max_backoff, create_connection_limit_error,
 };
-use crate::packet::{Header, SealedHeader, Source, peek_session};
+use crate::packet::{Header, SealedHeader, Source};
 use crate::pool::PoolEvent;
-use crate::prefetch::prefetch_value;
 use crate::record::{ReceivedPacket, Record, RecordPacket, RecordReader};
 use crate::transfer::{Direction, TransferScheduler, Transfers};
 use crate::wire::{Malformed, Wire};
@@ -387,17 +386,6 @@ impl Transport {
 
 /// Datagrams, and the packets of both paths.
 impl Transport {
-    /// Starts to load the link that `datagram` names into the CPU's cache.
-    pub fn prefetch_datagram(&self, datagram: &[u8]) -> Option<SessionKey> {
-        let key = self.sessions.find(peek_session(datagram)?)?;
-        self.sessions.link(key).map(prefetch_value).and(Some(key))
-    }
-
-    /// Follows the pointers that `prefetch_datagram` has loaded.
-    pub fn prefetch_link_buffers(&self, key: SessionKey) {
-        self.sessions.link(key).map(Link::prefetch_buffers);
-    }
-
     pub fn handle_datagram(&mut self, address: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
         self.context.counters.bytes_received += datagram.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(address)) };

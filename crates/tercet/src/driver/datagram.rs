@@ -33,7 +33,6 @@ pub(super) fn receive_datagrams(shared: &Shared, socket: &dyn DatagramSocket, ma
 
 fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
     let (mut state, now) = shared.lock_and_set_time();
-    state.endpoint.prefetch_state(datagrams.iter().map(|datagram| &*datagram.contents));
     let (own_index, partition_count) = (shared.mailbox.partition_index(), shared.mailbox.partition_count());
     for &mut Datagram { source, local_ip, age, segment_size, ref mut contents } in datagrams {
         let arrival = Arrival { source, local_ip, time: Time::ZERO + (now - Time::ZERO).saturating_sub(age) };

@@ -20,7 +20,6 @@ use super::ids::Fence;
 use super::node::NodeState;
 use super::partition::{Partition, Phase, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
-use crate::prefetch::prefetch_value;
 use crate::transport::{SessionKey, Transport};
 use crate::*;
 
@@ -413,16 +412,6 @@ impl Endpoint {
 
 /// Sockets. The transport does the work.
 impl Endpoint {
-    /// Loads the state that `datagrams` will need into the CPU's cache. Optional; call it before handling a batch.
-    pub fn prefetch_state<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]> + Clone) {
-        let (transport, sessions) = (&self.0.transport, &self.0.sessions);
-        let keys = datagrams.filter_map(|datagram| transport.prefetch_datagram(datagram));
-        keys.clone().filter_map(|key| sessions.get(key)).for_each(prefetch_value);
-        // This pass follows the pointers that the first one has loaded.
-        let keys = keys.inspect(|&key| transport.prefetch_link_buffers(key));
-        keys.filter_map(|key| sessions.get(key)).for_each(|session| session.exports().prefetch());
-    }
-
     /// Handles one datagram, which it decrypts in place.
     pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
         self.0.transport.handle_datagram(source, None, datagram);

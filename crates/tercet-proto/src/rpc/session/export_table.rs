@@ -53,10 +53,6 @@ impl ExportTable {
         self.entries.get(&number).map(|entry| &entry.export)
     }
 
-    pub fn first(&self) -> Option<&Export> {
-        self.entries.values().next().map(|entry| &entry.export)
-    }
-
     /// Returns the call that would start next, if the session has no other queued call and no gift waits for it.
     #[inline]
     pub fn find_lone_call(&self) -> Option<(CallName, &IncomingCall)> {

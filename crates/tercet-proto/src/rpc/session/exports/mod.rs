@@ -323,10 +323,6 @@ impl Exports {
         self.dispatcher.is_congested()
     }
 
-    pub fn prefetch(&self) {
-        self.table.first().map(crate::prefetch::prefetch_value);
-    }
-
     pub(super) fn count_ledger_bytes(&self) -> usize {
         self.ledger.byte_count()
     }
