@@ -57,6 +57,8 @@ One file for each design decision, with the options that lost. Figures are those
 | [handler-scheduling](handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
 | [multi-core-host](multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
 | [offload](offload.md) | Bursts of handshakes run on other threads. |
+| [wide-messages](wide-messages.md) | Offload threads never take the partition's lock, and a wide message leaves in one flight. The worker's CPU is the rest. |
+| [driver-heuristics](driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
 | [wide-jobs](wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
 | [spinning](spinning.md) | The driver polls only between close packets. |
 | [call-cost](call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |

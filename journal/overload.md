@@ -42,3 +42,27 @@ light client's p99 is 1.6 to 1.7 ms.
 
 With thousands of slow callers each call has its own datagram and acknowledgement, which took half of the host's time before
 callers batched. With 1,000 and 2,000 clients, the light client's p99 was 11 to 105 ms.
+
+## A whole machine past the knee
+
+`workloads/fleet/overload.toml` with 642 processes on four cores, 16,000 calls/s, and steps of up to 16 times that for 35 s. The
+target was that failures stop within 3 s of the load falling. It is missed.
+
+| Variant | Goodput, thousand calls/s | Failed calls from 13 s after the fall | Runs |
+|---|---|---|---|
+| aea54ba | 31.0 | 47% | 1 |
+| Plain sockets | | 35%, and every job | 1 |
+| The harness alone, which takes 1.4 of the cores on average | | None | 1 |
+| Before the following changes | 26.1 (25.9–26.8) | 49% (45–49) | 3 |
+| A refused caller refuses the awaited calls that it has held (0127f2a) | 28.4 (26.7–29.8) | 39% (37–44) | 3 |
+| The same on another machine | 25.6 (25.2–26.5) | 50% (48–57) | 3 |
+| There, a socket that never drains also counts as overload | 24.5 (23.7–27.9) | 55% (48–58) | 3 |
+| There, hosts refuse any call that has waited 400 ms | 21.2 | 56% | 1 |
+| A refused caller refuses new calls synchronously, with the socket rule | 32.5 | 22% | 1 |
+
+No variant was kept. Refusing held calls was removed in 709b012: one call that missed its own short deadline made a healthy
+caller refuse its others. Synchronous refusals would also hit detached and dropped calls, and break their references.
+
+The workers take three of the four cores, and their timers are up to 17 s late. When all 600 are runnable, a scheduler or a hot
+shard gets 1% of a core, so a host can neither serve nor refuse. The schedulers' late assignments then start jobs whose calls
+were drawn for the highest step, so the offered load does not fall when the step ends.
