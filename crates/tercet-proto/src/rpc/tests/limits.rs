@@ -44,6 +44,7 @@ fn buffer_replies(network: &mut Network, count: usize, prepare: impl FnOnce(&mut
     }
     let is_result = |event: &&Event| matches!(event, Event::CallEnded { result: Ok(_), .. });
     assert_eq!(network.take_events(CALLEE).iter().filter(is_result).count(), count);
+    assert!(has_session(network, CALLEE));
 }
 
 #[test]

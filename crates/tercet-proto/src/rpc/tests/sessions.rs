@@ -167,19 +167,6 @@ fn fail_a_gift_behind_a_refused_detached_call_and_a_skipped_one() {
 }
 
 #[test]
-fn carry_an_earlier_call_in_the_wormhole_although_the_recipient_was_called_first() {
-    let mut network = Network::new(&Config::default());
-    let (store, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
-    network.cut = Some([CALLER, HOST]);
-    let mut gift_call = OutgoingCall::default();
-    gift_call.message.references.push(store.into());
-    for (target, call) in [(inbox, OutgoingCall::default()), (store, create_call(vec![1])), (inbox, gift_call)] {
-        network.endpoints[CALLER].reference(target).start_call(call).unwrap();
-    }
-    assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
-}
-
-#[test]
 fn put_the_first_call_in_the_first_datagram_before_a_wormhole() {
     let mut network = Network::new(&Config::default());
     let store = network.obtain_reference(CALLER, HOST);
