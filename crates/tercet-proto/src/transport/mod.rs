@@ -224,7 +224,8 @@ impl Transport {
 
     /// Leaves the timers of links beyond `step_size` due.
     pub fn handle_timeout(&mut self, step_size: usize) {
-        for _ in 0..step_size {
+        // Timers must not schedule links faster than the driver sends, or replies would wait behind them.
+        for _ in 0..step_size.saturating_sub(self.sessions.count_scheduled()).max(step_size / 8) {
             let Some(key) = self.sessions.pop_expired(self.now()) else { break };
             if let Some(Err(error)) = self.sessions.schedule(key).map(|link| link.handle_timeout(&mut self.context)) {
                 self.end_session(key, error);

@@ -133,6 +133,10 @@ impl SessionTable {
         }
     }
 
+    pub fn count_scheduled(&self) -> usize {
+        self.scheduled.len()
+    }
+
     pub fn has_scheduled(&self) -> bool {
         !self.scheduled.is_empty()
     }

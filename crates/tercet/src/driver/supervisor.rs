@@ -19,6 +19,9 @@ use crate::node::WeakNode;
 use crate::shared::{Phase, Shared, State};
 use crate::{Node, Statistics};
 
+/// More than the datagrams that a driver sends between two turns of other tasks.
+const MAX_ERRORS_PER_TURN: usize = 4096;
+
 /// What was still in progress when a node stopped, as returned by [`Node::shutdown_within`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
@@ -227,7 +230,11 @@ fn watch_blocked_handler(node: &WeakNode) {
 /// The kernel reports an error on any socket of the port, so every partition learns of it.
 async fn report_datagram_errors(supervisor: &Supervisor, socket: &dyn DatagramSocket) {
     loop {
-        let (destination, error) = socket.wait_for_error().await;
-        supervisor.update_partitions(|state| state.endpoint.handle_datagram_error(destination, error));
+        // Unread errors take the room of datagrams in the receive buffer, and the runtime's budget allows too few.
+        for _ in 0..MAX_ERRORS_PER_TURN {
+            let (destination, error) = tokio::task::unconstrained(socket.wait_for_error()).await;
+            supervisor.update_partitions(|state| state.endpoint.handle_datagram_error(destination, error));
+        }
+        tokio::task::yield_now().await;
     }
 }
