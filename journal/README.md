@@ -15,6 +15,8 @@ One file for each design decision, with the options that lost. Figures are those
 | [call-options](call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [skip-decisions](skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
 | [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
+| [lying-givers](lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
+| [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved runtime still delivers it late. |
 | [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
 
 ## Sessions and transport
@@ -53,6 +55,8 @@ One file for each design decision, with the options that lost. Figures are those
 | [service-order](service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
 | [admission-and-idle-sessions](admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
 | [overload](overload.md) | A call is refused when it would start, and only heavy callers have a queue. |
+| [teardown](teardown.md) | Timers and releases run in steps of 256, and socket errors are read in batches. |
+| [session-heuristics](session-heuristics.md) | Three heuristics were removed, eight got a test, and four are undecided. |
 | [blocked-handlers](blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
 | [handler-scheduling](handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |
 | [multi-core-host](multi-core-host.md) | One endpoint for all cores. Replaced by the partitions of session-ownership. |
