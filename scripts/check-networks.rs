@@ -4,8 +4,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, bail};
-use tercet::{Bytes, Config, Node, Uri};
+use anyhow::{Error, Result, bail, ensure};
+use tercet::{ByteStream, Bytes, Config, Node, Uri};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -14,6 +14,8 @@ const CALL_BYTES: usize = 2048;
 #[tercet::interface]
 trait Probe {
     async fn echo(&self, data: Bytes) -> Bytes;
+    /// Returns the length of `data`, or `None` if the stream fails.
+    async fn upload(&self, data: ByteStream) -> Option<usize>;
     /// Calls `target`, and returns how long that took.
     async fn call_target(&self, target: ProbeRef) -> Timing;
     /// Lets `recipient` call `target`.
@@ -33,6 +35,14 @@ struct Server {
 impl Probe for Server {
     async fn echo(&self, data: Bytes) -> Bytes {
         data
+    }
+
+    async fn upload(&self, mut data: ByteStream) -> Option<usize> {
+        let mut length = 0;
+        while let Some(chunk) = data.chunk().await.ok()? {
+            length += chunk.len();
+        }
+        Some(length)
     }
 
     async fn call_target(&self, target: ProbeRef) -> Timing {
@@ -79,6 +89,7 @@ async fn run_role() -> Result<()> {
         ["jobs", host, worker, job_count] => time_jobs(host, worker, job_count.parse()?).await?,
         ["callback", host, delay_s] => time_callback(host, Duration::from_secs(delay_s.parse()?)).await?,
         ["onward-gifts", giver, recipient] => time_onward_gifts(giver, recipient).await?,
+        ["upload", host, length] => time_upload(host, length.parse()?).await?,
         ["busy-peer", host, peer_count] => time_calls_beside_silent_peers(host, peer_count.parse()?).await?,
         _ => bail!("unknown role or wrong argument count: {arguments:?}"),
     };
@@ -110,6 +121,14 @@ async fn time_call(host: &ProbeRef) -> Result<Duration> {
 async fn time_first_call(host: &str) -> Result<Duration> {
     let (node, start) = (Node::builder().start().await?, Instant::now());
     time_call(&connect(&node, host).await?).await?;
+    Ok(start.elapsed())
+}
+
+async fn time_upload(host: &str, length: usize) -> Result<Duration> {
+    let (node, start) = (Node::builder().start().await?, Instant::now());
+    let data = ByteStream::from_reader(std::io::Cursor::new(vec![7; length]));
+    let received = connect(&node, host).await?.upload(data).await?;
+    ensure!(received == Some(length), "the host received {received:?} bytes; expected {length}");
     Ok(start.elapsed())
 }
 

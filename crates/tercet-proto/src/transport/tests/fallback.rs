@@ -168,3 +168,19 @@ fn wait_longer_for_the_datagrams_of_a_host_with_many_sessions() {
     let elapsed_ms = network.run_until(|network| !network.peer_statistics(CLIENT, HOST).uses_datagrams);
     assert!((128..150).contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
 }
+
+#[test]
+fn send_no_probe_if_an_outage_ends_just_before_it() {
+    let start_outage = || {
+        let mut network = Network::create_pair(100);
+        network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+        network.send_message(CLIENT, HOST, 4);
+        network
+    };
+    let probe_ms = start_outage().run_until(|network| network.dial_count == 1);
+    let mut network = start_outage();
+    network.run_for(probe_ms - 25);
+    network.set_firewall(HOST, Firewall::Accept, Firewall::Accept);
+    network.run_for(1000);
+    assert_eq!((network.nodes[CLIENT].message_bytes, network.dial_count), (100, 0));
+}

@@ -1,7 +1,9 @@
 //! Acknowledgements and the repair of losses.
 
+use std::time::Duration;
+
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::SessionError;
+use crate::{Config, SessionError};
 
 #[test]
 fn use_two_datagrams_for_each_sparse_call_and_one_final_acknowledgement() {
@@ -173,4 +175,30 @@ fn repair_a_long_gap_without_a_timeout() {
     network.send_message(CLIENT, HOST, 14_000);
     network.run_until(|network| network.nodes[HOST].message_bytes == 14_000);
     assert_eq!(network.statistics(CLIENT).counters.retransmissions, 0);
+}
+
+#[test]
+fn set_no_timer_for_data_that_was_acknowledged() {
+    let mut network = Network::create_pair(100);
+    network.call_and_run(5);
+    let transport = &network.nodes[CLIENT].transport;
+    assert!(transport.sessions.next_deadline().unwrap() - transport.now() > Duration::from_secs(1));
+}
+
+#[test]
+fn send_a_prioritized_session_first() {
+    let mut network = Network::create_star(&Config::default(), 3);
+    (1..=3).for_each(|client| _ = network.send_message(HOST, client, 4));
+    network.link(HOST, 3).prioritize();
+    let transmit = network.nodes[HOST].transport.poll_datagram(&mut Vec::new(), 1).unwrap();
+    assert_eq!(transmit.destination, network.nodes[3].address);
+}
+
+#[test]
+fn repeat_a_first_message_after_the_round_trip_of_other_sessions() {
+    let mut network = Network::create_pair(0);
+    let other_host = network.add_node(&Config::default(), true);
+    network.lost_indexes = vec![0];
+    network.connect(CLIENT, other_host);
+    assert!(network.run_until(|network| network.statistics(other_host).session_count == 1) < 50);
 }
