@@ -71,6 +71,9 @@ impl<'a> PacketReader<'a> {
             self.link.response = Box::default();
             self.context.emit(TransportEvent::Confirmed(self.link.key));
         }
+        if self.link.liveness.failing_since().is_some() {
+            self.link.recovery.shorten_backoff();
+        }
         if self.link.liveness.is_probing() {
             self.link.recovery.expire_backoff(self.context.now);
         }

@@ -151,6 +151,12 @@ impl Recovery {
         }
     }
 
+    /// Forgets most timeouts of an outage that has ended, since the next retransmission may be lost in the backlog that
+    /// follows it.
+    pub fn shorten_backoff(&mut self) {
+        self.timeout_count = self.timeout_count.min(3);
+    }
+
     /// Forgets earlier timeouts, whose data has arrived on either path.
     pub fn reset_backoff(&mut self) {
         self.timeout_count = 0;

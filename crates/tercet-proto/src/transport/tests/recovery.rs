@@ -202,3 +202,19 @@ fn repeat_a_first_message_after_the_round_trip_of_other_sessions() {
     network.connect(CLIENT, other_host);
     assert!(network.run_until(|network| network.statistics(other_host).session_count == 1) < 50);
 }
+
+#[test]
+fn repeat_soon_if_the_first_retransmission_after_an_outage_is_lost() {
+    let mut network = Network::create_pair(0);
+    network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+    network.call_and_run(11_000);
+    // The host's datagram ends the client's silence, and causes a retransmission that is lost too.
+    network.send_message(HOST, CLIENT, 4);
+    network.run_for(10);
+    network.set_firewall(HOST, Firewall::Accept, Firewall::Drop);
+    for _ in 0..10 {
+        network.send_message(HOST, CLIENT, 4);
+        network.run_for(100);
+    }
+    assert_eq!(network.nodes[HOST].message_bytes, 4);
+}
