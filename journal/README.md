@@ -31,6 +31,9 @@ One file for each design decision, with the options that lost. Figures are those
 | [first-contact-under-loss](first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
 | [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
 | [datagrams-of-a-session](datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
+| [silence](silence.md) | A silent session probes over TCP from a budget that both ends' sizes limit, and moves only if TCP alone answers. |
+| [nat-mappings](nat-mappings.md) | A recipient reaches a host behind NAT with a new session through the mapping of an existing one. |
+| [link-heuristics](link-heuristics.md) | Of 33 mechanisms of the link that were switched off, three earned nothing and are removed. |
 | [deferred-acks](deferred-acks.md) | A sparse call takes two datagrams. |
 | [wake-ups](wake-ups.md) | Prompt acknowledgements. Replaced by deferred-acks. |
 | [repair-order](repair-order.md) | A repair precedes new bytes. |
