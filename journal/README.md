@@ -46,6 +46,7 @@ One file for each design decision, with the options that lost. Figures are those
 | Entry | Conclusion |
 |---|---|
 | [stream-credit](stream-credit.md) | Real bytes are charged, not reservations. |
+| [transfer-scheduler](transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
 | [connection-slots](connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. |
 | [pool-fairness](pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [streamed-byte](streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |

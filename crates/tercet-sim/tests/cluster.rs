@@ -34,6 +34,14 @@ fn overloaded_host_keeps_its_goodput() {
     assert_run_passes(generate_plan(Scenario::Overload, 1, 20, 4), &["calls not executed", "Call: must succeed"]);
 }
 
+/// Uploads behind a queue of 20 ms, and downloads behind one of 100 ms.
+#[test]
+fn stampede_fills_the_link_without_a_collapse() {
+    for seed in [1, 3] {
+        assert_run_passes(generate_plan(Scenario::Stampede, seed, 500, 4), &["link bytes sent"]);
+    }
+}
+
 #[test]
 fn seed_reproduces_its_recording() {
     let plan = Arc::new(generate_plan(Scenario::Faults, 1, 20, 10));

@@ -21,7 +21,8 @@ pub(in crate::rpc) struct BulkMethods(Vec<BulkMethod>);
 
 struct BulkMethod {
     name: MethodName,
-    /// At most the length of the latest result. It rises slowly, so it stays near the shortest recent one.
+    /// At most the length of the latest result. It rises slowly, so it stays near the shortest recent one. After
+    /// a small result it stays 0 until the congestion ends.
     result_bytes: u64,
     /// It can name sessions whose call is no longer deferred.
     sessions: VecDeque<SessionKey>,
@@ -37,16 +38,12 @@ impl BulkMethods {
 
     /// Records a result that was built while transfers were waiting.
     pub fn record_result(&mut self, name: &MethodName, byte_count: u64) {
-        let has_room = self.0.len() < MAX_METHODS;
-        match self.0.iter_mut().find(|method| method.name == *name) {
-            Some(method) => {
-                method.result_bytes = byte_count.min(method.result_bytes.saturating_mul(5) / 4).max(MIN_RESULT_BYTES)
-            }
-            None if byte_count > MIN_RESULT_BYTES && has_room => {
-                let (name, sessions) = (name.clone(), VecDeque::new());
-                self.0.push(BulkMethod { name, result_bytes: MIN_RESULT_BYTES, sessions, resume_at: Time::ZERO });
-            }
-            None => {}
+        let byte_count = if byte_count > MIN_RESULT_BYTES { byte_count } else { 0 };
+        if let Some(method) = self.0.iter_mut().find(|method| method.name == *name) {
+            method.result_bytes = byte_count.min(method.result_bytes.saturating_mul(5) / 4);
+        } else if self.0.len() < MAX_METHODS {
+            let (result_bytes, sessions) = (byte_count.min(MIN_RESULT_BYTES), VecDeque::new());
+            self.0.push(BulkMethod { name: name.clone(), result_bytes, sessions, resume_at: Time::ZERO });
         }
     }
 

@@ -44,7 +44,10 @@ fn defer_a_call_with_large_results_until_the_link_is_free() {
 
 #[test]
 fn never_defer_a_call_with_small_results_or_with_another_behind_it() {
-    let (mut network, reference) = create_network(100);
+    let (mut network, reference) = create_network(RESULT_BYTES);
+    for byte_count in [100, 50_000, 50_000, 50_000] {
+        network.endpoints[CALLEE].0.tables.bulk_methods.record_result(&MethodName::default(), byte_count);
+    }
     assert_eq!(start_call(&mut network, reference), 1);
     let (mut network, reference) = create_network(RESULT_BYTES);
     assert_eq!([(); 2].map(|()| start_call(&mut network, reference).min(1)), [0, 1]);
