@@ -469,7 +469,11 @@ impl Link {
         let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
         if let Some(id) = self.paths.connection.id() {
             context.pool.set_bulk_only(id, self.paths.datagram.is_proven() && self.paths.silence.is_none());
-            context.pool.record_session_state(id, self.is_idle() && self.is_confirmed(), round_trip);
+            context.pool.record_session_state(
+                id,
+                self.is_idle() && backlog.unacknowledged == 0 && self.is_confirmed(),
+                round_trip,
+            );
             self.paths.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
             if self.has_record(now) {
                 context.pool.signal_writable(id);
