@@ -24,11 +24,13 @@ host's number of sessions, which a two-byte frame now reports. The cost: if UDP 
 **A probe is one SYN.** The kernel repeats a SYN after 1 s with no ping before it, so after a cut it often arrives first. With
 that repetition, the third design had 277 (109–425) connections.
 
-**An 11 s partition.** On a quiet machine, with the host's core 47% busy afterwards, recovery took 1 s (one run). On a loaded one the
-backlog overflows the host's socket, and recovery took 5 s (2–6, nine runs), as at aea54ba (4.5–5.5), although with at most 136
-connections against over 4,300. The median call recovers in 2 s, and a few percent of the sessions take longer. A retransmission that was lost just
-after the outage waited a whole backoff of 7.5 s; shortening that gave 4.5 s (3.5–5). Limiting the wait to 0.5 s whenever the peer
-is heard gave 5.5 s (4.5–5.5), and was dropped. The target of 3 s is missed on such a host.
+**An 11 s partition.** On a quiet machine recovery took 1 s (one run). On a loaded one the backlog overflows the host's socket, and
+recovery took 5 s (2–6, nine runs), as at aea54ba (4.5–5.5), although with at most 136 connections against over 4,300. A few percent
+of the sessions lost their first retransmission and then waited a backoff of 7.5 s, because the peer's own calls suppressed the
+pings that would have ended it. Resetting the backoff once gave 4.5 s (3.5–5). Limiting it at every arrival made pongs cause
+retransmissions without end. It is now limited whenever data arrives: 5 s (3.5–5.5) with 105 (100–200) connections, and 1 s at half
+the call rate (one run). The machine's own stalls count in those figures, so they do not separate the variants, and the target of 3 s
+is not shown for a host that is short of CPU.
 
 **Killed idle peers.** Once a closed port no longer ended a session, a host pinged and dialled 60,000 killed peers every second
 until their leases ended, and its core was full for 50 s. Only a link with a waiter now bypasses the budget, and pings to the others

@@ -71,9 +71,6 @@ impl<'a> PacketReader<'a> {
             self.link.response = Box::default();
             self.context.emit(TransportEvent::Confirmed(self.link.key));
         }
-        if self.link.liveness.failing_since().is_some() {
-            self.link.recovery.shorten_backoff();
-        }
         if self.link.liveness.is_probing() {
             self.link.recovery.expire_backoff(self.context.now);
         }
@@ -114,6 +111,9 @@ impl<'a> PacketReader<'a> {
 
     fn handle_data(&mut self, path: PathKind, is_fresh: bool, segment: Segment) {
         let is_message = segment.channel == ChannelId::MESSAGES;
+        if is_fresh {
+            self.link.recovery.limit_backoff(self.context.now);
+        }
         self.link.acks.record_data(
             self.context.now,
             path,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::RoundTripEstimator;
-use super::timers::compute_max_backoff;
+use super::timers::{PROBE_INTERVAL, compute_max_backoff};
 use crate::Time;
 use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
@@ -151,10 +151,13 @@ impl Recovery {
         }
     }
 
-    /// Forgets most timeouts of an outage that has ended, since the next retransmission may be lost in the backlog that
-    /// follows it.
-    pub fn shorten_backoff(&mut self) {
-        self.timeout_count = self.timeout_count.min(3);
+    /// Limits the wait for the next retransmission, because data has arrived. The peer's traffic suppresses the pings whose
+    /// answers would end the backoff of an outage.
+    pub fn limit_backoff(&mut self, now: Time) {
+        if self.timeout_count >= 2 {
+            let limit = now + PROBE_INTERVAL / 2 + 2 * self.round_trip.minimum();
+            self.timeout_at = self.timeout_at.map(|deadline| deadline.min(limit));
+        }
     }
 
     /// Forgets earlier timeouts, whose data has arrived on either path.
