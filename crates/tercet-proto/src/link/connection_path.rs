@@ -64,6 +64,8 @@ pub(super) struct ConnectionPath {
     address: Option<SocketAddr>,
     /// An earlier dial to `address` reached the peer.
     is_address_proven: bool,
+    /// A closed connection may have delivered unacknowledged bytes, so their acknowledgement proves nothing about datagrams.
+    pub has_ambiguous_bytes: bool,
     activity: LazyBox<Activity>,
 }
 
@@ -199,8 +201,8 @@ impl ConnectionPath {
     }
 
     /// Returns the connection if it only replaces datagrams, and forgets the failures of the outage that has ended.
-    pub fn end_fallback(&mut self) -> Option<ConnectionId> {
-        if !self.activity.is_fallback {
+    pub fn end_fallback(&mut self, was_blocked: bool) -> Option<ConnectionId> {
+        if !(self.activity.is_fallback || was_blocked) {
             return None;
         }
         (self.activity.is_fallback, self.activity.dial_failure_count) = (false, 0);

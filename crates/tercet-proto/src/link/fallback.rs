@@ -2,7 +2,7 @@
 //!
 //! Silence usually means congestion, a pause or a partition, which no connection overcomes. A link therefore keeps using
 //! datagrams, and sends an occasional TCP probe. It moves to the connection only if that answers while a ping in a datagram
-//! still does not, and closes it again when datagrams answer.
+//! still does not, and closes it again when datagrams work in both directions.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -135,11 +135,13 @@ impl<'a> PacketReader<'a> {
         if after.in_datagrams < before.in_datagrams {
             self.link.recovery.handle_ack(self.context.now, before.in_datagrams - after.in_datagrams);
             // The same bytes may have arrived on a connection, so its acknowledgement proves nothing about datagrams.
-            if path == PathKind::Datagram {
-                PathController::new(self.link, self.context).restore_datagrams();
+            let is_ambiguous = self.link.paths.connection.has_ambiguous_bytes && !self.link.paths.datagram.is_working();
+            if path == PathKind::Datagram && !is_ambiguous {
+                PathController::new(self.link, self.context).restore_datagrams(path);
             }
             self.continue_repairs();
         }
+        self.link.paths.connection.has_ambiguous_bytes &= after.unacknowledged > 0;
         if is_loss {
             self.link.recovery.loss_rate.record_loss();
             self.link.recovery.handle_loss(self.context.now);
@@ -190,7 +192,7 @@ impl<'a> PacketReader<'a> {
                         self.link.min_round_trip(),
                         self.link.recovery.has_overdue_data(),
                     ) {
-                        PathController::new(self.link, self.context).restore_datagrams();
+                        PathController::new(self.link, self.context).restore_datagrams(path);
                     }
                 }
                 self.link.liveness.set_probe_interval(PROBE_INTERVAL);

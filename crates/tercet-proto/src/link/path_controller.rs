@@ -38,6 +38,7 @@ impl<'a> PathController<'a> {
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub fn detach_connection(&mut self) {
         self.link.paths.connection.detach(self.context, self.link.min_round_trip());
+        self.link.paths.connection.has_ambiguous_bytes |= self.link.sender.backlog().on_connection() > 0;
         self.link.sender.rewind(PathKind::Connection);
     }
 
@@ -140,10 +141,14 @@ impl<'a> PathController<'a> {
         self.link.paths.connection.validate(&mut self.context.pool, id);
     }
 
-    /// Records that datagrams reach the peer, and closes a connection that only replaced them.
-    pub(super) fn restore_datagrams(&mut self) {
+    /// Records that datagrams reach the peer, and closes a connection that only replaced them. If `answer_path` is the
+    /// connection, the peer's datagrams are blocked, so the peer closes it when they recover.
+    pub(super) fn restore_datagrams(&mut self, answer_path: PathKind) {
+        let was_blocked = !self.link.paths.datagram.is_working();
+        let is_peer_blocked = answer_path == PathKind::Connection && self.link.paths.connection.is_validated();
         if self.link.paths.restore_datagrams()
-            && let Some(id) = self.link.paths.connection.end_fallback()
+            && let Some(id) = self.link.paths.connection.end_fallback(was_blocked)
+            && !is_peer_blocked
         {
             self.context.pool.close(self.context.now, id);
             self.detach_connection();

@@ -75,6 +75,36 @@ fn close_a_fallback_connection_when_datagrams_answer() {
 }
 
 #[test]
+fn keep_the_connection_of_a_peer_whose_datagrams_are_blocked() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.nodes[CLIENT].udp = Firewall::Drop;
+    network.send_message(HOST, CLIENT, 4);
+    network.call_and_run(2000);
+    assert!(!network.peer_statistics(CLIENT, HOST).uses_datagrams);
+    let dial_count = network.dial_count;
+    network.nodes[HOST].udp = Firewall::Accept;
+    network.run_until(|network| network.peer_statistics(CLIENT, HOST).uses_datagrams);
+    (0..100).for_each(|_| network.call_and_run(50));
+    assert_eq!((network.statistics(HOST).connection_count, network.dial_count), (1, dial_count));
+}
+
+#[test]
+fn keep_datagrams_blocked_after_an_acknowledgement_of_bytes_from_a_closed_connection() {
+    let mut network = Network::create_pair(0);
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.send_message(CLIENT, HOST, 4);
+    network.run_until(|network| network.nodes[HOST].message_bytes == 4);
+    network.nodes[HOST].tcp = Firewall::Reject;
+    network.close_connections();
+    network.run_for(50);
+    network.nodes[HOST].tcp = Firewall::Accept;
+    network.send_message(CLIENT, HOST, 4);
+    let elapsed_ms = network.run_until(|network| network.nodes[HOST].message_bytes == 8);
+    assert!(elapsed_ms < 200, "elapsed_ms={elapsed_ms}");
+}
+
+#[test]
 fn fall_back_if_only_small_datagrams_arrive() {
     let mut network = Network::create_pair(0);
     network.max_datagram_bytes = Some(500);

@@ -171,6 +171,10 @@ impl Network {
         self.nodes[index].connections.values().for_each(|&socket| self.sockets[socket].is_write_closed = true);
     }
 
+    pub fn close_connections(&mut self) {
+        self.sockets.iter_mut().for_each(|socket| socket.is_write_closed = true);
+    }
+
     pub fn send_message(&mut self, sender: usize, receiver: usize, length: usize) -> u64 {
         self.link(sender, receiver).write_message(|output| output.extend(vec![0; length]))
     }
