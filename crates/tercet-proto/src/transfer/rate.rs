@@ -11,6 +11,9 @@ pub(super) const INITIAL_RATE: f64 = 25e6;
 const MIN_RATE: f64 = 250e3;
 /// The queueing delay to keep, beyond an eighth of the round trip.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(2);
+/// Below this rate the target delay grows, as in Swift: a node that sends little is not the cause of a short delay.
+const FULL_SENSITIVITY_RATE: f64 = 10e6;
+const MAX_TARGET_FACTOR: f64 = 25.0;
 /// The exponents of a proportional-integral controller whose feedback takes two rounds.
 const PROPORTIONAL_GAIN: f64 = 0.5;
 const INTEGRAL_GAIN: f64 = 0.07;
@@ -130,7 +133,8 @@ impl RateController {
             if round.losses.is_shared { LOSSY_ROUNDS } else { self.lossy_round_count.saturating_sub(1) };
 
         let base_delay = round_trip.saturating_sub(delay);
-        let target = TARGET_DELAY + base_delay / 8;
+        let target_factor = (FULL_SENSITIVITY_RATE / self.base_rate).powi(2).clamp(1.0, MAX_TARGET_FACTOR);
+        let target = TARGET_DELAY.mul_f64(target_factor) + base_delay / 8;
         self.delayed_round_count = match self.delayed_round_count {
             _ if delay <= target => 0,
             count => count.saturating_add(u32::from(delay > 2 * target && delay.abs_diff(previous_delay) < delay / 4)),
@@ -142,13 +146,12 @@ impl RateController {
         } else {
             self.follow_delay(&round, target, previous_delay, headroom)
         };
-        // Nothing shows that the link supports much more than it has delivered.
-        let max_rate = match (round.was_cpu_busy, round.was_limited) {
-            (true, _) => self.peak_throughput,
-            (false, true) => self.base_rate.max(2.0 * self.peak_throughput),
-            (false, false) => self.base_rate,
-        };
-        self.base_rate = base_rate.min(max_rate).max(MIN_RATE);
+        // A round in which no transfer waited shows what the program sent, and not what the link supports.
+        if round.was_limited {
+            let max_rate =
+                if round.was_cpu_busy { self.peak_throughput } else { self.base_rate.max(2.0 * self.peak_throughput) };
+            self.base_rate = base_rate.min(max_rate).max(MIN_RATE);
+        }
         let is_proportional = !self.is_competing() && (headroom < 1.0 || !self.is_lossy());
         self.rate = self.base_rate * if is_proportional { headroom.powf(PROPORTIONAL_GAIN) } else { 1.0 };
         if (self.delayed_round_count + 1).is_multiple_of(ROUNDS_PER_PAUSE) { delay } else { Duration::ZERO }

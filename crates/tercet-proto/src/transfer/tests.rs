@@ -214,6 +214,26 @@ fn keep_the_rate_despite_short_stalls_of_peers() {
     assert!(controller.rate() >= 1e8, "rate={}", controller.rate());
 }
 
+/// Returns the rate after rounds with an uneven delay of 5 to 11 ms, which does not depend on that rate.
+fn run_with_foreign_delay(was_limited: bool) -> f64 {
+    let (mut controller, mut now) = (RateController::default(), Time::ZERO);
+    for index in 0..1000 {
+        let delay = (5 + 3 * (index % 3)) * MILLISECOND;
+        let throughput = if was_limited { controller.rate() } else { 1e5 };
+        let delivered_bytes = (throughput * (BASE_ROUND_TRIP + delay).as_secs_f64()) as usize;
+        now = now + BASE_ROUND_TRIP + delay;
+        let minimums = Some((delay, BASE_ROUND_TRIP + delay));
+        controller.add_observations(now, Observations { minimums, delivered_bytes, was_limited, ..Default::default() });
+    }
+    controller.rate()
+}
+
+#[test]
+fn keep_a_useful_rate_under_a_foreign_delay() {
+    let rates = [false, true].map(run_with_foreign_delay);
+    assert!(rates[0] > 10e6 && rates[1] > 3e6, "rates={rates:?}");
+}
+
 #[test]
 fn compete_with_a_foreign_queue_and_drain_the_own_one_afterwards() {
     let mut link = Bottleneck::new(62.5e6, 20 * MILLISECOND);

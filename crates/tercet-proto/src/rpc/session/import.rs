@@ -255,9 +255,10 @@ impl Import {
         let terms = create_stream_terms(self.number, false, timeout);
         for stream in content.streams {
             context.with_streams(|streams, context| streams.open_send(context, stream, terms, StreamOwner::Call(id)));
-            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, false);
+            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, None);
         }
         if has_payload_channel {
+            let length = content.payload.len();
             let terms = create_argument_terms(context.config(), terms, flags);
             let stream = context.with_streams(|streams, context| {
                 streams.send_payload(
@@ -268,7 +269,7 @@ impl Import {
                     StreamOwner::Call(id),
                 )
             });
-            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, true);
+            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, Some(length));
         }
     }
 }

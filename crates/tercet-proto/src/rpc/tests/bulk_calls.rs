@@ -63,3 +63,22 @@ fn start_a_deferred_call_within_half_of_its_timeout() {
         assert_eq!(network.requests[CALLEE].len(), expected_count);
     }
 }
+
+#[test]
+fn end_a_call_at_call_timeout_while_its_medium_result_waits_for_the_link() {
+    let call_timeout = Duration::from_secs(1);
+    let mut network = Network::new(&Config { call_timeout, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, CALLEE);
+    assert_eq!(start_call(&mut network, reference), 1);
+    let request = network.requests[CALLEE].pop_front().unwrap();
+    let result = OutgoingMessage { payload: vec![0; RESULT_BYTES], ..OutgoingMessage::default() };
+    run_with_full_link(&mut network, call_timeout / 2);
+    network.endpoints[CALLEE].request(request.id).finish(Ok(result));
+    network.poll_endpoint(CALLEE);
+    network.poll_endpoint(CALLER);
+    network.set_time(network.now + call_timeout / 2);
+    network.poll_endpoint(CALLER);
+    let is_timeout =
+        |event: &_| matches!(event, Event::CallEnded { result: Err(crate::CallError::OutcomeUnknown(_)), .. });
+    assert!(network.events[CALLER].iter().any(is_timeout), "{:?}", network.events[CALLER]);
+}

@@ -185,11 +185,12 @@ impl Calls {
         }
     }
 
-    /// While a channel is open, its timeout replaces the call's, unless that has a fixed deadline.
-    pub fn add_channel(&mut self, outbox: &mut Outbox, id: CallId, stream: StreamId, is_payload: bool) {
-        self.channels.insert((id, stream.data().as_ffi()), (stream, is_payload));
+    /// While a stream or large payload is open, its timeout replaces the call's, unless that has a fixed deadline. A
+    /// payload that only a transfer scheduler has moved to a channel changes no timeout.
+    pub fn add_channel(&mut self, outbox: &mut Outbox, id: CallId, stream: StreamId, payload_bytes: Option<usize>) {
+        self.channels.insert((id, stream.data().as_ffi()), (stream, payload_bytes.is_some()));
         let call = &mut self.entries[id];
-        call.has_channels = true;
+        call.has_channels |= payload_bytes.is_none_or(|byte_count| byte_count > super::MAX_INLINE_BYTES);
         if call.has_late_timeout {
             outbox.push(Task::SetStreamTimeout(stream, call.timeout));
         }
@@ -205,7 +206,7 @@ impl Calls {
     ) {
         self.channels.remove(&(id, stream.data().as_ffi()));
         let Some(call) = self.entries.get_mut(id) else { return };
-        if !call.has_fixed_deadline() {
+        if call.has_channels && !call.has_fixed_deadline() {
             call.progress_at = call.progress_at.max(progress_at);
         }
         self.unarmed.push(id);

@@ -105,7 +105,7 @@ impl Imports {
         for _ in 0..message.stream_count {
             let stream =
                 context.with_streams(|streams, context| streams.open_recv(context, terms, StreamOwner::Call(id)));
-            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, false);
+            context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, None);
             result.streams.push(stream);
         }
         match message.payload {
@@ -117,7 +117,7 @@ impl Imports {
                 let owner = StreamOwner::Result(id, Box::new(result));
                 let stream =
                     context.with_streams(|streams, context| streams.receive_payload(context, length, terms, owner));
-                context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, true);
+                context.tables.calls.add_channel(&mut context.tables.outbox, id, stream, Some(length));
             }
         }
     }
