@@ -3,12 +3,16 @@
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use nix::libc;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmsg, sendmmsg, setsockopt,
     sockopt,
 };
+use rustix::time::{ClockId, clock_gettime};
 use tercet_proto::DatagramError;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -113,4 +117,17 @@ fn decode_error(error: &libc::sock_extended_err, address: &SockaddrStorage) -> O
         _ => return None,
     };
     Some((destination, error))
+}
+
+/// Returns for how long the machine has been suspended since it booted.
+pub(super) fn read_suspended_time() -> Duration {
+    static MAX_NANOSECONDS: AtomicI64 = AtomicI64::new(0);
+    // In this order, a delay between the readings can only lower the difference.
+    let [boot_time, monotonic_time] = [ClockId::Boottime, ClockId::Monotonic]
+        .map(clock_gettime)
+        .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec);
+    if boot_time - monotonic_time > MAX_NANOSECONDS.load(Relaxed) {
+        MAX_NANOSECONDS.fetch_max(boot_time - monotonic_time, Relaxed);
+    }
+    Duration::from_nanos(MAX_NANOSECONDS.load(Relaxed).cast_unsigned())
 }

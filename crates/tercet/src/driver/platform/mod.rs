@@ -8,6 +8,7 @@ mod linux;
 mod resolver;
 mod system;
 mod udp;
+mod wall_clock;
 
 use std::fmt::Debug;
 use std::io;

@@ -77,20 +77,15 @@ impl Platform for System {
         self.descriptor_limit
     }
 
-    /// Reads `CLOCK_BOOTTIME`, so that certificates and deadlines expire during a suspend of the machine.
+    /// Adds suspends of the machine to the runtime's clock, so that certificates and deadlines expire during them.
     #[cfg(target_os = "linux")]
     fn now(&self) -> Instant {
-        static ORIGIN: OnceLock<(Instant, std::time::Duration)> = OnceLock::new();
-        let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        let uptime = std::time::Duration::new(uptime.tv_sec as u64, uptime.tv_nsec as u32);
-        let &(origin, origin_uptime) = ORIGIN.get_or_init(|| (Instant::now(), uptime));
-        origin + uptime.saturating_sub(origin_uptime)
+        Instant::now() + super::linux::read_suspended_time()
     }
 
     #[cfg(target_os = "linux")]
     fn to_runtime_instant(&self, instant: Instant) -> Instant {
-        let remaining = instant - self.now();
-        Instant::now() + remaining
+        instant.checked_sub(super::linux::read_suspended_time()).unwrap_or_else(Instant::now)
     }
 }
 

@@ -5,7 +5,6 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::SystemTime;
 
 use arrayvec::ArrayVec;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
@@ -17,8 +16,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, mpsc};
 
-#[cfg(target_os = "linux")]
 use super::linux;
+#[cfg(target_os = "linux")]
+use super::wall_clock::WallClockReading;
 use super::{Datagram, DatagramSocket};
 
 /// The kernel coalesces received datagrams up to 64 KiB. The padding puts the starts of the slots in different cache sets.
@@ -38,6 +38,8 @@ pub(super) struct UdpSocket {
     /// Sets the don't-fragment flag, and enables segmentation offload and arrival timestamps.
     state: UdpSocketState,
     is_ipv6: bool,
+    /// No datagram in the socket is older than this.
+    drained_at: parking_lot::Mutex<WallClockReading>,
     reports_local_ip: bool,
     /// The destinations of datagrams that exceeded the MTU of the local interface.
     size_error_sender: mpsc::Sender<SocketAddr>,
@@ -59,6 +61,7 @@ impl UdpSocket {
         linux::disable_unused_metadata(&socket, reports_local_ip);
         let (size_error_sender, size_error_receiver) = mpsc::channel(MAX_QUEUED_SIZE_ERRORS);
         Ok(Self {
+            drained_at: WallClockReading::now().into(),
             state,
             is_ipv6: socket.local_addr()?.is_ipv6(),
             reports_local_ip,
@@ -74,7 +77,11 @@ impl UdpSocket {
             buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES).map(IoSliceMut::new).collect();
         let mut metadata = [RecvMeta::default(); BATCH_SIZE];
         let slot_count = self.state.recv((&self.socket).into(), &mut slots, &mut metadata)?;
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let reading = WallClockReading::now();
+        let now = reading.remove_steps_since(*self.drained_at.lock());
+        if slot_count < BATCH_SIZE {
+            *self.drained_at.lock() = reading;
+        }
         let mut datagrams = ArrayVec::<_, BATCH_SIZE>::new();
         datagrams.extend(slots.iter_mut().zip(&metadata[..slot_count]).map(|(slot, metadata)| Datagram {
             source: metadata.addr,
