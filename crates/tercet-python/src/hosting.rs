@@ -71,6 +71,15 @@ impl RequestQueue {
         }))
     }
 
+    /// Returns the next event without waiting for one.
+    fn take_event(&self) -> Result<Option<Event>, Error> {
+        Ok(self.0.get()?.receiver.lock().try_recv().ok())
+    }
+
+    fn has_events(&self) -> Result<bool, Error> {
+        Ok(!self.0.get()?.receiver.lock().is_empty())
+    }
+
     /// Fails the queued requests and all later ones.
     fn close(&self) {
         let Ok(channel) = self.0.get() else { return };

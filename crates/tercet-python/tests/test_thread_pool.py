@@ -94,6 +94,28 @@ async def test_thread_does_not_overtake_an_earlier_concurrent_call(host, client)
     assert worker.values == list(range(100))
 
 
+class BatchWorker:
+    """Blocks the event loop in the middle of a batch of concurrent calls."""
+
+    def __init__(self, block_loop):
+        self.block_loop = block_loop
+        self.values = []
+
+    @tercet.method(concurrent=True)
+    async def append(self, value):
+        self.values.append(value)
+        if value == 20:
+            self.block_loop()
+
+
+async def test_call_in_a_batch_does_not_start_after_its_deadline(host, client):
+    worker = BatchWorker(lambda: time.sleep(1.2))
+    reference = await client.connect(host.publish("worker", host.host(worker)))
+    calls = [reference.append(value=value).timeout(1 if value == 21 else 30) for value in range(40)]
+    await asyncio.gather(*calls, return_exceptions=True)
+    assert worker.values == [value for value in range(40) if value != 21]
+
+
 async def test_detached_call_starts_after_waiting_for_a_thread(pool_host, client):
     worker, uri = pool_host
     await occupy_thread(client, worker, uri)

@@ -149,8 +149,11 @@ impl Reference {
 
 impl Context {
     /// Lets later calls on the reference start while this one runs. See [`DynamicObject::DEFERS_START`].
+    ///
+    /// Outside a tokio runtime, it may first poll one handler, or run one destructor, of this node on the calling
+    /// thread. Do not hold a lock that they take.
     pub fn unblock_queue(&self) {
-        self.node.shared().update(|state| state.endpoint.request(self.request_id).unblock_queue());
+        crate::driver::unblock_queue(&self.node, self.request_id);
     }
 }
 

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager
 from contextvars import copy_context
 from functools import partial
@@ -20,6 +20,8 @@ from tercet._thread_pool import ThreadPool
 
 _logger = logging.getLogger("tercet")
 
+_MAX_SPARE_TASK_COUNT = 32
+
 
 class Dispatcher:
     """Owns the objects that one node hosts on one event loop or, if `loop` is None, outside any."""
@@ -31,6 +33,7 @@ class Dispatcher:
         self._objects: dict[int, tuple[object, Interface]] = {}
         self._object_keys = itertools.count()
         self._tasks: set[asyncio.Task[None]] = set()
+        self._used_spare_task_count = 0
         if loop is None:
             threading.Thread(target=self._serve_in_thread, name="tercet-dispatcher", daemon=True).start()
         else:
@@ -52,32 +55,58 @@ class Dispatcher:
 
     async def _serve_in_loop(self) -> None:
         trace_headers.set(None)  # A traced handler may have created this dispatcher.
+        spare_task_count = 0
         try:
             while self._handle_events(await self._queue.receive_events()):
+                self._used_spare_task_count = 0
+                for _ in range(spare_task_count):
+                    self._create_task(self._run_spare_task())
                 await asyncio.sleep(0)  # Lets the handlers run even if the queue is never empty.
+                demand = self._used_spare_task_count + self._queue.has_events()
+                spare_task_count = min(2 * demand, _MAX_SPARE_TASK_COUNT)
         finally:
             self._queue.close()
             self._objects.clear()
             for task in self._tasks:
                 task.cancel()
 
+    async def _run_spare_task(self) -> None:
+        """Handles an event that arrived after this task was created, which saves an iteration of the event loop.
+
+        The start of a concurrent method queues the next call of its reference, so such calls arrive one at a time.
+        """
+        if (event := self._queue.take_event()) is not None:
+            self._used_spare_task_count += 1
+            if coroutine := self._handle_event(event):
+                await coroutine
+
+    def _create_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
     def _handle_events(self, events: list[Request | int]) -> bool:
-        """Starts requests and drops released objects. Returns False once the queue is closed."""
+        """Returns False once the queue is closed."""
         for event in events:
-            if isinstance(event, int):
-                del self._objects[event]
-            else:
-                self._start_request(event)
+            if coroutine := self._handle_event(event):
+                self._create_task(coroutine)
         return bool(events)
 
-    def _start_request(self, request: Request) -> None:
+    def _handle_event(self, event: Request | int) -> Coroutine[Any, Any, None] | None:
+        """Starts a request or drops a released object. For an async method, returns the coroutine that runs it."""
+        if isinstance(event, Request):
+            return self._start_request(event)
+        del self._objects[event]
+        return None
+
+    def _start_request(self, request: Request) -> Coroutine[Any, Any, None] | None:
         target, interface = self._objects[request.object_key]
         method = interface.methods[request.method]
         try:
             keywords = method.bind_arguments(request.take_arguments(), request.context)
         except (TypeError, ValueError) as error:
             request.reject_arguments(str(error))
-            return
+            return None
         handler = partial(getattr(target, request.method), **keywords)
         interface_name = type(target).__name__
         if self._loop is None or not method.is_async:
@@ -87,10 +116,8 @@ class Dispatcher:
                 )
             except RuntimeError as error:  # The interpreter is exiting, or the process has too many threads.
                 request.send_failure(f"cannot start a handler thread: {error}")
-            return
-        task = self._loop.create_task(_run_async_handler(interface_name, request, handler, method.is_concurrent))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+            return None
+        return _run_async_handler(interface_name, request, handler, method.is_concurrent)
 
 
 def _enter_interceptors(interface_name: str, request: Request) -> AbstractContextManager[object] | None:

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Event, MethodName, Request, Time};
+use tercet_proto::{Endpoint, Event, MethodName, Request, RequestId, Time};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::event::{Notification, convert_event};
@@ -43,6 +44,8 @@ enum Role {
     Driver(Arc<Semaphore>),
     /// Runs handlers in parallel with the driver while they are slow.
     Helper,
+    /// Does one piece of work on a thread outside the runtime.
+    External,
 }
 
 /// What to do with a request.
@@ -98,7 +101,8 @@ impl Dispatcher {
             }
             self.collect_events(&mut state, Endpoint::poll_ready_event);
             let slice_start = *slice_start.get_or_insert(now);
-            let has_time = is_current && now < slice_start + TIME_SLICE;
+            let has_reached_limit = matches!(self.role, Role::External) && node.is_some();
+            let has_time = is_current && !has_reached_limit && now < slice_start + TIME_SLICE;
             let takes_request =
                 has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
             let mut request = if takes_request { state.endpoint.poll_request() } else { None };
@@ -199,6 +203,24 @@ impl Dispatcher {
         });
         true
     }
+}
+
+/// Lets the calls behind the request `id` start. A thread outside the runtime dispatches the next ready call itself,
+/// which saves a round trip to the driver (`journal/python-start-check.md`).
+pub(crate) fn unblock_queue(node: &Node, id: RequestId) {
+    let shared = node.shared();
+    let has_ready_request = {
+        let (mut state, _) = shared.lock_and_set_time();
+        state.endpoint.request(id).unblock_queue();
+        state.endpoint.has_ready_request()
+    };
+    // Handlers run inside the runtime, so this cannot recurse.
+    if has_ready_request && Handle::try_current().is_err() {
+        let _runtime_guard = shared.runtime.handle().enter();
+        let mut dispatcher = Dispatcher::with_role(node.downgrade(), Role::External, Duration::ZERO);
+        dispatcher.run_time_slice(shared, &mut Heartbeat::unmonitored());
+    }
+    shared.update(|_| {});
 }
 
 #[inline]

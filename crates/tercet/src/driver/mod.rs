@@ -44,6 +44,7 @@ use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
 use self::datagram::{Reception, SendQueue, receive_datagrams};
 use self::dispatch::Dispatcher;
+pub(crate) use self::dispatch::unblock_queue;
 pub(crate) use self::event::deliver_final_events;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::handlers::{Handlers, ReplyPressure};

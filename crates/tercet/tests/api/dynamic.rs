@@ -5,6 +5,7 @@ use tercet::{
     ByteStream, Context, DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, Reference,
     Remote, RequestError, Value,
 };
+use tokio::sync::mpsc;
 
 use crate::support::*;
 
@@ -85,5 +86,41 @@ async fn dynamic_result_is_pipelined_only_through_ok() -> Result<()> {
         let (_, pipelined) = echo.call_dynamic_pipelined("echo", Value::from_fields([(variant, echo.clone().into())]));
         assert_eq!(pipelined.describe().await.is_ok(), is_usable, "variant = {variant}");
     }
+    Ok(())
+}
+
+/// Sends the context and the arguments of each call to an executor, and never replies.
+struct DeferringObject(mpsc::UnboundedSender<(Context, Value)>);
+
+impl DynamicObject for DeferringObject {
+    const DEFERS_START: bool = true;
+
+    fn describe(&self) -> InterfaceDescription {
+        Echo.describe()
+    }
+
+    async fn call(&self, context: Context, _: &str, arguments: Value) -> Result<Value, RequestError> {
+        _ = self.0.send((context, arguments));
+        std::future::pending().await
+    }
+}
+
+#[tokio::test]
+async fn unblock_queue_dispatches_the_next_call_only_outside_the_runtime() -> Result<()> {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let (_host, object) = host_remotely(|node| Reference::new_dynamic(node, DeferringObject(sender))).await;
+    for index in 0..3 {
+        object.call_dynamic("wait", index.into()).detach()?;
+    }
+    let (first_context, _) = receiver.recv().await.unwrap();
+
+    // The join blocks the runtime's only thread, so the driver cannot dispatch the second call.
+    std::thread::spawn(move || first_context.unblock_queue()).join().unwrap();
+    let (second_context, arguments) = receiver.try_recv()?;
+    assert_eq!(arguments, 1.into());
+
+    second_context.unblock_queue();
+    assert!(receiver.is_empty(), "the third call was dispatched before the driver ran");
+    assert_eq!(receiver.recv().await.unwrap().1, 2.into());
     Ok(())
 }
