@@ -9,6 +9,8 @@ One file for each design decision, with the options that lost. Figures are those
 |---|---|
 | [deposit-free-certificates](deposit-free-certificates.md) | A gift is a MAC under the giver's session key, and costs the host nothing until it is redeemed. |
 | [ordering](ordering.md) | A fence in the certificate and a queue for each gift replace embargoes. |
+| [closed-ports](closed-ports.md) | A closed port makes a peer suspect and ends waiting calls, but no confirmed reference. |
+| [replayed-first-messages](replayed-first-messages.md) | A session replaces another, or a ticket, only once its initiator has answered. |
 | [wormhole](wormhole.md) | A certificate carries up to 1,024 bytes of the giver's earlier calls. |
 | [definite-handoffs](definite-handoffs.md) | A start window makes a handoff's error definite without a round trip. |
 | [dropped-calls](dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |

@@ -47,6 +47,22 @@ Beside ten TCP flows, the transfers got 43% (downloads) and 50% (uploads) of the
 - **Deferring a method whose latest results were large.** Small calls of the same method then waited too. One small result now exempts it.
 - **Halving the target delay after a loss** did not help queues of 5 ms, and starved one direction when both were busy.
 
+## Delay that the node does not cause
+
+The stampede cases hid a regression. At ordinary peak on 112 machines, where twelve shards share a tunnel, calls with replies of 8 to
+66 KiB waited for up to 31 s in two of six runs. The rate fell whenever a neighbor caused delay, but rose only while transfers waited
+and the delay was under 1 ms, so it sank toward its minimum. Each row has one 30 s run on each of two fleets; 0.1.0 has an artifact p99 of 380 ms.
+
+| Controller | Artifact p99, ms | Its p99.9, s | Slowest call, s |
+|---|---|---|---|
+| As above | 696, 1,278 | 5.9, 22.8 | 7.7, failed |
+| The rate is learned only in rounds in which a transfer waited | 397, 459 | 1.3, 2.9 | 0.33, 7.7 |
+| Also, the target delay grows below 10 MB/s (chosen) | 410, 393 | 1.8, 1.4 | 0.32, 0.46 |
+| The same below 30 MB/s | 397, 393 | 1.3, 1.6 | 0.35, 0.50 |
+
+The last row gains nothing more, and would keep 12 ms of queue on a 100 Mbit/s link. Those runs also showed that a medium reply that had
+become a transfer suspended `call_timeout`. Now only streams and payloads above 66 KiB do.
+
 ## Open
 
 - Queues of 1 to 5 ms give 1.2 to 1.8 times the link's time, with up to 25% dropped at 100 Mbit/s. Grants leave as bursts, and a
