@@ -307,3 +307,69 @@ A seed reproduces its defect only on the commit at which it was found.
 after that change. It did not recur in 236 runs here, and is not diagnosed. An unseen refusal outside a pause would explain it, but
 a wrong answer is not excluded. Six of those runs reported `UnboundedCall`. The two that were inspected were calls of 88 and 226 KB
 with correct results after 7.4 and 4.3 s. Their timeout of 800 ms counts from the last progress, which the test does not allow for.
+
+## Check of protocol version 4
+
+A model that wrote none of the library made this check, with a new program on the public API and a new checker. Neither is
+in the repository, and nobody else has reviewed them. One run is 14 scenarios at once, each with 45 s of load on 4 to 13
+multi-threaded processes with **default settings**. Each process has its own network namespace, and records every event on one clock.
+
+The faults are kills, restarts, drains, pauses, loss, and firewalls that drop or reject, from 20 ms to beyond the lease. Other
+scenarios have healthy peers beside slow, hung, greedy and dead ones; a host at three times its capacity; arguments of 9 to 17 MiB;
+300 recipient nodes; and byte and message streams behind a saturated link of 20 Mbit/s.
+
+| Run | Calls | Gifts | Order races | Unknown outcomes | Faults | Violations |
+|---|---|---|---|---|---|---|
+| Release 0.1.0 (`aea54ba`), 12 scenarios | 527,854 | 46,164 | 14,171 | 20,793 | 323 | 113,433 |
+| `29de412` | 564,971 | 48,705 | 13,801 | 19,165 | 434 | 0 |
+| `ee85962` | 566,375 | 49,240 | 14,113 | 18,950 | 437 | 0 |
+| **`0a47f33`** | 530,508 | 44,758 | 12,815 | 23,197 | 430 | 0 |
+
+Each of the 36 rules detects a violation that is planted in the record. On 0.1.0 the check finds that release's known defects:
+handlers without a deadline (most of its count), calls and gifts behind a lost call, starts after a deadline, references that a
+20 ms reject breaks and, in a separate run, gifts that `drain()` did not wait for.
+
+| Promise | Cases at `0a47f33` |
+|---|---|
+| At most once; the same through `ReplicaSet::call` | 510,107; 20,401 |
+| A result's call ran; a `NotExecuted` call never runs | 308,180; 143,716 |
+| Reference order; gift order, along chains | 339,460; 91,980 |
+| No call runs behind a lost detached call; no gift behind a lost call whose error was unread | 23,684; 8,592 |
+| A handoff ends in time; no call starts after it has failed | 43,393; 9,482 |
+| A certificate works once; only for its recipient | 962; 2,947 |
+| Grants; revocation | 789; 2,783 |
+| No call starts after its deadline; nor in a paused host | 25,205; 657 |
+| A stream is whole or ends in an error | 5,845 |
+| Operations among healthy nodes succeed, also through 20 ms rejects; a confirmed gift needs no giver | 58,614; 1,699 |
+| A confirmed reference survives an outage that is shorter than the lease | 8,705 |
+| Operations through earlier gifts succeed during a drain | 6,746, in 137 drains |
+| No object, call or stream remains after the load | 14 scenarios |
+
+The machine was shared, so time bounds have 2 s of slack and deadlines 500 ms, plus measured pauses. A call that precedes a received
+gift may start late. Two overload rules were relaxed after they had failed at a load average above 100: goodput now uses the handler's
+measured duration, and a light client needs 80% of its calls answered, not 95%. It got 89% to 100%, and 91% to 99% on 0.1.0.
+
+Not checked: the user's scale; that givers relay no bytes; heap size; clock skew, replay and lying peers; Python; `tercet-build`.
+
+### Findings
+
+No run of version 4 had a duplicate, a wrong order, a wrong object or a dishonest outcome.
+
+| Defect | Status |
+|---|---|
+| A call in a delayed first message started more than 1 s after its deadline, after loss or in a paused host. | Fixed in `e3e1a39` |
+| One early refusal of a call with a short timeout made its caller refuse other calls to a host that was not overloaded. | `0127f2a` caused it, and that refusal was removed. |
+| Without a fault, a giver's call of under 300 KB waited over 10 s for a saturated link, and the gift behind it timed out. | **Open.** It occurred in 4 of 15 runs up to `ee85962`, in 1 of 19 at `0a47f33`, and in none of 7 on 0.1.0. The error is definite. |
+
+### Changed tests
+
+| Change | As strict? |
+|---|---|
+| The gap rule counts a host's refusals instead of exempting its outages | Stricter in overload. Elsewhere a refusal that a caller had seen could explain a second call; fixed in `9404502`. |
+| Seeds in which a clock stops skipped two time-based rules | No: any node's clock exempted the whole seed. `9e4a225` allows only the time for which the host's clock stopped. |
+| The cluster review accepts `CallDropped` behind a restricted gift | No: it covered revocable gifts too. Narrowed in `9404502`. |
+| A closed port is reported within 1.8 s, not 1.3 s | The design changed. Suspicion keeps 1.3 s, and a new test bounds a killed host's calls by 2 s. |
+| The same without datagrams, within 2.6 s, not 2.1 s | No. It now asserts suspicion at 2.1 s, and a new test bounds a killed process by 1.6 s. |
+| A Rust handler always sees a deadline | No: it lost its lower bound and the case of a late `Duration::MAX`. Both are back in `9404502`. |
+| A late timeout moves a Python handler's deadline | Stricter: the old test accepted no deadline, and this one fails on it. |
+| The median of equal transfers ends within 62 lengths, not 60 | Looser by 3%, with other lengths. The test is new in this release. |
