@@ -16,6 +16,13 @@ impl Time {
     /// The clock's origin, which the driver chooses.
     pub const ZERO: Self = Self(NonZeroU64::MIN);
     pub(crate) const MAX: Self = Self(NonZeroU64::MAX);
+
+    /// Returns the time that is `duration` earlier, and at least [`Time::ZERO`].
+    #[inline]
+    #[must_use]
+    pub fn saturating_sub(self, duration: Duration) -> Self {
+        Self::ZERO + (self - Self::ZERO).saturating_sub(duration)
+    }
 }
 
 impl Default for Time {

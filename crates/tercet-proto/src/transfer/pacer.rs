@@ -80,7 +80,7 @@ impl Pacer {
     pub fn correct_charge(&mut self, now: Time, byte_count: isize) {
         let duration = self.compute_duration(byte_count.unsigned_abs());
         if byte_count < 0 {
-            self.free_at = subtract_duration(self.free_at, duration);
+            self.free_at = self.free_at.saturating_sub(duration);
         } else if byte_count > 0 {
             self.free_at = (self.find_start(now) + duration).min(now + MAX_DEBT).max(self.free_at);
             if self.free_at > now + MAX_BURST {
@@ -107,18 +107,14 @@ impl Pacer {
     }
 
     pub fn pace_bytes(&self, now: Time, free_at: Time, byte_count: usize) -> Time {
-        (free_at.max(subtract_duration(now, MAX_BURST)) + self.compute_duration(byte_count)).min(now + MAX_DEBT)
+        (free_at.max(now.saturating_sub(MAX_BURST)) + self.compute_duration(byte_count)).min(now + MAX_DEBT)
     }
 
     fn find_start(&self, now: Time) -> Time {
-        self.free_at.max(subtract_duration(now, if self.controller.is_lossy() { MAX_BURST / 4 } else { MAX_BURST }))
+        self.free_at.max(now.saturating_sub(if self.controller.is_lossy() { MAX_BURST / 4 } else { MAX_BURST }))
     }
 
     fn compute_duration(&self, byte_count: usize) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / self.controller.rate())
     }
-}
-
-fn subtract_duration(time: Time, duration: Duration) -> Time {
-    Time::ZERO + (time - Time::ZERO).saturating_sub(duration)
 }

@@ -35,7 +35,7 @@ fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
     let (mut state, now) = shared.lock_and_set_time();
     let (own_index, partition_count) = (shared.mailbox.partition_index(), shared.mailbox.partition_count());
     for &mut Datagram { source, local_ip, age, segment_size, ref mut contents } in datagrams {
-        let arrival = Arrival { source, local_ip, time: Time::ZERO + (now - Time::ZERO).saturating_sub(age) };
+        let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         for packet in contents.chunks_mut(segment_size.max(1)) {
             let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };
             let indexes = selected_index.map_or(0..partition_count, |index| index..index + 1);

@@ -11,7 +11,7 @@ use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAM
 use crate::rpc::ids::{CallName, Position};
 use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::partition::Phase;
-use crate::{IncomingMessage, Limit, RejectReason, StreamError, Time, log_limited};
+use crate::{IncomingMessage, Limit, RejectReason, StreamError, log_limited};
 
 /// The node's memory is checked only when a session's calls pass a multiple of this.
 const CHARGE_STEP_BYTES: usize = 4 * crate::config::KIB;
@@ -130,7 +130,7 @@ fn open_call(
             method: method.into(),
             flags,
             timeout,
-            made_at: Time::ZERO + (arrived_at - Time::ZERO).saturating_sub(elapsed),
+            made_at: arrived_at.saturating_sub(elapsed),
             arrived_at,
             promise,
             resolves_promise: true,
