@@ -109,11 +109,13 @@ impl Claims {
     fn encode_pending_calls(&self, output: &mut Vec<u8>) {
         (self.fence.end.0 - self.fence.first_pending.0).encode(output);
         self.fence.known_drop_count.encode(output);
+        self.fence.abandoned_mask.encode(output);
     }
 
     fn decode_pending_calls(&mut self, input: &mut &[u8]) -> Result<(), Malformed> {
         self.fence.first_pending = Position(self.fence.end.0.checked_sub(u64::decode(input)?).ok_or(Malformed)?);
         self.fence.known_drop_count = u64::decode(input)?;
+        self.fence.abandoned_mask = u64::decode(input)?;
         Ok(())
     }
 }
@@ -171,7 +173,10 @@ impl Certificate {
         text::check_format_version(SUBJECT, version)?;
         let mut rest = body;
         let certificate = match Self::decode_required_fields(&mut rest) {
-            Ok(_) if !rest.is_empty() => Self::decode_exact(body),
+            // Release 0.1 stored no `abandoned_mask`, which is then 0.
+            Ok(_) if !rest.is_empty() => {
+                Self::decode_exact(body).or_else(|_| Self::decode_exact(&[body, &[0]].concat()))
+            }
             result => result,
         };
         certificate.map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))

@@ -83,17 +83,26 @@ pub(super) struct Fence {
     pub first_pending: Position,
     /// The number of calls that the giver then knew the host to have dropped.
     pub known_drop_count: u64,
+    /// Bit `n` is set if the call at `first_pending + n` had no answer, but the program had read its timeout or
+    /// cancelled it.
+    pub abandoned_mask: u64,
 }
 
 impl Fence {
     /// Creates the fence of a giver whose calls all have their outcomes.
     pub fn settled(end: Position) -> Self {
-        Self { end, first_pending: end, known_drop_count: 0 }
+        Self { end, first_pending: end, known_drop_count: 0, abandoned_mask: 0 }
     }
 
     /// Creates a fence that the host refuses: an earlier call never runs, and the program has not read its error.
     pub fn failed(end: Position) -> Self {
         Self { known_drop_count: u64::MAX, ..Self::settled(end) }
+    }
+
+    /// Whether the gift must fail if the call at `position` is dropped and is not among the known drops.
+    pub fn requires_call(self, position: Position) -> bool {
+        let Some(offset) = position.0.checked_sub(self.first_pending.0) else { return false };
+        position < self.end && (offset >= u64::BITS.into() || self.abandoned_mask & (1 << offset) == 0)
     }
 }
 

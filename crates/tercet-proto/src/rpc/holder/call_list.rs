@@ -120,8 +120,15 @@ impl CallList {
             return Fence::failed(self.next_position);
         }
         self.last_fence = self.next_position;
-        self.first_required = self.find_position(self.first_required, is_required);
-        Fence { end: self.next_position, first_pending: self.first_required, known_drop_count: self.known_drop_count }
+        self.first_required = self.find_position(self.first_required, &is_required);
+        let first_pending = self.first_required;
+        let abandoned_mask = self
+            .list_entries_from(first_pending)
+            .map(|(position, id)| (position.0 - first_pending.0, id))
+            .take_while(|&(offset, _)| offset < u64::BITS.into())
+            .filter(|&(_, id)| !is_required(id))
+            .fold(0, |mask, (offset, _)| mask | (1 << offset));
+        Fence { end: self.next_position, first_pending, known_drop_count: self.known_drop_count, abandoned_mask }
     }
 
     /// Returns the position of the first call without an outcome, or else of the next call.
@@ -131,9 +138,11 @@ impl CallList {
     }
 
     fn find_position(&self, start: Position, is_selected: impl Fn(CallId) -> bool) -> Position {
-        let start_index = self.entries.partition_point(|entry| entry.0 < start);
-        let entry = self.entries.range(start_index..).find(|entry| is_selected(entry.1));
-        entry.map_or(self.next_position, |entry| entry.0)
+        self.list_entries_from(start).find(|entry| is_selected(entry.1)).map_or(self.next_position, |entry| entry.0)
+    }
+
+    fn list_entries_from(&self, start: Position) -> impl Iterator<Item = Entry> {
+        self.entries.range(self.entries.partition_point(|entry| entry.0 < start)..).copied()
     }
 
     pub fn precedes_gift(&self, position: Position) -> bool {

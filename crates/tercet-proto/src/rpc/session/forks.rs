@@ -4,7 +4,7 @@
 //! parent is open and has run them. Parent and fork then forget each other, so a chain of gifts takes no more memory
 //! than its live references.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::lazy_box::LazyBox;
@@ -49,7 +49,7 @@ pub(in crate::rpc) struct Parent {
 #[derive(Default)]
 pub(super) struct Forks {
     unconfirmed: LazyBox<BTreeMap<(Position, ExportAddress), ForkRequest>>,
-    unopened: LazyBox<BTreeSet<(Position, ExportAddress)>>,
+    unopened: LazyBox<BTreeMap<(Position, ExportAddress), Fence>>,
 }
 
 impl Forks {
@@ -67,20 +67,29 @@ impl Forks {
     #[inline]
     pub fn waits_for(&self, position: Position) -> bool {
         !self.is_empty()
-            && self.unconfirmed.keys().next_back().max(self.unopened.last()).is_some_and(|fork| position < fork.0)
+            && self
+                .unconfirmed
+                .keys()
+                .next_back()
+                .max(self.unopened.keys().next_back())
+                .is_some_and(|fork| position < fork.0)
     }
 
     pub fn insert_unconfirmed(&mut self, request: ForkRequest) {
         self.unconfirmed.insert((request.fence.end, request.fork.address), request);
     }
 
-    pub fn insert_unopened(&mut self, fence: Position, fork: ExportAddress) {
-        self.unopened.insert((fence, fork));
+    pub fn insert_unopened(&mut self, fence: Fence, fork: ExportAddress) {
+        self.unopened.insert((fence.end, fork), fence);
+    }
+
+    pub fn find_last_confirmed_fence(&self) -> Option<Position> {
+        self.unopened.keys().next_back().map(|fork| fork.0)
     }
 
     pub fn remove(&mut self, fence: Position, fork: ExportAddress) -> Option<ForkRequest> {
         let key = (fence, fork);
-        if self.unopened.contains(&key) {
+        if self.unopened.contains_key(&key) {
             self.unopened.remove(&key);
             self.unopened.free_if_empty();
             return None;
@@ -98,25 +107,28 @@ impl Forks {
 
     /// Removes a confirmed fork whose fence is at most `end`.
     pub fn pop_unopened(&mut self, end: Position) -> Option<ExportAddress> {
-        let &(fence, fork) = self.unopened.first().filter(|fork| fork.0 <= end)?;
+        let &(fence, fork) = self.unopened.keys().next().filter(|fork| fork.0 <= end)?;
         self.remove(fence, fork);
         Some(fork)
     }
 
     /// Removes any fork whose fence is at least `start`.
     pub fn pop_from(&mut self, start: Position) -> Option<ExportAddress> {
-        let Some(&(fence, fork)) = self.unconfirmed.keys().next_back().filter(|fork| fork.0 >= start) else {
-            return self.pop_unopened_from(start);
-        };
+        let last_forks = [self.unconfirmed.keys().next_back(), self.unopened.keys().next_back()];
+        let &(fence, fork) = last_forks.into_iter().flatten().find(|fork| fork.0 >= start)?;
         self.remove(fence, fork);
         Some(fork)
     }
 
-    /// Removes a confirmed fork whose fence is at least `start`.
-    pub fn pop_unopened_from(&mut self, start: Position) -> Option<ExportAddress> {
-        let &(fence, fork) = self.unopened.last().filter(|fork| fork.0 >= start)?;
-        self.remove(fence, fork);
-        Some(fork)
+    /// Removes the confirmed forks that must not run without the call at `position`.
+    pub fn remove_dependents(&mut self, position: Position) -> Vec<ExportAddress> {
+        let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
+        let keys: Vec<_> =
+            later_forks.filter(|(_, fence)| fence.requires_call(position)).map(|(&key, _)| key).collect();
+        for &(fence, fork) in &keys {
+            self.remove(fence, fork);
+        }
+        keys.into_iter().map(|(_, fork)| fork).collect()
     }
 }
 
@@ -153,8 +165,11 @@ impl DropLog {
             return true;
         }
         let mut unknown_records = self.0.iter().filter(|record| record.drop_count > fence.known_drop_count);
-        fence.first_pending < fence.end
-            && unknown_records.any(|record| record.first < fence.end && fence.first_pending <= record.last)
+        // Each search ends at the latest behind `abandoned_mask`.
+        unknown_records.any(|record| {
+            let mut positions = record.first.max(fence.first_pending).0..record.last.next().min(fence.end).0;
+            positions.any(|position| fence.requires_call(Position(position)))
+        })
     }
 }
 
@@ -163,7 +178,7 @@ mod tests {
     use super::*;
 
     fn create_fence(first_pending: u64, end: u64, known_drop_count: u64) -> Fence {
-        Fence { first_pending: Position(first_pending), end: Position(end), known_drop_count }
+        Fence { first_pending: Position(first_pending), known_drop_count, ..Fence::settled(Position(end)) }
     }
 
     #[test]
@@ -174,6 +189,15 @@ mod tests {
         for fence in [create_fence(2, 5, 0), create_fence(6, 9, 0), create_fence(2, 9, 1)] {
             assert!(!log.affects(fence), "{fence:?}");
         }
+    }
+
+    #[test]
+    fn require_every_call_beyond_the_abandoned_mask() {
+        let (mut log, fence) = (DropLog::default(), Fence { abandoned_mask: !1, ..create_fence(2, 100, 0) });
+        (3..66).for_each(|position| log.record(Position(position)));
+        assert!(!log.affects(fence));
+        log.record(Position(66));
+        assert!(log.affects(fence));
     }
 
     #[test]

@@ -71,6 +71,38 @@ fn fail_gifts_until_the_program_has_read_the_refusal() {
 }
 
 #[test]
+fn fail_only_the_gift_that_precedes_the_cancellation_of_a_refused_call() {
+    for (cancelled_index, is_refused_first) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let ids = [(); 3]
+            .map(|()| network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap().0);
+        let mut request = network.take_request(HOST).unwrap();
+        let earlier_certificate = network.issue_certificate(reference);
+        network.endpoints[CALLER].call(ids[cancelled_index]).cancel();
+        let certificates = [earlier_certificate, network.issue_certificate(reference)];
+        // The gifts must not need the giver's `Decide`.
+        network.cut = Some([CALLER, HOST]);
+        let redeem_certificates = |network: &mut Network| {
+            let gifts = certificates.clone().map(|certificate| network.endpoints[CALLEE].redeem(certificate));
+            network.run_for(SECOND);
+            gifts
+        };
+        let confirmed_gifts = (!is_refused_first).then(|| redeem_certificates(&mut network));
+        for _ in 0..cancelled_index {
+            network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+            request = network.take_request(HOST).unwrap();
+        }
+        network.endpoints[HOST].request(request.id).finish(Err(RequestError::UnknownMethod));
+        let gifts = confirmed_gifts.unwrap_or_else(|| redeem_certificates(&mut network));
+        network.run_for(SECOND);
+        let states = gifts.map(|gift| network.endpoints[CALLEE].reference(gift).poll_ready());
+        assert_eq!(states, [Poll::Ready(Err(ReferenceError::CallDropped)), Poll::Ready(Ok(()))]);
+        assert!(network.take_request(HOST).is_some(), "the call behind the refused one has not started");
+    }
+}
+
+#[test]
 fn break_the_reference_if_a_refusal_is_discarded_unread() {
     let (mut network, reference, id) = refuse_first_call(None);
     network.run_for(SECOND);
@@ -150,4 +182,14 @@ fn keep_serving_an_overloaded_queue_whose_calls_are_awaited_after_they_were_sent
     network.run_for(SECOND);
     let third = refuse_as_overloaded(&mut network, second).unwrap();
     assert!(refuse_as_overloaded(&mut network, third).is_some());
+}
+
+#[test]
+fn parse_a_stored_certificate_with_and_without_its_abandoned_mask() {
+    let (mut network, reference, _) = start_tracked_call(1);
+    let certificate = network.issue_certificate(reference);
+    let bytes = certificate.to_bytes();
+    for length in [bytes.len(), bytes.len() - 1] {
+        assert_eq!(crate::Certificate::from_bytes(&bytes[..length]).unwrap(), certificate);
+    }
 }

@@ -137,10 +137,14 @@ impl Export {
     ) {
         self.drops.record(position);
         // The driver may refuse a call after a gift was confirmed behind it.
-        while let Some(fork) = self.forks.pop_unopened_from(position.next()) {
+        for fork in self.forks.remove_dependents(position) {
             context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::CallDropped));
         }
         let stops_queue = !flags.allows_skip() && self.queue.stop_behind(position);
+        // The remaining gifts prove that the holder skips the call, and must not depend on its `Decide`.
+        if let Some(end) = self.forks.find_last_confirmed_fence() {
+            self.queue.skip_drops_before(end);
+        }
         context.send(&ImportFrame::Dropped {
             call: CallName { reference: self.number, position },
             reason,

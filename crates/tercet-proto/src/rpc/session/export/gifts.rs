@@ -63,7 +63,7 @@ impl Export {
                 // A confirmed gift must not depend on its giver's `Decide`.
                 self.queue.skip_drops_before(fence.end);
                 if !matches!(self.state, State::Open) || self.queue.first_unfinished() < fence.end {
-                    self.forks.insert_unopened(fence.end, fork.address);
+                    self.forks.insert_unopened(fence, fork.address);
                     let next_method = self.queue.queued().front().map(|queued| &queued.call.method);
                     let blocking_method = self.find_blocking_method().or(next_method).cloned();
                     let address = context.create_export_address(self.number);
