@@ -26,6 +26,8 @@ const MAX_DATAGRAM_ERRORS: usize = 16_384;
 
 pub(crate) struct Context {
     pub now: Time,
+    /// When the latest stall of this node ended.
+    pub resumed_at: Time,
     pub config: Arc<Config>,
     pub counters: Counters,
     pub pool: Pool,
@@ -55,6 +57,7 @@ impl Context {
     pub fn new(config: Arc<Config>, rng: StdRng, now: Time) -> Self {
         Self {
             now,
+            resumed_at: Time::ZERO,
             pool: Pool::new(config.clone()),
             config,
             counters: Counters::default(),

@@ -1,5 +1,7 @@
 //! Applies an authentic packet to the components of its link.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::cipher::Freshness;
@@ -93,20 +95,27 @@ impl<'a> PacketReader<'a> {
         self.link.liveness.align_renewals(self.context, timestamp.sent_at);
         self.link.clock.add_sample(now, timestamp.sent_at);
         if let Some(echo) = timestamp.echo {
-            let previous_minimum = self.link.min_round_trip();
             self.link.clock.limit_estimate(now - echo);
-            self.link.recovery.add_round_trip(now - echo);
-            let (peer, is_minimum) =
-                (self.link.paths.datagram.peer_address().ip(), self.link.min_round_trip() != previous_minimum);
-            let is_bulk = length.max(self.link.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
-            self.context.transfers.add_round_trip(now, peer, now - echo, is_minimum, is_bulk);
-            self.context.add_round_trip(now - echo);
+            // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
+            if echo >= self.context.resumed_at {
+                self.record_round_trip(now - echo, length);
+            }
         } else if self.link.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
             // Only a round trip tells a delayed packet from a clock that has stopped.
             self.link.liveness.start_probe(now);
         }
         // Only the latest packet can defer acknowledgements.
         self.link.acks.end_deferral(now);
+    }
+
+    fn record_round_trip(&mut self, sample: Duration, packet_length: usize) {
+        let previous_minimum = self.link.min_round_trip();
+        self.link.recovery.add_round_trip(sample);
+        let (peer, is_minimum) =
+            (self.link.paths.datagram.peer_address().ip(), self.link.min_round_trip() != previous_minimum);
+        let is_bulk = packet_length.max(self.link.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
+        self.context.transfers.add_round_trip(self.context.now, peer, sample, is_minimum, is_bulk);
+        self.context.add_round_trip(sample);
     }
 
     fn handle_data(&mut self, path: PathKind, is_fresh: bool, segment: Segment) {

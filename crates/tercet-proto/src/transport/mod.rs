@@ -204,6 +204,7 @@ impl Transport {
         // A timer that is this late shows that the node itself was stalled.
         let min_stall = PROBE_INTERVAL.min(compute_max_backoff(self.context.config.lease_duration));
         if elapsed > min_stall && self.sessions.next_deadline().is_some_and(|deadline| now - deadline > min_stall) {
+            self.context.resumed_at = now;
             for key in self.sessions.keys().collect::<Vec<_>>() {
                 self.sessions.schedule(key).into_iter().for_each(|link| link.handle_stall(now, elapsed));
             }

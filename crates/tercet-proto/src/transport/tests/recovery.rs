@@ -218,3 +218,18 @@ fn repeat_soon_if_the_first_retransmission_after_an_outage_is_lost() {
     }
     assert_eq!(network.nodes[HOST].message_bytes, 4);
 }
+
+#[test]
+fn repair_a_loss_promptly_after_reading_the_datagrams_of_a_long_pause() {
+    let mut network = Network::create_pair(10_000);
+    network.send_message(CLIENT, HOST, 4);
+    network.run_node(CLIENT);
+    network.nodes[CLIENT].is_paused = true;
+    network.run_for(50_000);
+    network.nodes[CLIENT].is_paused = false;
+    network.nodes[HOST].udp = Firewall::Drop;
+    network.call_and_run(1);
+    network.nodes[HOST].udp = Firewall::Accept;
+    let elapsed_ms = network.run_until(|network| network.nodes[HOST].message_bytes == 8);
+    assert!(elapsed_ms < 100, "elapsed_ms={elapsed_ms}");
+}
