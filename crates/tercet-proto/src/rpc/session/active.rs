@@ -368,14 +368,16 @@ impl<'a> ActiveSession<'a> {
             return Time::MAX;
         }
         let linger = match (context.peer.info(), &self.control.dial) {
-            (None, _) => Duration::ZERO,
-            _ if context.link.buffer_usage().message_bytes > 0 => {
-                self.control.idle_since = None;
-                return Time::MAX;
-            }
-            (Some(info), Some(_)) => context.config().session_linger.min(info.lease_duration / 2),
+            // A call in the first message may run, and its placeholders then need their `Resolve` frames.
+            (None, _) => (!self.exports.has_sent_placeholder()).then_some(Duration::ZERO),
+            _ if context.link.buffer_usage().message_bytes > 0 => None,
+            (Some(info), Some(_)) => Some(context.config().session_linger.min(info.lease_duration / 2)),
             // Only the initiator closes promptly, since a responder's close could cross a redemption.
-            (Some(info), None) => 2 * info.lease_duration,
+            (Some(info), None) => Some(2 * info.lease_duration),
+        };
+        let Some(linger) = linger else {
+            self.control.idle_since = None;
+            return Time::MAX;
         };
         let deadline = *self.control.idle_since.get_or_insert(context.now()) + linger;
         if context.now() < deadline {

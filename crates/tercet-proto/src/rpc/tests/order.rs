@@ -193,3 +193,40 @@ fn parse_a_stored_certificate_with_and_without_its_abandoned_mask() {
         assert_eq!(crate::Certificate::from_bytes(&bytes[..length]).unwrap(), certificate);
     }
 }
+
+/// Sends a large call and a small one, then breaks their reference while the large payload is incomplete.
+fn break_reference_during_payload() -> (Network, CallId) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (id, _) = network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; 200_000])).unwrap();
+    network.endpoints[CALLER].call(id).mark_awaited();
+    network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1])).unwrap();
+    network.poll_endpoint(CALLER);
+    network.endpoints[CALLER].reference(reference).start_refusal();
+    network.endpoints[CALLER].reference(reference).end_refusal(false);
+    network.poll_endpoint(CALLER);
+    assert_eq!(network.endpoints[HOST].queued_call_count(), 2);
+    (network, id)
+}
+
+#[test]
+fn run_nothing_behind_a_payload_that_a_closed_port_has_aborted() {
+    let (mut network, _) = break_reference_during_payload();
+    network.rejected = Some(HOST);
+    network.run_for(3 * SECOND);
+    network.rejected = None;
+    network.run_for(10 * SECOND);
+    assert!(network.take_request(HOST).is_none());
+    assert_eq!(network.endpoints[HOST].queued_call_count(), 0);
+}
+
+#[test]
+fn complete_the_payload_of_an_ended_call_despite_a_later_timeout() {
+    let (mut network, id) = break_reference_during_payload();
+    network.endpoints[CALLER].call(id).set_timeout(Duration::from_millis(1));
+    network.isolated = Some(HOST);
+    network.run_for(SECOND / 10);
+    network.isolated = None;
+    network.run_for(2 * SECOND);
+    assert_eq!(network.take_request(HOST).unwrap().message.payload.len(), 200_000);
+}

@@ -217,3 +217,26 @@ fn extend_a_handshake_for_a_gift_that_joins_it() {
     let results = gifts.map(|gift| network.endpoints[CALLEE].reference(gift).poll_ready());
     assert!(matches!(results, [Poll::Ready(Err(_)), Poll::Ready(Ok(()))]), "{results:?}");
 }
+
+#[test]
+fn resolve_a_placeholder_of_a_first_message_whose_reference_has_broken() {
+    let mut network = Network::new(&Config::default());
+    let store = network.obtain_reference(CALLER, HOST);
+    let (certificate, uri) = (network.issue_certificate(store), network.publish_object(CALLER));
+    let sender = &mut network.endpoints[CALLEE];
+    let (target, argument, mut call) = (sender.redeem(certificate), sender.connect(&uri), OutgoingCall::default());
+    call.message.references.push(argument.into());
+    sender.reference(target).start_call(call).unwrap();
+    network.poll_endpoint(CALLEE);
+
+    // `argument` is confirmed before the host's handshake response arrives.
+    network.endpoints[CALLEE].reference(target).start_refusal();
+    network.endpoints[CALLEE].reference(target).end_refusal(false);
+    [CALLEE, CALLER].repeat(4).into_iter().for_each(|index| network.poll_endpoint(index));
+    assert_eq!(network.endpoints[CALLEE].reference(argument).poll_ready(), Poll::Ready(Ok(())));
+
+    let gift = network.take_request(HOST).unwrap().message.references[0];
+    network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+}

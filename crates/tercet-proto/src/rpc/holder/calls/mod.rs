@@ -221,9 +221,11 @@ impl Calls {
         self.lists.get_mut(reference).map(CallList::remove_unread_drop);
     }
 
-    /// The payload of a detached call outlasts `timeout`, as the call does.
+    /// The payload of a detached call outlasts `timeout`, as the call does. That of an ended call keeps its timeout,
+    /// as the host's copy of the call does.
     fn set_channel_timeouts(&self, outbox: &mut Outbox, id: CallId, timeout: Duration) {
-        for (stream, is_payload) in self.list_channels(id) {
+        let is_pending = self.entries.get(id).is_some_and(|call| call.outcome == Outcome::Pending);
+        for (stream, is_payload) in self.list_channels(id).filter(|&(_, is_payload)| is_pending || !is_payload) {
             let is_retained = is_payload && self.entries.get(id).is_some_and(Call::is_detached);
             let timeout = if is_retained { Self::compute_retention(outbox.config(), timeout) } else { timeout };
             outbox.push(Task::SetStreamTimeout(stream, timeout));

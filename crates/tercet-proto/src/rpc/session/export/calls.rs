@@ -64,11 +64,14 @@ impl Export {
     pub fn fail_payload(&mut self, context: &mut Context<'_>, position: Position, error: &StreamError) {
         let Some(queued) = self.queue.find_queued(position) else { return };
         let (timeout, is_detached) = (queued.call.timeout, queued.is_detached());
+        // After a closed port, the holder aborts the payloads of a broken reference, whose calls have not expired.
+        let is_port_closed =
+            matches!(error, StreamError::Broken(ReferenceError::Session(crate::SessionError::PortClosed(_))));
         match *error {
             StreamError::Broken(ReferenceError::Limit(error)) if is_detached => {
                 self.fail_from(context, position, error.into())
             }
-            _ if is_detached => self.fail_from(context, position, ReferenceError::IncompleteCall),
+            _ if is_detached || is_port_closed => self.fail_from(context, position, ReferenceError::IncompleteCall),
             StreamError::Broken(ReferenceError::Limit(error)) => self.drop_call(context, position, error.into()),
             _ => self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None }),
         }

@@ -62,6 +62,7 @@ impl Exports {
                 let (placeholder, (promise, certificate)) =
                     (PlaceholderNumber(self.allocate_number()), promise.unzip());
                 self.placeholders.insert(placeholder, Placeholder { rights: rights.clone(), is_requested: false });
+                self.has_sent_placeholder = true;
                 let recipient = Recipient { session: context.address(), node_id: context.peer.node_id() };
                 context.tables.defer_gift(DeferredGift { gift, recipient, placeholder, promise });
                 Descriptor::Placeholder { number: placeholder, certificate }

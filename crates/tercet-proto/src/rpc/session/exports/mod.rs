@@ -43,6 +43,7 @@ pub(in crate::rpc) struct Exports {
     awaited_certificates: AwaitedCertificates,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
+    has_sent_placeholder: bool,
 }
 
 /// A handler's result.
@@ -345,6 +346,10 @@ impl Exports {
 
     pub(super) fn is_idle(&self) -> bool {
         self.usage().unreleased_count == 0 && !self.is_busy() && !self.is_kept_open
+    }
+
+    pub(super) fn has_sent_placeholder(&self) -> bool {
+        self.has_sent_placeholder
     }
 
     pub(super) fn is_delaying_gifts(&self) -> bool {
