@@ -124,6 +124,14 @@ fn grant_less_while_the_cpu_is_busy() {
         batch.now - Time::ZERO
     });
     assert!(durations[1] > 2 * durations[0], "durations={durations:?}");
+    // The interval applies at once, before the rate has followed.
+    let mut batch = Batch::start(vec![100_000; 10], true);
+    batch.transfers.set_cpu_busy(true);
+    let times = [(); 2].map(|()| {
+        wait_for_grant(&mut batch.transfers, &mut batch.now);
+        batch.now
+    });
+    assert!(times[1] - times[0] >= MILLISECOND, "times={times:?}");
 }
 
 /// A fluid model of a FIFO queue that holds `max_delay`, before a link of `capacity` bytes per second.
