@@ -43,3 +43,11 @@ results, and yielding to handshakes, gave 166 ms and 53 MiB. At an MTU of 1,500,
 | No call through a gift started in 15 s | 6 | One is fixed in d9157c2. 117668 may be a corrupt TCP length that looks like a slow connection. |
 | A call without progress beyond its bound | 9 | Open. 122780 may be progress that the assertion cannot see. |
 | A timeout without faults (524548, 532917, 728272), or with faults that should be masked | 12 | Open |
+
+## Soak and fuzzing
+
+Both used the code from before the fixes of the transfer rate and of `call_timeout`. `leak.toml` ran for an hour on eight cores, which were
+overloaded, with 5,000 calls/s: 44 million calls and 31 million gifts, most of them from bad recipients. Memory grew 1.06x, and was reclaimed
+in 71 s. It failed: three calls were pending for 19 to 23 s against a bound of 15, and 3 calls and 50 handoffs of healthy workers failed.
+
+Each of the six fuzz targets ran for an hour without a sanitizer, and found nothing.
