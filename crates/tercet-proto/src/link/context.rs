@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::event::{Input, TransportEvent};
+use super::event::LinkEvent;
 use super::fallback::ProbeBudget;
 use super::mapped_addresses::MappedAddresses;
 use super::round_trip::RoundTripEstimator;
@@ -36,7 +36,7 @@ pub(crate) struct Context {
     /// Shared by the node's partitions.
     pub partition_count: Arc<AtomicUsize>,
     pub mapped_addresses: MappedAddresses,
-    pub inputs: VecDeque<Input>,
+    pub events: VecDeque<LinkEvent>,
     pub(super) link_count: u32,
     /// When any link last received a fresh datagram.
     pub(super) last_datagram_at: Time,
@@ -61,7 +61,7 @@ impl Context {
             pool: Pool::new(config.clone()),
             config,
             counters: Counters::default(),
-            inputs: VecDeque::new(),
+            events: VecDeque::new(),
             transfers: Transfers::default(),
             probe_budget: ProbeBudget::default(),
             partition_count: Arc::new(1.into()),
@@ -81,8 +81,8 @@ impl Context {
         self.reassembly_bytes
     }
 
-    pub fn emit(&mut self, event: TransportEvent) {
-        self.inputs.push_back(Input::Event(event));
+    pub fn emit(&mut self, event: LinkEvent) {
+        self.events.push_back(event);
     }
 
     pub fn record_datagram_error(&mut self, destination: SocketAddr, error: DatagramError) {

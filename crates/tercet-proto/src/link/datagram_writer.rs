@@ -4,7 +4,7 @@ use super::acks::DATAGRAM_ACK_BYTES;
 use super::cipher::UnsealedPacket;
 use super::fallback::DEFAULT_LINK_COUNT_LOG2;
 use super::timers::FALLBACK_TIMEOUT;
-use super::{Context, Link, TransportEvent};
+use super::{Context, Link, LinkEvent};
 use crate::crypto::TAG_BYTES;
 use crate::packet::{Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::transfer::Direction;
@@ -119,7 +119,7 @@ impl<'a> DatagramWriter<'a> {
             }
         }
         if self.link.sender.stream_backlog().unsent < unsent_stream_bytes {
-            self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+            self.context.emit(LinkEvent::BacklogReduced);
         }
         (buffer.len() > batch_start).then_some(size)
     }

@@ -1,45 +1,26 @@
-//! What links and handshakes report to the RPC layer.
+//! What a link reports to its session.
 
 use bytes::Bytes;
 
-use crate::handshake::{Initiation, SessionInfo};
-use crate::identity::Incarnation;
-use crate::io::SessionKey;
+use crate::handshake::SessionInfo;
 use crate::packet::{ChannelId, Segment};
-use crate::{NodeId, PeerDescription, SessionError, Time};
+use crate::{PeerDescription, SessionError};
 
-pub(crate) enum TransportEvent {
-    /// A first message whose credential the RPC layer must look up for `admit_initiation`.
-    Initiation(Box<Initiation>),
-    Established(SessionKey, NodeId, Box<SessionInfo>),
+/// The session handles these at the end of each operation on its link, so they need not name it.
+pub(crate) enum LinkEvent {
+    Established(Box<SessionInfo>),
     /// The initiator's first sealed packet has arrived, so its first message was not a replay.
-    Confirmed(SessionKey),
-    /// The host, in this incarnation and at this time, did not accept the credential. The session has ended.
-    Refused(SessionKey, Incarnation, Time),
+    Confirmed,
     /// The next bytes of a channel.
-    Data {
-        session: SessionKey,
-        channel: ChannelId,
-        bytes: Bytes,
-    },
+    Data(ChannelId, Bytes),
+    /// Bytes of a stream for `receive_segment`. An earlier event may still have to open their channel.
+    Segment(Segment),
     /// Bytes were sent or acknowledged.
-    BacklogReduced(SessionKey),
-    /// `is_suspect` or `slot_wait_start` changed, or a transfer scheduler has granted an allowance.
-    StatusChanged(SessionKey),
+    BacklogReduced,
+    /// `is_suspect` or `slot_wait_start` changed.
+    StatusChanged,
     /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
-    PortClosed(SessionKey, Box<PeerDescription>),
-    /// The session ended for good. Its peer's last packet arrived at `last_arrival`.
-    Ended {
-        session: SessionKey,
-        error: SessionError,
-        last_arrival: Time,
-    },
-}
-
-/// Work for `Transport::poll_event`, in order of arrival.
-pub(crate) enum Input {
-    Event(TransportEvent),
-    /// Bytes of a stream, whose channel an earlier event may still have to open.
-    Segment(SessionKey, Segment),
-    Close(SessionKey, SessionError),
+    PortClosed(Box<PeerDescription>),
+    /// The session must end.
+    Closed(SessionError),
 }

@@ -35,7 +35,7 @@ use bytes::Bytes;
 
 pub(crate) use self::context::Context;
 pub(crate) use self::datagram_writer::DatagramWriter;
-pub(crate) use self::event::{Input, TransportEvent};
+pub(crate) use self::event::LinkEvent;
 pub(crate) use self::packet_reader::PacketReader;
 pub(crate) use self::path_controller::PathController;
 pub(crate) use self::record_writer::RecordWriter;
@@ -152,7 +152,7 @@ impl Link {
         };
         context.link_count += 1;
         link.liveness.align_renewals(context, agreement.remote_clock);
-        context.emit(TransportEvent::Established(key, node_id, info));
+        context.emit(LinkEvent::Established(info));
         link.apply_role(context, source, role);
         source.connection.inspect(|&id| PathController::new(&mut link, context).attach_connection(id, source.address));
         link
@@ -361,10 +361,10 @@ impl Link {
             scheduler.record_delivery(context.now, session, segment.bytes.len());
         }
         // A stream's segment has already waited at the front of the queue.
-        let mut index = if channel == ChannelId::MESSAGES { context.inputs.len() } else { 0 };
+        let mut index = if channel == ChannelId::MESSAGES { context.events.len() } else { 0 };
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
         let is_urgent = self.receiver.receive(segment, may_buffer, |bytes| {
-            context.inputs.insert(index, Input::Event(TransportEvent::Data { session, channel, bytes }));
+            context.events.insert(index, LinkEvent::Data(channel, bytes));
             index += 1;
         });
         context.reassembly_bytes += self.receiver.reassembly_bytes();
@@ -482,7 +482,7 @@ impl Link {
         let Status { is_suspect, slot_wait_start } = self.status();
         let flags = [is_suspect, slot_wait_start.is_some()];
         if std::mem::replace(&mut self.reported_status, flags) != flags {
-            context.emit(TransportEvent::StatusChanged(self.key));
+            context.emit(LinkEvent::StatusChanged);
         }
         if backlog.unacknowledged == 0 {
             self.recovery.reset_backoff();

@@ -10,7 +10,7 @@ use super::fallback::compute_spread;
 use super::recovery::Retransmission;
 use super::send_channel::MIN_SHARED_BYTES;
 use super::timers::{MAX_ACK_DELAY, PROBE_INTERVAL};
-use super::{Context, Input, Link, PathController, TransportEvent};
+use super::{Context, Link, LinkEvent, PathController};
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::{Malformed, Wire};
@@ -59,7 +59,7 @@ impl<'a> PacketReader<'a> {
                     self.handle_data(header.path, is_fresh, Segment { channel, offset, bytes });
                 }
                 Some(Frame::Ack(ack)) => self.handle_ack(header.path, &ack),
-                Some(Frame::Close(reason)) => self.context.inputs.push_back(Input::Close(self.link.key, reason)),
+                Some(Frame::Close(reason)) => self.context.emit(LinkEvent::Closed(reason)),
                 Some(frame) if is_fresh => self.handle_control_frame(header.path, &frame),
                 _ => {}
             }
@@ -71,7 +71,7 @@ impl<'a> PacketReader<'a> {
         let is_first = !self.link.is_confirmed();
         if is_first {
             self.link.response = Box::default();
-            self.context.emit(TransportEvent::Confirmed(self.link.key));
+            self.context.emit(LinkEvent::Confirmed);
         }
         if self.link.liveness.is_probing() {
             self.link.recovery.expire_backoff(self.context.now);
@@ -133,7 +133,7 @@ impl<'a> PacketReader<'a> {
             self.link.recent_message_count = self.link.recent_message_count.saturating_add(1);
             self.link.receive_segment(self.context, segment);
         } else {
-            self.context.inputs.push_back(Input::Segment(self.link.key, segment));
+            self.context.emit(LinkEvent::Segment(segment));
         }
     }
 
@@ -167,7 +167,7 @@ impl<'a> PacketReader<'a> {
             if ack.channel == ChannelId::MESSAGES {
                 self.link.liveness.record_message_ack();
             }
-            self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+            self.context.emit(LinkEvent::BacklogReduced);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::recovery::Recovery;
-use super::{Context, Link, TransportEvent};
+use super::{Context, Link, LinkEvent};
 use crate::packet::{PathKind, Source};
 use crate::pool::Slot;
 use crate::{ConnectionId, PeerDescription, log_limited};
@@ -60,7 +60,7 @@ impl<'a> PathController<'a> {
             self.link.paths.connection.limit_dial_backoff(deadline);
         } else {
             let peer = PeerDescription::new(self.link.node_id, self.link.paths.connection.address());
-            self.context.emit(TransportEvent::PortClosed(self.link.key, Box::new(peer)));
+            self.context.emit(LinkEvent::PortClosed(Box::new(peer)));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Context, Link, TransportEvent};
+use super::{Context, Link, LinkEvent};
 use crate::Time;
 use crate::config::KIB;
 use crate::packet::{Frame, MAX_FRAME_HEADER_BYTES, PathKind};
@@ -43,7 +43,7 @@ impl<'a> RecordWriter<'a> {
             return None;
         }
         if self.link.sender.has_streams() {
-            self.context.emit(TransportEvent::BacklogReduced(self.link.key));
+            self.context.emit(LinkEvent::BacklogReduced);
         }
         self.link.bytes_sent += record.len() as u64;
         Some(record)

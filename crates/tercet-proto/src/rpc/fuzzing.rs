@@ -43,8 +43,7 @@ pub fn inject_message_bytes(endpoint: &mut Endpoint, bytes: &[u8]) {
 /// Sends `plaintext` in an authentic datagram of each established session.
 pub fn inject_packet(endpoint: &mut Endpoint, number: u64, plaintext: &[u8]) {
     for (key, remote_id) in list_sessions(endpoint).map(|(key, info)| (key, info.remote_session)).collect::<Vec<_>>() {
-        let id = endpoint.0.transport.link(key).id();
-        endpoint.0.transport.inject_packet(id, remote_id, number, plaintext);
+        endpoint.0.update_link(key, |link| link.inject_packet(remote_id, number, plaintext));
     }
 }
 

@@ -169,7 +169,7 @@ impl StreamLink for LinkHandle<'_> {
     }
 
     fn is_suspect(&self) -> bool {
-        self.is_suspect()
+        (**self).is_suspect()
     }
 
     fn slot_limit(&self) -> Option<LimitError> {

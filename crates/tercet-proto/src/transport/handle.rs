@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::loopback::Loopback;
-use super::table::{SessionTable, State};
-use super::{ChannelId, SessionKey, TransportEvent};
-use crate::handshake::Handshakes;
-use crate::link::{Backlog, Context, Input, Link, Sender, Status, create_connection_limit_error};
+use super::pending::PendingLink;
+use super::{ChannelId, SessionKey, Transport};
+use crate::crypto::Tag;
+use crate::handshake::Fingerprint;
+use crate::link::{Backlog, Context, Link, LinkEvent, Sender, create_connection_limit_error};
 use crate::transfer::{Direction, Transfers};
 use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
 
@@ -18,13 +18,79 @@ pub(crate) struct BufferUsage {
     pub message_bytes: usize,
 }
 
-/// One session's link, in any state. Operations on a session that has ended do nothing.
+/// One session's link, in any state.
+pub(crate) struct SessionLink {
+    id: SessionId,
+    pub(super) state: State,
+    pub(super) is_scheduled: bool,
+}
+
+pub(super) enum State {
+    /// The session is new, has ended, or is the loopback session.
+    Absent,
+    Connecting(Box<PendingLink>),
+    Established(Box<EstablishedLink>),
+}
+
+pub(super) struct EstablishedLink {
+    pub link: Link,
+    pub reset_token: Tag,
+    pub fingerprint: Option<Fingerprint>,
+}
+
+impl SessionLink {
+    pub fn new(id: SessionId) -> Self {
+        Self { id, state: State::Absent, is_scheduled: false }
+    }
+
+    /// The caller must drain [`LinkHandle::poll_event`] before it activates another link.
+    #[inline]
+    pub fn activate<'a>(&'a mut self, key: SessionKey, transport: &'a mut Transport) -> LinkHandle<'a> {
+        LinkHandle { key, link: self, transport }
+    }
+
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
+    pub fn is_absent(&self) -> bool {
+        matches!(self.state, State::Absent)
+    }
+
+    /// Returns the link if it is established.
+    #[inline]
+    pub fn get(&self) -> Option<&Link> {
+        if let State::Established(established) = &self.state { Some(&established.link) } else { None }
+    }
+
+    /// Whether the peer has stopped answering pings. Any fresh packet clears it.
+    pub fn is_suspect(&self) -> bool {
+        self.get().is_some_and(|link| link.status().is_suspect)
+    }
+
+    #[inline]
+    pub fn sender(&self) -> Option<&Sender> {
+        match &self.state {
+            State::Established(established) => Some(established.link.sender()),
+            State::Connecting(pending) => Some(&pending.sender),
+            State::Absent => None,
+        }
+    }
+}
+
+/// A session's link together with its partition's transport. Operations on a session that has ended do nothing.
 pub(crate) struct LinkHandle<'a> {
     pub(super) key: SessionKey,
-    pub(super) sessions: &'a mut SessionTable,
-    pub(super) context: &'a mut Context,
-    pub(super) handshakes: &'a mut Handshakes,
-    pub(super) loopback: &'a mut Loopback,
+    pub(super) link: &'a mut SessionLink,
+    pub(super) transport: &'a mut Transport,
+}
+
+impl std::ops::Deref for LinkHandle<'_> {
+    type Target = SessionLink;
+
+    fn deref(&self) -> &SessionLink {
+        self.link
+    }
 }
 
 impl LinkHandle<'_> {
@@ -32,56 +98,51 @@ impl LinkHandle<'_> {
         self.key
     }
 
-    pub fn id(&self) -> SessionId {
-        self.sessions.id(self.key)
-    }
-
     pub fn now(&self) -> Time {
-        self.context.now
+        self.transport.context.now
     }
 
     pub fn config(&self) -> &Config {
-        &self.context.config
+        &self.transport.context.config
     }
 
     pub fn counters(&mut self) -> &mut Counters {
-        &mut self.context.counters
-    }
-
-    /// Whether another handoff may join the handshake.
-    pub fn can_join_handshake(&self) -> bool {
-        self.handshakes.can_join(self.now(), self.id())
+        &mut self.transport.context.counters
     }
 
     /// Lets the handshake run for another `handoff_timeout`.
     pub fn extend_handshake(&mut self) {
-        self.handshakes.extend(self.now(), self.id());
+        self.transport.handshakes.extend(self.now(), self.id());
     }
 
     /// Whether bytes written now may travel in the first handshake message, which can be replayed.
     pub fn is_before_first_message(&self) -> bool {
-        matches!(self.sessions.state(self.key), State::Connecting(_))
-            && self.handshakes.is_before_first_message(self.id())
+        matches!(self.link.state, State::Connecting(_)) && self.transport.handshakes.is_before_first_message(self.id())
     }
 
     /// Appends to the message channel and returns its new end offset.
     #[inline]
     pub fn write_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> u64 {
         if self.key == SessionKey::LOOPBACK {
-            self.loopback.write_message(encode);
+            encode(&mut self.transport.loopback_messages);
             return 0;
         }
         self.update_sender().map_or(0, |sender| sender.write_message(encode))
     }
 
-    /// Sends the session's next datagrams before those of all other sessions.
+    /// Sends the session's next datagrams before those of all other sessions. A second poll at its earlier position is
+    /// harmless.
     pub fn prioritize(&mut self) {
-        self.sessions.schedule_first(self.key);
+        if self.transport.scheduled.front() != Some(&self.key) {
+            self.transport.scheduled.push_front(self.key);
+        }
     }
 
     /// Lets a large message leave in one round trip.
     pub fn skip_slow_start(&mut self) {
-        self.sessions.link_mut(self.key).map(Link::skip_slow_start);
+        if let Some((link, _)) = self.get_mut() {
+            link.skip_slow_start();
+        }
     }
 
     /// Opens a channel whose announcement was just written to the message channel.
@@ -93,7 +154,9 @@ impl LinkHandle<'_> {
 
     pub fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
         if self.key == SessionKey::LOOPBACK {
-            self.loopback.write_channel(self.context, channel, bytes);
+            // The bytes follow the messages that announce their channel.
+            let messages = self.transport.take_loopback_messages();
+            self.transport.loopback_data.extend(messages.into_iter().chain([(channel, bytes)]));
         } else if let Some(sender) = self.update_sender() {
             sender.write(channel, bytes);
         }
@@ -103,37 +166,39 @@ impl LinkHandle<'_> {
     pub fn close_send_channel(&mut self, channel: ChannelId) {
         if let Some(sender) = self.update_sender() {
             sender.close(channel);
-            self.context.emit(TransportEvent::BacklogReduced(self.key));
+            self.transport.context.emit(LinkEvent::BacklogReduced);
         }
     }
 
     pub fn open_receive_channel(&mut self, channel: ChannelId) {
-        if let Some(link) = self.sessions.link_mut(self.key) {
+        if let Some((link, _)) = self.get_mut() {
             link.open_receive_channel(channel);
         }
     }
 
     pub fn close_receive_channel(&mut self, channel: ChannelId) {
-        if let Some(link) = self.sessions.schedule(self.key) {
-            link.close_receive_channel(self.context, channel);
+        if let Some((link, context)) = self.schedule() {
+            link.close_receive_channel(context, channel);
         }
     }
 
     /// Asks for a connection for the stream bytes that are about to be written.
     pub fn expect_bulk_data(&mut self) {
-        self.sessions.link_mut(self.key).map(Link::expect_bulk_data);
+        if let Some((link, _)) = self.get_mut() {
+            link.expect_bulk_data();
+        }
     }
 
     /// Asks the peer to acknowledge the stream bytes written so far without delay.
     pub fn request_ack(&mut self) {
-        if let Some(link) = self.sessions.schedule(self.key) {
+        if let Some((link, _)) = self.schedule() {
             link.request_ack();
         }
     }
 
     /// Returns the partition's schedulers, unless the session has no link to schedule.
     pub fn transfers(&mut self) -> Option<&mut Transfers> {
-        self.link().is_some().then_some(&mut self.context.transfers)
+        self.get().is_some().then_some(&mut self.transport.context.transfers)
     }
 
     /// Returns whether a message of `byte_count` bytes may bypass the transfer schedulers of both nodes.
@@ -147,7 +212,7 @@ impl LinkHandle<'_> {
 
     /// Whether the peer has withdrawn the initial credit of new transfers.
     pub fn is_peer_congested(&self) -> bool {
-        self.link().is_some_and(Link::is_peer_congested)
+        self.get().is_some_and(Link::is_peer_congested)
     }
 
     pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
@@ -169,15 +234,15 @@ impl LinkHandle<'_> {
     /// While set, the link pings a silent peer, so that a failure shows quickly.
     #[inline]
     pub fn set_awaiting(&mut self, is_awaiting: bool) {
-        if self.sessions.link_mut(self.key).is_some_and(|link| link.set_awaiting(self.context.now, is_awaiting)) {
-            self.sessions.schedule(self.key);
+        if self.get_mut().is_some_and(|(link, context)| link.set_awaiting(context.now, is_awaiting)) {
+            self.schedule();
         }
     }
 
     /// While set, the peer acknowledges promptly, which keeps wormholes small, and keeps its NAT mapping current.
     #[inline]
     pub fn set_may_give(&mut self, may_give: bool) {
-        if let Some(link) = self.sessions.link_mut(self.key) {
+        if let Some((link, _)) = self.get_mut() {
             link.set_may_give(may_give);
         }
     }
@@ -185,7 +250,7 @@ impl LinkHandle<'_> {
     /// Records whether the session has no references, calls or streams. Its initiator then closes it before any renewal.
     #[inline]
     pub fn set_unused(&mut self, is_unused: bool) {
-        if let Some(link) = self.sessions.link_mut(self.key) {
+        if let Some((link, _)) = self.get_mut() {
             link.set_unused(is_unused);
         }
     }
@@ -193,110 +258,109 @@ impl LinkHandle<'_> {
     /// Lets a new session send one initial window beyond the amplification limit, so that its first reply needs no further
     /// round trip. Call it only for a certificate that was just consumed, which no replay can repeat.
     pub fn extend_allowance(&mut self) {
-        if let Some(link) = self.sessions.schedule(self.key) {
+        if let Some((link, _)) = self.schedule() {
             link.extend_allowance();
         }
     }
 
     /// Pings the peer until it answers, or until the session ends.
     pub fn probe(&mut self) {
-        if let Some(link) = self.sessions.schedule(self.key) {
-            link.start_probe(self.context.now);
+        if let Some((link, context)) = self.schedule() {
+            link.start_probe(context.now);
         }
-    }
-
-    /// Whether the peer has stopped answering pings. Any fresh packet clears it.
-    pub fn is_suspect(&self) -> bool {
-        self.status().is_suspect
     }
 
     /// Whether the peer is known to have completed the handshake. Until then, a responder's session may come from a replay,
     /// or from an initiator that has given up.
     pub fn is_confirmed(&self) -> bool {
-        self.key == SessionKey::LOOPBACK || self.link().is_some_and(Link::is_confirmed)
+        self.key == SessionKey::LOOPBACK || self.get().is_some_and(Link::is_confirmed)
     }
 
     /// Returns since when the link has waited for a connection slot of either node, unless the peer is suspect.
     pub fn slot_wait_start(&self) -> Option<Time> {
-        self.status().slot_wait_start
+        self.get()?.status().slot_wait_start
     }
 
     /// Names the limit of the node for whose slot the link waits.
     pub fn slot_limit_error(&self) -> LimitError {
         create_connection_limit_error(
-            self.link().and_then(Link::peer_connection_limit).unwrap_or(self.context.pool.limit()),
+            self.get().and_then(Link::peer_connection_limit).unwrap_or(self.transport.context.pool.limit()),
         )
     }
 
     /// Returns when the latest fresh packet arrived.
     pub fn last_arrival(&self) -> Time {
-        self.link().map_or(self.now(), Link::last_arrival)
+        self.get().map_or(self.now(), Link::last_arrival)
     }
 
     pub fn min_round_trip(&self) -> Duration {
-        self.link().map_or(Duration::ZERO, Link::min_round_trip)
+        self.get().map_or(Duration::ZERO, Link::min_round_trip)
     }
 
     pub fn round_trip(&self) -> Duration {
-        self.link().map_or(Duration::ZERO, Link::round_trip)
+        self.get().map_or(Duration::ZERO, Link::round_trip)
     }
 
     /// Returns when the peer sent its latest packet, in its own clock.
     pub fn latest_peer_time(&self) -> Time {
-        self.link().map_or(self.now(), Link::latest_peer_time)
+        self.get().map_or(self.now(), Link::latest_peer_time)
     }
 
     pub fn estimate_peer_time(&self) -> Time {
-        self.link().map_or(self.now(), |link| link.estimate_peer_time(self.now()))
+        self.get().map_or(self.now(), |link| link.estimate_peer_time(self.now()))
     }
 
     /// Seals the unacknowledged message bytes before `end` for a third node to deliver, if they are
     /// within `max_wormhole_bytes`. `serial` is the nonce, so it must be unique in the session.
     pub fn seal_wormhole(&self, serial: u64, end: u64) -> Option<Vec<u8>> {
-        self.link()?.seal_wormhole(serial, end, self.config().max_wormhole_bytes)
+        self.get()?.seal_wormhole(serial, end, self.config().max_wormhole_bytes)
     }
 
     /// Treats the output of the peer's `seal_wormhole` as one more copy of its message bytes.
     pub fn receive_wormhole(&mut self, serial: u64, mut sealed: Vec<u8>) {
-        let link = self.sessions.link_mut(self.key);
-        if link.and_then(|link| link.receive_wormhole(self.context, serial, &mut sealed)) == Some(true) {
-            self.sessions.schedule(self.key);
+        if self.get_mut().and_then(|(link, context)| link.receive_wormhole(context, serial, &mut sealed)) == Some(true)
+        {
+            self.schedule();
         }
     }
 
-    /// Ends the session once its messages are acknowledged, and tells the peer why.
+    /// Ends the link once its messages are acknowledged, and tells the peer why.
     pub fn close(&mut self, reason: SessionError) {
-        if let Some(link) = self.sessions.schedule(self.key) {
-            link.start_closing(self.context.now, reason);
-        } else if self.sessions.state(self.key).is_live() {
-            self.handshakes.remove(self.id(), None);
-            self.context.inputs.push_back(Input::Close(self.key, reason));
+        match self.schedule() {
+            Some((link, context)) => link.start_closing(context.now, reason),
+            None => self.release(),
         }
     }
 
-    fn link(&self) -> Option<&Link> {
-        self.sessions.link(self.key)
-    }
-
-    fn status(&self) -> Status {
-        self.link().map(Link::status).unwrap_or_default()
-    }
-
+    /// Returns the established link for a change, after which it is polled.
     #[inline]
-    fn sender(&self) -> Option<&Sender> {
-        match self.sessions.state(self.key) {
-            State::Established(established) => Some(established.link.sender()),
-            State::Connecting(pending) => Some(&pending.sender),
-            State::Loopback | State::Ended => None,
+    pub fn schedule(&mut self) -> Option<(&mut Link, &mut Context)> {
+        if self.get().is_some() && !std::mem::replace(&mut self.link.is_scheduled, true) {
+            self.transport.scheduled.push_back(self.key);
         }
+        self.get_mut()
+    }
+
+    /// Returns the established link for a change that makes no packet or timer due.
+    #[inline]
+    pub fn get_mut(&mut self) -> Option<(&mut Link, &mut Context)> {
+        let State::Established(established) = &mut self.link.state else { return None };
+        Some((&mut established.link, &mut self.transport.context))
     }
 
     #[inline]
     fn update_sender(&mut self) -> Option<&mut Sender> {
-        if self.link().is_some() {
-            self.sessions.schedule(self.key)?.sender_mut()
-        } else {
-            self.sessions.pending_mut(self.key).map(|pending| &mut pending.sender)
+        match self.link.state {
+            State::Connecting(ref mut pending) => Some(&mut pending.sender),
+            _ => self.schedule()?.0.sender_mut(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn keep_an_established_link_in_a_small_allocation_class() {
+        assert!(size_of::<super::EstablishedLink>() <= 768, "{}", size_of::<super::EstablishedLink>());
     }
 }

@@ -1,6 +1,10 @@
 //! The driver's operations on a connection.
 
+use crate::packet::Source;
+use crate::record::{ReceivedPacket, RecordPacket};
 use crate::rpc::partition::Partition;
+use crate::transport::LinkHandle;
+use crate::wire::Malformed;
 use crate::*;
 
 /// The operations on one TCP connection.
@@ -12,28 +16,81 @@ pub struct ConnectionHandle<'a> {
 impl ConnectionHandle<'_> {
     /// Reports that [`IoEvent::Connect`] succeeded.
     pub fn handle_connected(&mut self) {
-        self.partition.transport.handle_connected(self.id);
+        self.update_link(|link, id| link.handle_connected(id));
     }
 
     /// Reports a failed dial, an I/O error or the end of a connection.
     pub fn handle_disconnected(&mut self) {
-        self.partition.transport.handle_disconnected(self.id);
+        self.remove_connection(false);
     }
 
     /// Reports that the peer's machine refused the dial of [`IoEvent::Connect`].
     pub fn handle_dial_refused(&mut self) {
-        self.partition.transport.handle_dial_refused(self.id);
+        self.remove_connection(true);
     }
 
     /// Handles the complete packets in a connection's reader.
     pub fn handle_records(&mut self, reader: &mut RecordReader) {
-        while self.partition.transport.handle_record(self.id, reader) {
+        while self.handle_record(reader) {
             self.partition.run_tasks();
         }
     }
 
     /// Returns the next packets of a connection. Call it only once the previous ones are written.
     pub fn poll_record(&mut self) -> Option<Record> {
-        self.partition.transport.poll_record(self.id)
+        let packet = self.partition.transport.context.pool.pop_packet(self.id);
+        let record = packet.map(|packet| RecordPacket::Encoded(packet).into());
+        let record = record.or_else(|| self.update_link(|link, id| link.poll_record(id))?);
+        let context = &mut self.partition.transport.context;
+        match &record {
+            Some(record) => {
+                context.counters.bytes_sent += record.len() as u64;
+                context.pool.record_traffic(context.now, self.id, record.len());
+            }
+            None => context.pool.clear_writable(self.id),
+        }
+        record
+    }
+
+    /// Handles the next packet in `reader`, and returns whether there may be another.
+    fn handle_record(&mut self, reader: &mut RecordReader) -> bool {
+        self.update_link(|link, _| link.get()?.receive_key().map(|key| reader.set_key(key)));
+        let context = &mut self.partition.transport.context;
+        let Some(packet) = reader.pop_packet().transpose() else {
+            context.pool.mark_answered(context.now, self.id);
+            if let length @ 1.. = reader.count_partial_bytes() {
+                self.update_link(|link, id| link.record_partial_packet(id, length));
+            }
+            return false;
+        };
+        let length = packet.as_ref().map_or(0, ReceivedPacket::len);
+        let Some(address) = context.pool.record_traffic(context.now, self.id, length) else { return false };
+        let source = Source::connection(address, self.id);
+        context.counters.bytes_received += length as u64;
+        let result = packet.and_then(|packet| match packet {
+            ReceivedPacket::Encoded(mut packet) => self.partition.handle_packet(source, &mut packet),
+            ReceivedPacket::Plaintext(header, bytes) => self
+                .partition
+                .update_link_by_id(header.session, |link| link.handle_plaintext(source, header, &bytes, Some(&bytes)))
+                .ok_or(Malformed)?,
+        });
+        if result.is_err() {
+            self.partition.transport.context.counters.packets_dropped += 1;
+            self.partition.transport.context.pool.reject(self.id);
+        }
+        result.is_ok()
+    }
+
+    fn remove_connection(&mut self, is_refused: bool) {
+        if let Some(key) = self.partition.transport.context.pool.remove(self.id) {
+            self.partition.update_link(key, |link| link.detach_connection(self.id, is_refused));
+            self.partition.perform_handshake_actions();
+        }
+    }
+
+    /// Applies `change` to the link of the connection's session, if it has one.
+    fn update_link<T>(&mut self, change: impl FnOnce(&mut LinkHandle<'_>, ConnectionId) -> T) -> Option<T> {
+        let key = self.partition.transport.context.pool.find_session(self.id)?;
+        self.partition.update_link(key, |link| change(link, self.id))
     }
 }

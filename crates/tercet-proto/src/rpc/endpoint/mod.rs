@@ -4,9 +4,9 @@ mod call;
 mod connection;
 mod reference;
 mod request;
+mod sockets;
 mod stream;
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -20,6 +20,8 @@ use super::ids::Fence;
 use super::node::NodeState;
 use super::partition::{Partition, Phase, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
+use crate::handshake::Handshakes;
+use crate::transfer::Transfers;
 use crate::transport::{SessionKey, Transport};
 use crate::*;
 
@@ -62,10 +64,12 @@ impl Endpoint {
             let expected = format!("a list of at most {MAX_ADDRESSES} addresses and {MAX_ADDRESS_BYTES} bytes");
             return Err(ConfigError::InvalidValue { key: "advertise", value: format!("{addresses:?}"), expected });
         }
-        let (config, node_id) = (Arc::new(config), key.id());
+        let config = Arc::new(config);
         let count = u8::try_from(partition_count.max(1)).unwrap_or(u8::MAX);
-        let mut first = Transport::new(key, addresses, config.clone(), entropy, now);
-        let node = Arc::new(NodeState::new(node_id, first.incarnation(), &config));
+        let handshakes = Handshakes::new(key.clone(), addresses.clone(), config.clone(), entropy);
+        let mut first = Transport::new(handshakes, config.clone(), now);
+        first.context.transfers = Transfers::new(&addresses);
+        let node = Arc::new(NodeState::new(key, addresses, first.handshakes.incarnation(), &config));
         let others: Vec<_> = (1..count).map(|index| first.create_partition(index)).collect();
         let transports = std::iter::once(first).chain(others).zip(0..count);
         Ok(transports
@@ -75,7 +79,7 @@ impl Endpoint {
 
     /// Sets the filter that accepts or refuses a peer by its node ID. It runs in handshake jobs.
     pub fn set_peer_filter(&mut self, filter: PeerFilter) {
-        self.0.transport.set_peer_filter(filter);
+        self.0.transport.handshakes.set_peer_filter(filter);
     }
 
     /// Sets the name that this node tells the holders of its references, for all partitions. Only the first call counts.
@@ -257,7 +261,7 @@ impl Endpoint {
     pub fn publish(&mut self, name: &str, gift: Gift) -> Result<Uri, ReferenceError> {
         self.0.run_tasks();
         giving::find_local_route(&self.0, &gift)?;
-        let (uri, mut gift) = (self.create_uri(name), self.lend_gift(gift));
+        let (uri, mut gift) = (self.0.tables.node.create_uri(name), self.lend_gift(gift));
         // An earlier call that is dropped must not make every lookup fail.
         gift.gift.fence = Fence::settled(gift.gift.fence.end);
         let Tables { node, outbox, .. } = &mut self.0.tables;
@@ -269,7 +273,7 @@ impl Endpoint {
 
     /// Refuses further lookups of `name`, and returns whether it was published. References stay valid.
     pub fn unpublish(&mut self, name: &str) -> bool {
-        let gift = self.0.tables.node.publications.remove(&self.create_uri(name).secret);
+        let gift = self.0.tables.node.publications.remove(&self.0.tables.node.create_uri(name).secret);
         gift.map(|gift| self.0.tables.outbox.release_foreign_gift(gift)).is_some()
     }
 
@@ -281,11 +285,6 @@ impl Endpoint {
     /// Whether any session has so many unacknowledged replies that [`RequestHandle::poll_reply_capacity`] may be pending.
     pub fn has_reply_backlog(&self) -> bool {
         self.0.sessions.totals().congested_count > 0
-    }
-
-    fn create_uri(&self, name: &str) -> Uri {
-        let transport = &self.0.transport;
-        Uri::new(transport.node_key(), name, transport.addresses().to_vec())
     }
 
     /// Creates the sending end of a stream, to be put into one message.
@@ -339,7 +338,8 @@ impl Endpoint {
                     incoming_call_count: session.exports().usage().call_count(),
                     stream_count: session.stream_count(),
                     buffered_bytes: session.peer().account().total(),
-                    ..self.0.transport.peer_statistics(key)?
+                    has_queued_transfer: self.0.transport.context.transfers.is_queued(key),
+                    ..session.link().get()?.statistics()
                 })
             })
             .collect()
@@ -407,88 +407,5 @@ impl Endpoint {
     #[doc(hidden)]
     pub fn audit(&mut self) -> Result<(), String> {
         self.0.audit()
-    }
-}
-
-/// Sockets. The transport does the work.
-impl Endpoint {
-    /// Handles one datagram, which it decrypts in place.
-    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
-        self.0.transport.handle_datagram(source, None, datagram);
-        self.0.run_tasks();
-    }
-
-    /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
-    pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
-        self.0.transport.handle_datagram(source, local_ip, datagram);
-        self.0.run_tasks();
-    }
-
-    /// Reports that a datagram did not reach `destination`.
-    pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: crate::DatagramError) {
-        self.0.transport.handle_datagram_error(destination, error);
-    }
-
-    /// Reports that the process has no free file descriptor.
-    pub fn handle_descriptor_shortage(&mut self) {
-        self.0.transport.handle_descriptor_shortage();
-    }
-
-    /// Appends up to `max_segments` datagrams for one destination to `buffer`.
-    pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
-        self.0.transport.poll_datagram(buffer, max_segments)
-    }
-
-    /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
-    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
-        while let Some(key) = self.0.tables.unsealed_sessions().pop() {
-            self.0.update_session(key, |session| session.imports.complete_first_message(&mut session.context));
-        }
-        self.0.transport.poll_handshake()
-    }
-
-    /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
-    /// such tasks or handshakes wait, the endpoint admits few transfers.
-    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize) {
-        self.0.transport.report_cpu_backlog(bulk_task_count);
-    }
-
-    /// Continues the handshake of a job. Jobs may finish in any order.
-    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
-        self.0.transport.finish_handshake(output);
-        self.0.run_tasks();
-    }
-
-    /// Whether [`Endpoint::compute_spare_key`] would speed up a later handshake.
-    pub fn needs_spare_keys(&self) -> bool {
-        self.0.transport.needs_spare_keys()
-    }
-
-    /// Computes one ephemeral key ahead of its use. Optional; call it only when there is nothing else to do.
-    pub fn compute_spare_key(&mut self) {
-        self.0.transport.compute_spare_key();
-    }
-
-    /// Runs the waiting handshake jobs on this thread.
-    pub fn run_handshakes(&mut self) {
-        while let Some(job) = self.poll_handshake() {
-            self.finish_handshake(job.run());
-        }
-    }
-
-    /// Returns the next operation on connections or names.
-    pub fn poll_io_event(&mut self) -> Option<IoEvent> {
-        self.0.transport.poll_io_event()
-    }
-
-    /// Registers an accepted connection. If the pool is full, returns `None`: keep the socket, accept
-    /// no other, and call again after [`IoEvent::AcceptReady`].
-    pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
-        self.0.transport.accept_connection(source)
-    }
-
-    /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
-    pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
-        self.0.transport.handle_resolved(session, addresses);
     }
 }

@@ -18,7 +18,7 @@ use crate::identity::Incarnation;
 use crate::memory::Quota;
 use crate::transport::Authorization;
 use crate::wire::Wire;
-use crate::{Config, NodeId};
+use crate::{Address, Config, NodeId, NodeKey, Uri};
 
 pub(super) struct NodeState {
     pub id: NodeId,
@@ -28,21 +28,29 @@ pub(super) struct NodeState {
     pub publications: Publications,
     /// The root of the tree of gifts.
     pub quota: Quota,
+    key: NodeKey,
+    addresses: Vec<Address>,
     has_imports: AtomicBool,
 }
 
 impl NodeState {
-    pub fn new(id: NodeId, incarnation: Incarnation, config: &Config) -> Self {
+    pub fn new(key: NodeKey, addresses: Vec<Address>, incarnation: Incarnation, config: &Config) -> Self {
         let (name, objects, publications, has_imports) = Default::default();
         Self {
-            id,
+            id: key.id(),
             name,
             objects,
-            issuers: Issuers::new(id, incarnation),
+            issuers: Issuers::new(key.id(), incarnation),
             publications,
             quota: Quota::new(config),
+            key,
+            addresses,
             has_imports,
         }
+    }
+
+    pub fn create_uri(&self, name: &str) -> Uri {
+        Uri::new(&self.key, name, self.addresses.clone())
     }
 
     /// Whether this node has ever held a reference to another node's object.

@@ -25,7 +25,7 @@ pub(super) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: V
     };
     let recipient = Recipient { session: partition.tables.outbox.create_address(key), node_id: peer.node_id() };
     if gifts.len() > MAX_SLOW_START_GIFTS {
-        partition.transport.link(key).skip_slow_start();
+        partition.update_link(key, |link| link.skip_slow_start());
     }
     gifts
         .into_iter()
@@ -99,8 +99,9 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         }
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
         HolderMessage::ProbeHost(host) => {
-            for (key, _) in partition.sessions.find_live(host).filter(|(_, session)| session.imports().len() > 0) {
-                partition.transport.link(key).probe();
+            let sessions = partition.sessions.find_live(host).filter(|(_, session)| session.imports().len() > 0);
+            for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {
+                partition.update_link(key, |link| link.probe());
             }
         }
     }

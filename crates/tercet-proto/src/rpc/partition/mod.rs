@@ -4,6 +4,7 @@ mod bulk_methods;
 pub(super) mod giving;
 mod message;
 mod outbox;
+mod packets;
 mod routing;
 mod run_queue;
 mod sessions;
@@ -24,9 +25,10 @@ use super::holder::Evidence;
 use super::ids::{CallName, Route};
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Peer, Session};
-use crate::transport::{SessionInfo, SessionKey, Transport, TransportEvent};
+use crate::link::{PROBE_INTERVAL, compute_max_backoff};
+use crate::transport::{LinkHandle, SessionInfo, SessionKey, Transport};
 use crate::{
-    Config, Event, LimitError, NodeId, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
+    Config, Event, LimitError, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
     StreamError, StreamId, Time,
 };
 
@@ -73,19 +75,36 @@ impl Partition {
         count: u8,
     ) -> Self {
         // Certificates for local objects name the loopback session, so each partition's needs another name.
-        let info = SessionInfo { remote_session: SessionId(index.into()), ..transport.create_loopback_info() };
-        let loopback = Session::new(Peer::new(node.id, &node.quota), None);
+        let info =
+            SessionInfo { remote_session: SessionId(index.into()), ..transport.handshakes.create_loopback_info() };
+        let loopback = Session::new(SessionId::LOOPBACK, Peer::new(node.id, &node.quota), None);
         let tables = Tables::new(Outbox::new(now, config, index, count), node);
         let mut partition = Self { transport, sessions: Sessions::default(), tables, next_step_at: None };
-        partition.insert_session(SessionKey::LOOPBACK, loopback);
+        assert_eq!(partition.insert_session(loopback), SessionKey::LOOPBACK);
         partition.update_session(SessionKey::LOOPBACK, |session| session.handle_established(Box::new(info)));
         partition
     }
 
     pub fn set_time(&mut self, now: Time) {
-        self.transport.set_time(now);
+        let context = &mut self.transport.context;
+        let elapsed = now - context.now;
+        context.now = context.now.max(now);
         self.tables.outbox.set_time(now);
         self.tables.set_arrival_time(Time::MAX);
+        // A timer that is this late shows that the node itself was stalled.
+        let min_stall = PROBE_INTERVAL.min(compute_max_backoff(context.config.lease_duration));
+        if elapsed > min_stall && self.tables.timers().next_deadline().is_some_and(|time| now - time > min_stall) {
+            context.resumed_at = now;
+            for key in self.sessions.list_keys() {
+                self.update_link(key, |link| link.schedule().map(|(link, _)| link.handle_stall(now, elapsed)));
+            }
+        }
+    }
+
+    /// Applies `change` to a session's link, and lets the session handle the events that result.
+    #[inline]
+    pub fn update_link<T>(&mut self, key: SessionKey, change: impl FnOnce(&mut LinkHandle<'_>) -> T) -> Option<T> {
+        self.sessions.update(&mut self.transport, &mut self.tables, key, |session| change(&mut session.context.link))
     }
 
     /// Applies `change` to a session if it exists, and schedules its bookkeeping.
@@ -100,7 +119,7 @@ impl Partition {
     }
 
     pub fn update_all_sessions(&mut self, change: impl Fn(&mut ActiveSession<'_>)) {
-        for key in self.sessions.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+        for key in self.sessions.list_keys() {
             self.update_session(key, &change);
         }
     }
@@ -126,7 +145,7 @@ impl Partition {
         self.tables.outbox.send(self.tables.outbox.partition(), message);
     }
 
-    /// Handles the transport's events and all queued effects, but not the bookkeeping of sessions.
+    /// Handles the transport's inputs and all queued effects, but not the bookkeeping of sessions.
     #[inline]
     pub fn run_tasks(&mut self) {
         if self.tables.outbox.has_work() || self.transport.has_inputs() {
@@ -178,39 +197,48 @@ impl Partition {
 
     pub fn poll_timeout(&mut self) -> Option<Time> {
         let now = self.tables.outbox.now();
-        self.next_step_at = if self.is_pending() || self.transport.has_work() || self.sessions.has_runnable() {
-            Some(now)
-        } else {
-            // A timer that an earlier step has left is not late.
-            self.tables
-                .next_deadline()
-                .into_iter()
-                .chain(self.transport.next_deadline())
-                .chain(self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler()))
-                .min()
-                .map(|time| time.max(now))
-        };
+        let has_work = self.is_pending() || self.transport.has_outputs() || self.sessions.has_runnable();
+        // A timer that an earlier step has left is not late.
+        self.next_step_at = if has_work { Some(now) } else { self.next_deadline().map(|time| time.max(now)) };
         self.next_step_at
     }
 
+    pub fn next_deadline(&mut self) -> Option<Time> {
+        let deferral = self.tables.bulk_methods.next_deadline(self.transport.outgoing_scheduler());
+        [self.tables.next_deadline(), self.transport.next_deadline(), deferral].into_iter().flatten().min()
+    }
+
     pub fn handle_timeout(&mut self) {
+        let lateness = self.next_step_at.map_or(Duration::ZERO, |time| self.tables.outbox.now() - time);
+        self.run_timers(MIN_STEP_SIZE + lateness.div_duration_f64(SESSION_TIMER_COST) as usize);
+    }
+
+    /// Leaves the timers of sessions and exports beyond `step_size` due.
+    pub fn run_timers(&mut self, step_size: usize) {
         self.run_tasks();
-        let now = self.tables.outbox.now();
-        let lateness = self.next_step_at.map_or(Duration::ZERO, |time| now - time);
-        let step_size = MIN_STEP_SIZE + lateness.div_duration_f64(SESSION_TIMER_COST) as usize;
-        self.tables.start_step(step_size);
+        let Self { transport, sessions, tables, .. } = self;
+        tables.start_step(step_size);
+        // Timers must not schedule links faster than the driver sends, or replies would wait behind them.
+        let max_scheduled = step_size.max(transport.count_scheduled() + step_size / 8);
         for _ in 0..step_size {
-            match self.tables.timers().pop_expired(now) {
-                Some(TimerKey::Session(key)) => self.update_session(key, |session| session.handle_timeout()),
+            match tables.timers().pop_expired(transport.now()) {
+                Some(TimerKey::Session(key)) => {
+                    sessions.update(transport, tables, key, |session| session.handle_timeout())
+                }
                 Some(TimerKey::Export(key, number)) => {
-                    self.update_session(key, |session| session.handle_export_timeout(number))
+                    sessions.update(transport, tables, key, |session| session.handle_export_timeout(number))
                 }
                 None => break,
             };
+            if transport.count_scheduled() >= max_scheduled {
+                break;
+            }
         }
         self.tables.handle_holder_timeouts();
         self.run_tasks();
-        self.transport.handle_timeout(step_size);
+        self.transport.handle_timeout();
+        self.perform_handshake_actions();
+        self.handle_pool_events();
     }
 
     /// Compares each counter and account with what it counts, except where bookkeeping is due.
@@ -243,12 +271,13 @@ impl Partition {
         }
     }
 
-    fn insert_session(&mut self, key: SessionKey, session: Session) {
+    pub fn insert_session(&mut self, session: Session) -> SessionKey {
+        let key = self.sessions.insert(session);
         self.tables.calls.add_peer(key);
-        self.sessions.insert(key, session);
+        key
     }
 
-    /// The effects of each transport event are complete before the next one.
+    /// The effects of each input are complete before the next one.
     fn drain_tasks(&mut self) {
         loop {
             while let Some(work) = self.tables.outbox.poll_work() {
@@ -258,57 +287,15 @@ impl Partition {
                     Work::Message(message) => self.deliver_message(message),
                 }
             }
-            match self.transport.has_inputs().then(|| self.transport.poll_event()).flatten() {
-                Some(event) => self.handle_transport_event(event),
-                None => return,
+            if !self.transport.has_inputs() {
+                return;
             }
+            while let Some(key) = self.transport.context.transfers.poll_grant(self.transport.now()) {
+                self.tables.outbox.schedule_session(key);
+            }
+            let Some((channel, bytes)) = self.transport.poll_loopback() else { return };
+            self.update_session(SessionKey::LOOPBACK, |session| session.handle_data(channel, bytes));
         }
-    }
-
-    fn handle_transport_event(&mut self, event: TransportEvent) {
-        match event {
-            TransportEvent::Data { session, channel, bytes } => {
-                self.update_session(session, |session| session.handle_data(channel, bytes));
-            }
-            TransportEvent::BacklogReduced(key) | TransportEvent::StatusChanged(key) => {
-                self.tables.outbox.schedule_session(key)
-            }
-            TransportEvent::PortClosed(key, peer) => {
-                self.update_session(key, |session| session.handle_closed_port(&peer));
-            }
-            TransportEvent::Initiation(initiation) => {
-                let authorization = self.tables.node.authorize(initiation.initiator(), initiation.credential());
-                self.transport.admit_initiation(*initiation, authorization);
-            }
-            TransportEvent::Established(key, node_id, info) => self.handle_established(key, node_id, info),
-            TransportEvent::Confirmed(key) => routing::handle_confirmed_session(self, key),
-            TransportEvent::Refused(key, incarnation, host_time) => {
-                let (dial, now) = (self.sessions.get(key).and_then(Session::dial), self.tables.outbox.now());
-                if let Some(error) = dial.map(|dial| dial.explain_refusal(incarnation, host_time)) {
-                    self.end_session(key, &error, now);
-                }
-            }
-            TransportEvent::Ended { session, error, last_arrival } => {
-                self.end_session(session, &ReferenceError::Session(error), last_arrival);
-            }
-        }
-    }
-
-    fn handle_established(&mut self, key: SessionKey, node_id: NodeId, info: Box<SessionInfo>) {
-        let mut admission = Ok(());
-        if self.sessions.get(key).is_none() {
-            admission = routing::admit_session(self, node_id, &info);
-            self.insert_session(key, Session::new(Peer::new(node_id, &self.tables.node.quota), None));
-        }
-        self.update_session(key, |session| {
-            session.handle_established(info);
-            admission.unwrap_or_else(|reason| session.close(reason));
-        });
-    }
-
-    fn end_session(&mut self, key: SessionKey, error: &ReferenceError, last_arrival: Time) {
-        self.sessions.mark_link_ended(key);
-        self.update_session(key, |session| session.end(error, last_arrival));
     }
 
     #[inline(never)]
@@ -323,6 +310,7 @@ impl Partition {
     #[inline(never)]
     fn run_task(&mut self, task: Task) {
         match task {
+            Task::ConfirmSession(key) => routing::handle_confirmed_session(self, key),
             Task::ExpireHandoff(id) => {
                 let error = ReferenceError::handoff_timeout(
                     self.tables.outbox.config().handoff_timeout,

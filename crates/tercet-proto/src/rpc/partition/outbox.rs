@@ -40,8 +40,10 @@ pub(in crate::rpc) enum HolderTimer {
     Call(CallId),
 }
 
-/// An effect on a reference or a stream, whose session the sender does not know.
+/// An effect on a reference or a stream, whose session the sender does not know, or on several sessions.
 pub(in crate::rpc) enum Task {
+    /// Counts a session against the limits on confirmed ones.
+    ConfirmSession(SessionKey),
     ExpireHandoff(ReferenceId),
     BreakReference(ReferenceId, Box<ReferenceError>),
     /// Also releases the handle of the promise's call.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::{Partition, Phase};
+use crate::handshake::Agreement;
 use crate::identity::Incarnation;
+use crate::link::Link;
 use crate::rpc::holder::{Capability, Dial, Origin};
 use crate::rpc::session::{Peer, Session};
 use crate::transport::{SessionInfo, SessionKey};
@@ -35,15 +37,23 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     };
     let is_initiator = key == SessionKey::LOOPBACK || partition.sessions.get(key).and_then(Session::dial).is_some();
     partition.update_session(key, |session| session.imports.present(&mut session.context, id, is_initiator));
+    partition.perform_handshake_actions();
+}
+
+/// Adds a session that a peer has started. One that is not admitted is closed before its first message is read.
+pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
+    let admission = admit_session(partition, agreement.node_id, &agreement.info);
+    let peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
+    let key = partition.insert_session(Session::new(agreement.id, peer, None));
+    partition.update_session(key, |session| {
+        session.context.link.establish(agreement);
+        admission.unwrap_or_else(|reason| session.close(reason));
+    });
 }
 
 /// Makes room for a session that a peer has started. Its first message may be a replay, so `max_sessions_per_peer`
 /// counts unconfirmed sessions separately, and closes none that has run a call before [`handle_confirmed_session`].
-pub(super) fn admit_session(
-    partition: &mut Partition,
-    node_id: NodeId,
-    info: &SessionInfo,
-) -> Result<(), SessionError> {
+fn admit_session(partition: &mut Partition, node_id: NodeId, info: &SessionInfo) -> Result<(), SessionError> {
     if partition.tables.phase() == Phase::Closed {
         return Err(SessionError::Shutdown);
     }
@@ -76,12 +86,12 @@ pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKe
 }
 
 /// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.
-fn find_accepted_sessions(partition: &mut Partition, node_id: NodeId, is_confirmed: bool) -> Vec<SessionKey> {
-    let Partition { transport, sessions, .. } = partition;
-    let accepted = sessions.find_live(node_id).filter(|(_, session)| session.dial().is_none()).map(|(key, _)| key);
-    let mut keys: Vec<_> = accepted.filter(|&key| transport.link(key).is_confirmed() == is_confirmed).collect();
-    keys.sort_by_key(|&key| transport.link(key).last_arrival());
-    keys
+fn find_accepted_sessions(partition: &Partition, node_id: NodeId, is_confirmed: bool) -> Vec<SessionKey> {
+    let accepted = partition.sessions.find_live(node_id).filter(|(_, session)| session.dial().is_none());
+    let links = accepted.filter_map(|(key, session)| Some((key, session.link().get()?)));
+    let mut links: Vec<_> = links.filter(|(_, link)| link.is_confirmed() == is_confirmed).collect();
+    links.sort_by_key(|(_, link)| link.last_arrival());
+    links.into_iter().map(|(key, _)| key).collect()
 }
 
 /// A node that restarts often must not be locked out by the sessions of its earlier incarnations.
@@ -107,7 +117,7 @@ fn close_idle_session(partition: &mut Partition, max_live_count: usize) {
     }
 }
 
-fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selection> {
+fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let Partition { transport, sessions, tables, .. } = partition;
     let capability = tables.references[id].capability()?;
     if capability.host() == tables.node.id {
@@ -116,8 +126,7 @@ fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selectio
     let (origin, mut selection) =
         (capability.describe_origin(tables.node.id, tables.references[id].giver()), Selection::Connect);
     for (key, session) in sessions.find_live(capability.host()) {
-        let (link, dial) =
-            (transport.link(key), session.dial().filter(|dial| dial.addresses == capability.addresses()));
+        let (link, dial) = (session.link(), session.dial().filter(|dial| dial.addresses == capability.addresses()));
         match (session.peer().info(), dial, origin) {
             (Some(_), Some(_), Origin::Publication(_))
                 if !link.is_suspect() && session.imports().host_state() == ReferenceState::Healthy =>
@@ -129,11 +138,16 @@ fn select_session(partition: &mut Partition, id: ReferenceId) -> Option<Selectio
                     return Some(Selection::Use(key));
                 }
                 // The host has started this session, which may be the only way to reach it.
-                if (link.is_confirmed() && !link.is_suspect()) || capability.addresses().is_empty() {
+                if (link.get().is_some_and(Link::is_confirmed) && !link.is_suspect())
+                    || capability.addresses().is_empty()
+                {
                     selection = Selection::Use(key);
                 }
             }
-            (None, Some(dial), _) if link.can_join_handshake() && !matches!(selection, Selection::Use(_)) => {
+            (None, Some(dial), _)
+                if transport.handshakes.can_join(transport.now(), link.id())
+                    && !matches!(selection, Selection::Use(_)) =>
+            {
                 selection = match origin {
                     Origin::Publication(_) if tables.outbox.now() - dial.started_at > MAX_JOINABLE_AGE => selection,
                     Origin::Certificate { giver: None, .. } => Selection::WaitFor(key),
@@ -157,8 +171,10 @@ fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKe
     let mut peer = Peer::new(capability.host(), &node.quota);
     Limit::Sessions.check(sessions.count_live() + 1, tables.outbox.config().max_sessions)?;
     peer.assign_quota(&giver_quota.open_child(capability.host()))?;
-    let key = transport.start_session(capability.host(), capability.addresses(), capability.create_credential(node.id));
     let dial = Dial::new(capability, capability.describe_origin(node.id, giver), tables.outbox.now());
-    partition.insert_session(key, Session::new(peer, Some(dial)));
+    let credential = capability.create_credential(node.id);
+    let session = Session::new(transport.handshakes.generate_session_id(), peer, Some(dial));
+    let key = partition.insert_session(session);
+    partition.update_session(key, |session| session.connect(credential));
     Ok(key)
 }

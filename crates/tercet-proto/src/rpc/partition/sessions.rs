@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use slotmap::{KeyData, SecondaryMap};
+use slotmap::{KeyData, SlotMap};
 
 use super::Tables;
 use super::run_queue::RunQueue;
@@ -13,7 +13,7 @@ use crate::{NodeId, Time};
 /// A session changes only through [`Self::update`].
 #[derive(Default)]
 pub(in crate::rpc) struct Sessions {
-    entries: SecondaryMap<SessionKey, Box<Entry>>,
+    entries: SlotMap<SessionKey, Box<Entry>>,
     indexes: Indexes,
     run_queue: RunQueue,
 }
@@ -22,8 +22,6 @@ struct Entry {
     session: Session,
     summary: Summary,
     is_in_run_queue: bool,
-    /// The link sends its last packets after the session has ended.
-    is_link_ended: bool,
 }
 
 #[derive(Default)]
@@ -49,9 +47,19 @@ impl Sessions {
         self.entries.get(key).map(|entry| &entry.session)
     }
 
+    #[cfg(test)]
+    pub fn get_mut(&mut self, key: SessionKey) -> &mut Session {
+        &mut self.entries[key].session
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (SessionKey, &Session)> {
         let entries = self.entries.iter().filter(|(_, entry)| !entry.summary.is_finished);
         entries.map(|(key, entry)| (key, &entry.session))
+    }
+
+    /// Includes the finished sessions whose links are closing.
+    pub fn list_keys(&self) -> Vec<SessionKey> {
+        self.entries.keys().collect()
     }
 
     pub fn totals(&self) -> Totals {
@@ -76,26 +84,31 @@ impl Sessions {
         self.indexes.idle.first().map(|entry| entry.1)
     }
 
-    pub(super) fn insert(&mut self, key: SessionKey, session: Session) {
+    pub(super) fn insert(&mut self, session: Session) -> SessionKey {
+        let node_id = session.peer().node_id();
+        let key = self.entries.insert(Box::new(Entry { session, summary: Summary::default(), is_in_run_queue: false }));
         if key != SessionKey::LOOPBACK {
-            self.indexes.live.insert((session.peer().node_id(), key));
+            self.indexes.live.insert((node_id, key));
         }
-        let entry = Entry { session, summary: Summary::default(), is_in_run_queue: false, is_link_ended: false };
-        self.entries.insert(key, Box::new(entry));
+        key
     }
 
     /// Applies `change` to a session if it exists. Only what the next call depends on is updated before
     /// [`Self::advance`].
     #[inline]
-    pub(super) fn update<T>(
+    pub fn update<T>(
         &mut self,
         transport: &mut Transport,
         tables: &mut Tables,
         key: SessionKey,
         change: impl FnOnce(&mut ActiveSession<'_>) -> T,
     ) -> Option<T> {
-        let Entry { session, summary, is_in_run_queue, .. } = &mut **self.entries.get_mut(key)?;
-        let output = change(&mut session.activate(transport.link(key), tables));
+        let Entry { session, summary, is_in_run_queue } = &mut **self.entries.get_mut(key)?;
+        let mut active = session.activate(key, transport, tables);
+        let output = change(&mut active);
+        if active.context.link.has_events() {
+            active.handle_link_events();
+        }
         if !*is_in_run_queue && session.exports().is_runnable() {
             *is_in_run_queue = true;
             self.run_queue.push(key);
@@ -114,16 +127,9 @@ impl Sessions {
         self.update(transport, tables, key, |session| session.advance());
         let Some(entry) = self.entries.get_mut(key) else { return };
         self.indexes.update(key, &entry.session, &mut entry.summary);
-        if entry.summary.is_finished && entry.is_link_ended {
+        if entry.summary.is_finished && entry.session.link().is_absent() {
             self.indexes.totals.replace(key, entry.summary, Summary::default());
             self.entries.remove(key);
-            transport.release_session(key);
-        }
-    }
-
-    pub(super) fn mark_link_ended(&mut self, key: SessionKey) {
-        if let Some(entry) = self.entries.get_mut(key) {
-            entry.is_link_ended = true;
         }
     }
 

@@ -33,6 +33,8 @@ pub(in crate::rpc) struct Tables {
     phase: Phase,
     arrival_time: Time,
     reports_dropped_calls: bool,
+    #[cfg(test)]
+    pub link_recorder: crate::rpc::tests::LinkRecorder,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +82,8 @@ impl Tables {
             node,
             phase: Phase::Running,
             reports_dropped_calls: false,
+            #[cfg(test)]
+            link_recorder: Default::default(),
         }
     }
 

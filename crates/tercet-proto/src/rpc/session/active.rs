@@ -1,25 +1,28 @@
 //! A session together with its link and its partition's tables: routes inputs to its parts, and runs its life cycle.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
+use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
+use crate::link::{INITIAL_TIMEOUT, LinkEvent};
 use crate::memory::{Category, RETRY_INTERVAL};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{ExportFrame, Frame, Violation};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::{Object, Rights};
-use crate::rpc::partition::{SessionMessage, TimerKey};
+use crate::rpc::partition::{SessionMessage, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
-use crate::transport::{ChannelId, SessionInfo};
+use crate::transport::{ChannelId, Credential, SessionInfo};
 use crate::{
-    CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, UnknownReason,
-    log_limited,
+    CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, Transmit,
+    UnknownReason, log_limited,
 };
 
 /// A session that holds less in frames is never closed to free memory.
@@ -28,23 +31,35 @@ const MIN_CLOSABLE_BYTES: usize = 256 * crate::config::KIB;
 const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// How many reports of a peer can take effect at once.
 const FAILURE_REPORT_BURST: u32 = 32;
+/// A timer that is earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
+const MAX_TIMER_LEAD: Duration = INITIAL_TIMEOUT;
 
 pub(in crate::rpc) struct ActiveSession<'a> {
     pub imports: &'a mut Imports,
     pub exports: &'a mut Exports,
-    control: &'a mut Control,
+    pub(super) control: &'a mut Control,
     pub context: Context<'a>,
 }
 
-impl<'a> ActiveSession<'a> {
-    #[inline]
-    pub(super) fn new(
-        imports: &'a mut Imports,
-        exports: &'a mut Exports,
-        control: &'a mut Control,
-        context: Context<'a>,
-    ) -> Self {
-        Self { imports, exports, control, context }
+impl ActiveSession<'_> {
+    #[inline(never)]
+    pub fn handle_link_events(&mut self) {
+        while let Some(event) = self.context.link.poll_event() {
+            #[cfg(test)]
+            let Some(event) = self.context.tables.link_recorder.intercept_event(self.context.link.key(), event) else {
+                continue;
+            };
+            match event {
+                LinkEvent::Established(info) => self.handle_established(info),
+                LinkEvent::Confirmed => self.context.tables.outbox.push(Task::ConfirmSession(self.context.link.key())),
+                LinkEvent::Data(channel, bytes) => self.handle_data(channel, bytes),
+                LinkEvent::Segment(segment) => self.context.link.receive_segment(segment),
+                LinkEvent::BacklogReduced | LinkEvent::StatusChanged => {}
+                LinkEvent::PortClosed(peer) => self.imports.handle_closed_port(&mut self.context, &peer),
+                LinkEvent::Closed(error) => self.end_link(&ReferenceError::Session(error)),
+            }
+        }
+        self.schedule_advance();
     }
 
     pub fn handle_established(&mut self, info: Box<SessionInfo>) {
@@ -96,19 +111,48 @@ impl<'a> ActiveSession<'a> {
         }
     }
 
-    pub fn handle_closed_port(&mut self, peer: &crate::PeerDescription) {
-        self.imports.handle_closed_port(&mut self.context, peer);
+    /// Starts the handshake of a session that this node initiates.
+    pub fn connect(&mut self, credential: Credential) {
+        if let Some(dial) = &self.control.dial {
+            self.context.link.connect(self.context.peer.node_id(), &dial.addresses, credential);
+        }
+    }
+
+    /// Ends a session whose host, in `incarnation` and at `host_time`, did not accept the credential.
+    pub fn handle_refusal(&mut self, incarnation: Incarnation, host_time: Time) {
+        if let Some(dial) = &self.control.dial {
+            self.end_link(&dial.explain_refusal(incarnation, host_time));
+        }
     }
 
     pub fn handle_timeout(&mut self) {
         self.control.timer = Timer::default();
-        self.context.with_streams(|streams, context| streams.handle_timeout(context));
-        self.handle_stream_events();
+        if self.control.advance_at.take_if(|time| *time <= self.context.now()).is_some() {
+            self.context.with_streams(|streams, context| streams.handle_timeout(context));
+            self.handle_stream_events();
+            self.schedule_advance();
+        }
+        self.arm_timer(self.control.advance_at.unwrap_or(Time::MAX));
+        self.context.link.handle_timeout();
+    }
+
+    /// Returns the link's next datagrams. Once there are none, sets the timer.
+    pub fn poll_datagrams(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        let deadline = match self.context.link.poll_datagrams(buffer, max_segments) {
+            ControlFlow::Continue(transmit) => return Some(transmit),
+            ControlFlow::Break(deadline) => deadline.min(self.control.advance_at.unwrap_or(Time::MAX)),
+        };
+        if self.control.timer.deadline().is_some_and(|armed| deadline > armed + MAX_TIMER_LEAD) {
+            self.disarm_timer();
+        }
+        self.arm_timer(deadline);
+        None
     }
 
     pub fn handle_export_timeout(&mut self, number: ReferenceNumber) {
         self.exports.update(&mut self.context, number, |export, _| export.clear_timer());
         self.handle_stream_events();
+        self.schedule_advance();
     }
 
     /// In the loopback session: creates the first reference to `object`.
@@ -156,8 +200,14 @@ impl<'a> ActiveSession<'a> {
         }
     }
 
+    fn end_link(&mut self, error: &ReferenceError) {
+        let last_arrival = self.context.link.last_arrival();
+        self.context.link.release();
+        self.end(error, last_arrival);
+    }
+
     /// Breaks what this node holds through the session. Calls that it has received still run.
-    pub fn end(&mut self, error: &ReferenceError, last_arrival: Time) {
+    fn end(&mut self, error: &ReferenceError, last_arrival: Time) {
         if !self.context.peer.mark_ended() {
             return;
         }
@@ -172,7 +222,7 @@ impl<'a> ActiveSession<'a> {
         self.imports.end(&mut self.context, error);
         self.exports.end(&mut self.context, last_expiry);
         self.fail_streams(error);
-        self.context.tables.outbox.schedule_session(self.context.link.key());
+        self.schedule_advance();
         (self.control.partial_frame, self.control.idle_since) = (LazyBox::default(), None);
         self.wake_handshake_waiters();
     }
@@ -184,7 +234,7 @@ impl<'a> ActiveSession<'a> {
         self.imports.advance(&mut self.context);
         let deadline = self.exports.advance(&mut self.context).min(self.update_idleness());
         if self.handle_stream_events() {
-            self.context.tables.outbox.schedule_session(self.context.link.key());
+            self.schedule_advance();
         }
         self.update_account();
 
@@ -195,19 +245,22 @@ impl<'a> ActiveSession<'a> {
             .calls
             .wake_peer_waiters(&mut tables.outbox, link.key())
             .then(|| tables.outbox.now() + RETRY_INTERVAL);
-        let key = TimerKey::Session(link.key());
         let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
         if peer.is_ended() && entry_count == 0 {
             self.control.is_finished = true;
-            tables.timers().disarm(&mut self.control.timer, key);
+            // The link sends its last packets after the session has ended.
+            if link.is_absent() {
+                self.disarm_timer();
+            }
             return self.context.tables.node.issuers.remove(self.context.issuer_id());
         }
         let deadline = [self.imports.next_deadline(), streams.next_deadline(), wake_at]
             .into_iter()
             .flatten()
             .fold(deadline, Time::min);
-        if deadline < Time::MAX {
-            tables.timers().arm(&mut self.control.timer, key, deadline);
+        if deadline < self.control.advance_at.unwrap_or(Time::MAX) {
+            self.control.advance_at = Some(deadline);
+            self.arm_timer(deadline);
         }
     }
 
@@ -231,6 +284,24 @@ impl<'a> ActiveSession<'a> {
         )?;
         compare_counts("Category::Frames", account.get(Category::Frames), self.count_frame_bytes())?;
         self.context.with_streams(|streams, context| streams.audit(context))
+    }
+
+    fn schedule_advance(&mut self) {
+        self.context.tables.outbox.schedule_session(self.context.link.key());
+    }
+
+    fn arm_timer(&mut self, deadline: Time) {
+        if deadline < Time::MAX {
+            self.context.tables.timers().arm(
+                &mut self.control.timer,
+                TimerKey::Session(self.context.link.key()),
+                deadline,
+            );
+        }
+    }
+
+    fn disarm_timer(&mut self) {
+        self.context.tables.timers().disarm(&mut self.control.timer, TimerKey::Session(self.context.link.key()));
     }
 
     #[inline]

@@ -39,10 +39,11 @@ use super::partition::Tables;
 use crate::lazy_box::LazyBox;
 use crate::stream::Streams;
 use crate::time::Timer;
-use crate::transport::LinkHandle;
-use crate::{ReferenceId, Time};
+use crate::transport::{SessionKey, SessionLink, Transport};
+use crate::{ReferenceId, SessionId, Time};
 
 pub(super) struct Session {
+    link: SessionLink,
     peer: Peer,
     imports: Imports,
     exports: Exports,
@@ -63,6 +64,9 @@ struct Control {
     failure_reports_paid_until: Time,
     idle_since: Option<Time>,
     is_finished: bool,
+    /// When the bookkeeping is next due. It only moves earlier until then.
+    advance_at: Option<Time>,
+    /// Fires at `advance_at` or at the link's deadline, whichever is earlier.
     timer: Timer,
 }
 
@@ -82,15 +86,32 @@ pub(super) struct Summary {
 }
 
 impl Session {
-    pub fn new(peer: Peer, dial: Option<Dial>) -> Self {
+    pub fn new(id: SessionId, peer: Peer, dial: Option<Dial>) -> Self {
         let (imports, exports, streams) = Default::default();
-        Self { peer, imports, exports, streams, control: Control { dial: dial.map(Box::new), ..Control::default() } }
+        Self {
+            link: SessionLink::new(id),
+            peer,
+            imports,
+            exports,
+            streams,
+            control: Control { dial: dial.map(Box::new), ..Control::default() },
+        }
     }
 
     #[inline]
-    pub fn activate<'a>(&'a mut self, link: LinkHandle<'a>, tables: &'a mut Tables) -> ActiveSession<'a> {
+    pub fn activate<'a>(
+        &'a mut self,
+        key: SessionKey,
+        transport: &'a mut Transport,
+        tables: &'a mut Tables,
+    ) -> ActiveSession<'a> {
+        let link = self.link.activate(key, transport);
         let context = Context { link, tables, peer: &mut self.peer, streams: &mut self.streams };
-        ActiveSession::new(&mut self.imports, &mut self.exports, &mut self.control, context)
+        ActiveSession { imports: &mut self.imports, exports: &mut self.exports, control: &mut self.control, context }
+    }
+
+    pub fn link(&self) -> &SessionLink {
+        &self.link
     }
 
     pub fn peer(&self) -> &Peer {

@@ -4,6 +4,7 @@ mod bulk_calls;
 mod closed_ports;
 mod frames;
 mod limits;
+mod links;
 mod liveness;
 mod lying_giver;
 mod order;
@@ -17,6 +18,7 @@ use std::net::SocketAddr;
 use std::task::Poll;
 use std::time::Duration;
 
+pub(super) use self::links::LinkRecorder;
 use super::frame::{CallFlags, CallFrame, ExportFrame, ImportFrame, IssuedCertificates};
 use super::ids::{CallName, Position, ReferenceNumber, Route};
 use super::message::{MAX_ATTACHMENTS, Message, Payload};

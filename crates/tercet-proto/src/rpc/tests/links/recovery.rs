@@ -181,8 +181,8 @@ fn repair_a_long_gap_without_a_timeout() {
 fn set_no_timer_for_data_that_was_acknowledged() {
     let mut network = Network::create_pair(100);
     network.call_and_run(5);
-    let transport = &network.nodes[CLIENT].transport;
-    assert!(transport.sessions.next_deadline().unwrap() - transport.now() > Duration::from_secs(1));
+    let transport = &mut network.nodes[CLIENT].transport;
+    assert!(transport.next_session_deadline().unwrap() - transport.now() > Duration::from_secs(1));
 }
 
 #[test]

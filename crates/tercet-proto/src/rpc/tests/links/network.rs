@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
-use crate::crypto::Secret;
-use crate::transport::{Authorization, ChannelId, Credential, LinkHandle, SessionKey, Transport, TransportEvent};
+use super::raw_endpoint::RawEndpoint;
+use crate::link::LinkEvent;
+use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{
     Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,
     Statistics, Time,
@@ -14,7 +14,6 @@ use crate::{
 
 pub const HOST: usize = 0;
 pub const CLIENT: usize = 1;
-const CREDENTIAL_KEY: Secret = [7; 32];
 
 /// What a node's machine does with the incoming packets of one protocol.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +24,7 @@ pub enum Firewall {
 }
 
 pub struct TestNode {
-    pub transport: Transport,
+    pub transport: RawEndpoint,
     pub address: SocketAddr,
     pub udp: Firewall,
     pub tcp: Firewall,
@@ -111,10 +110,10 @@ impl Network {
         let (addresses, entropy) =
             (Vec::from_iter(is_listening.then_some(address.into())), Entropy::from_seed(*key.id().as_bytes()));
         self.nodes.push(TestNode {
-            transport: Transport::new(
+            transport: RawEndpoint::new(
                 key,
                 addresses,
-                Arc::new(config.clone()),
+                config.clone(),
                 entropy,
                 self.now + compute_clock_offset(index),
             ),
@@ -142,9 +141,8 @@ impl Network {
     }
 
     pub fn connect_at(&mut self, client: usize, host: usize, addresses: &[crate::Address]) {
-        let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
         let node = &mut self.nodes[client];
-        node.keys.insert(host, node.transport.start_session(self.ids[host], addresses, credential));
+        node.keys.insert(host, node.transport.start_session(self.ids[host], addresses));
     }
 
     pub fn link(&mut self, index: usize, peer: usize) -> LinkHandle<'_> {
@@ -158,7 +156,7 @@ impl Network {
 
     pub fn peer_statistics(&self, index: usize, peer: usize) -> PeerStatistics {
         let node = &self.nodes[index];
-        node.transport.sessions.link(node.keys[&peer]).unwrap().statistics()
+        node.transport.get_link(node.keys[&peer]).unwrap().statistics()
     }
 
     pub fn set_firewall(&mut self, index: usize, udp: Firewall, tcp: Firewall) {
@@ -221,7 +219,7 @@ impl Network {
         let node = &mut self.nodes[index];
         node.transport.set_time(self.now + compute_clock_offset(index));
         for (source, mut datagram) in std::mem::take(&mut node.inbox) {
-            node.transport.handle_datagram(source, Some(node.address.ip()), &mut datagram);
+            node.transport.handle_datagram_at(source, Some(node.address.ip()), &mut datagram);
         }
         self.read_connections(index);
         if self.nodes[index]
@@ -250,27 +248,23 @@ impl Network {
 
     fn handle_events(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        while let Some(event) = node.transport.poll_event() {
+        while let Some((key, event)) = node.transport.poll_link_event() {
             match event {
-                TransportEvent::Initiation(initiation) => {
-                    let authorization =
-                        Authorization { key: CREDENTIAL_KEY, class: 0, expected_delay: Duration::from_secs(3) };
-                    node.transport.admit_initiation(*initiation, Some(authorization));
-                }
-                TransportEvent::Established(key, node_id, _) => {
+                LinkEvent::Established(_) => {
+                    let node_id = node.transport.get_peer_id(key);
                     node.keys.insert(self.ids.iter().position(|&id| id == node_id).unwrap(), key);
                 }
-                TransportEvent::Data { session, channel: ChannelId::MESSAGES, bytes } => {
+                LinkEvent::Data(ChannelId::MESSAGES, bytes) => {
                     node.message_bytes += bytes.len();
                     if index == HOST {
-                        node.transport.link(session).write_message(|output| output.extend(vec![0; self.reply_bytes]));
+                        node.transport.link(key).write_message(|output| output.extend(vec![0; self.reply_bytes]));
                     }
                 }
-                TransportEvent::Data { bytes, .. } => node.stream_bytes += bytes.len(),
-                TransportEvent::PortClosed(_, peer) => node.errors.push(SessionError::PortClosed(peer)),
-                TransportEvent::StatusChanged(_) => node.status_change_count += 1,
-                TransportEvent::Ended { error, .. } => node.errors.push(error),
-                TransportEvent::Confirmed(_) | TransportEvent::Refused(..) | TransportEvent::BacklogReduced(_) => {}
+                LinkEvent::Data(_, bytes) => node.stream_bytes += bytes.len(),
+                LinkEvent::PortClosed(peer) => node.errors.push(SessionError::PortClosed(peer)),
+                LinkEvent::StatusChanged => node.status_change_count += 1,
+                LinkEvent::Closed(error) => node.errors.push(error),
+                LinkEvent::Confirmed | LinkEvent::Segment(_) | LinkEvent::BacklogReduced => {}
             }
         }
     }
@@ -317,9 +311,11 @@ impl Network {
                 accept_queue.push_back((source, socket ^ 1));
                 self.sockets.resize_with(socket + 2, Socket::default);
                 self.nodes[index].connections.insert(id, socket);
-                self.nodes[index].transport.handle_connected(id);
+                self.nodes[index].transport.connection(id).handle_connected();
             }
-            Some(TestNode { tcp: Firewall::Reject, .. }) => self.nodes[index].transport.handle_dial_refused(id),
+            Some(TestNode { tcp: Firewall::Reject, .. }) => {
+                self.nodes[index].transport.connection(id).handle_dial_refused()
+            }
             _ => {}
         }
     }
@@ -338,11 +334,11 @@ impl Network {
             let is_ended = is_ended && length == socket.received.len();
             if length > 0 {
                 socket.reader.prepare_buffer().extend(socket.received.drain(..length));
-                while node.transport.handle_record(id, &mut socket.reader) {}
+                node.transport.connection(id).handle_records(&mut socket.reader);
             }
             if is_ended {
                 socket.is_write_closed = true;
-                node.transport.handle_disconnected(id);
+                node.transport.connection(id).handle_disconnected();
             }
             !is_ended
         });
@@ -352,7 +348,7 @@ impl Network {
         let node = &mut self.nodes[index];
         for (&id, &socket) in &node.connections {
             if std::mem::take(&mut self.sockets[socket].is_writable) {
-                while let Some(record) = node.transport.poll_record(id) {
+                while let Some(record) = node.transport.connection(id).poll_record() {
                     self.sockets[socket ^ 1].received.extend_from_slice(record.seal(&mut Vec::new()));
                 }
             }

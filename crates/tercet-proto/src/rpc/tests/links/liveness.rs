@@ -142,7 +142,7 @@ fn renew_many_idle_sessions_in_few_wake_ups() {
 fn cache_packet_keys_only_while_a_session_is_in_regular_use() {
     let has_key = |network: &Network| {
         let node = &network.nodes[HOST];
-        node.transport.sessions.link(node.keys[&CLIENT]).unwrap().receive_key().is_some()
+        node.transport.get_link(node.keys[&CLIENT]).unwrap().receive_key().is_some()
     };
     let mut network = Network::create_pair(100);
     network.call_and_run(4000);

@@ -14,7 +14,7 @@ fn forge_packet(network: &mut Network, header: SealedHeader, frames: &[u8]) -> V
     Frame::Data(SegmentHeader { channel: ChannelId::MESSAGES, offset: 0, length: 4 }).encode(&mut plaintext);
     plaintext.extend(b"call");
     let client = &mut network.nodes[CLIENT];
-    client.transport.sessions.link_mut(client.keys[&HOST]).unwrap().forge_packet(header, &plaintext)
+    client.transport.link(client.keys[&HOST]).get_mut().unwrap().0.forge_packet(header, &plaintext)
 }
 
 /// The client is paused before it reads the response.
@@ -33,7 +33,7 @@ fn forge_record(network: &mut Network, session: SessionId, number: u64) -> Vec<u
 
 fn deliver_record(network: &mut Network, connection: ConnectionId, reader: &mut RecordReader, packet: Vec<u8>) {
     reader.prepare_buffer().extend_from_slice(Record::from(RecordPacket::Encoded(packet.into())).seal(&mut Vec::new()));
-    while network.nodes[HOST].transport.handle_record(connection, reader) {}
+    network.nodes[HOST].transport.connection(connection).handle_records(reader);
     network.run_node(HOST);
 }
 
@@ -109,8 +109,9 @@ fn dial_the_source_of_a_connection_only_within_allowed_networks() {
         network.run_for(1000);
 
         let host = &mut network.nodes[HOST].transport;
-        host.handle_disconnected(connection);
-        host.set_time(host.now() + std::time::Duration::from_millis(100));
+        host.connection(connection).handle_disconnected();
+        let now = host.now();
+        host.set_time(now + std::time::Duration::from_millis(100));
         while host.poll_datagram(&mut Vec::new(), 1).is_some() {}
         assert!(
             matches!(host.poll_io_event(), Some(IoEvent::Connect { address, .. }) if address.to_string() == expected)
@@ -126,7 +127,7 @@ fn reset_an_unknown_session_only_in_the_partition_that_its_id_selects() {
         let header = SealedHeader { session: SessionId(first_byte << 56 | 9), path: PathKind::Datagram, number: 9 };
         let (mut packet, source) = (forge_packet(&mut network, header, &[]), network.nodes[CLIENT].address);
         let actual = [&mut network.nodes[HOST].transport, &mut other_partition].map(|transport| {
-            transport.handle_datagram(source, None, &mut packet);
+            transport.handle_datagram_at(source, None, &mut packet);
             transport.poll_datagram(&mut Vec::new(), 1).is_some()
         });
         assert_eq!(actual, expected);
@@ -165,6 +166,6 @@ fn dial_again_if_the_length_of_the_response_is_corrupt() {
     network.run_for(3000);
     let mut reader = RecordReader::default();
     reader.prepare_buffer().extend_from_slice(&[0, 0, 16, 0]);
-    network.nodes[CLIENT].transport.handle_record(ConnectionId(0), &mut reader);
+    network.nodes[CLIENT].transport.connection(ConnectionId(0)).handle_records(&mut reader);
     assert!((2000..2200).contains(&network.run_until(|network| network.dial_count == 2)));
 }

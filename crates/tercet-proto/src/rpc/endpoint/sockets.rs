@@ -1,0 +1,127 @@
+//! The driver's operations on datagrams, handshakes and the listener.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::address::canonicalize;
+use crate::packet::Source;
+use crate::rpc::partition::Partition;
+use crate::*;
+
+/// If more handshakes or bulk tasks wait, the CPU is the bottleneck.
+const MAX_CPU_BACKLOG: usize = 8;
+
+/// Sockets.
+impl Endpoint {
+    /// Handles one datagram, which it decrypts in place.
+    pub fn handle_datagram(&mut self, source: SocketAddr, datagram: &mut [u8]) {
+        self.handle_datagram_at(source, None, datagram);
+    }
+
+    /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
+    pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
+        self.0.transport.context.counters.bytes_received += datagram.len() as u64;
+        let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
+        if self.0.transport.context.config.paths == Paths::Auto && self.0.handle_packet(source, datagram).is_ok() {
+            self.0.transport.handshakes.record_datagram();
+        } else {
+            self.0.transport.context.counters.packets_dropped += 1;
+        }
+        self.0.run_tasks();
+    }
+
+    /// Reports that a datagram did not reach `destination`.
+    pub fn handle_datagram_error(&mut self, destination: SocketAddr, error: DatagramError) {
+        let (transport, destination) = (&mut self.0.transport, canonicalize(destination));
+        transport.context.record_datagram_error(destination, error);
+        if error == DatagramError::PortClosed {
+            transport.handshakes.handle_closed_port(transport.now(), destination);
+            self.0.perform_handshake_actions();
+        }
+    }
+
+    /// Reports that the process has no free file descriptor.
+    pub fn handle_descriptor_shortage(&mut self) {
+        self.0.transport.context.pool.handle_descriptor_shortage(self.0.transport.now());
+    }
+
+    /// Appends up to `max_segments` datagrams for one destination to `buffer`.
+    pub fn poll_datagram(&mut self, buffer: &mut Vec<u8>, max_segments: usize) -> Option<Transmit> {
+        let Partition { transport, sessions, tables, .. } = &mut self.0;
+        let transmit = loop {
+            if let Some((transmit, packet)) = transport.datagrams.pop_front() {
+                buffer.extend_from_slice(&packet);
+                break transmit;
+            }
+            let key = transport.pop_scheduled()?;
+            let poll =
+                sessions.update(transport, tables, key, |session| session.poll_datagrams(buffer, max_segments.max(1)));
+            if let Some(transmit) = poll.flatten() {
+                break transmit;
+            }
+        };
+        transport.context.counters.bytes_sent += transmit.length as u64;
+        Some(transmit)
+    }
+
+    /// Returns the next step of an outgoing or incoming handshake. Serve established sessions after every few jobs.
+    pub fn poll_handshake(&mut self) -> Option<HandshakeJob> {
+        while let Some(key) = self.0.tables.unsealed_sessions().pop() {
+            self.0.update_session(key, |session| session.imports.complete_first_message(&mut session.context));
+        }
+        let job = self.0.transport.poll_handshake(|key| Some(self.0.sessions.get(key)?.link()));
+        self.0.perform_handshake_actions();
+        job
+    }
+
+    /// Reports how many tasks wait for the CPU to move bulk data. Call it after [`Endpoint::poll_handshake`]: while many
+    /// such tasks or handshakes wait, the endpoint admits few transfers.
+    pub fn report_cpu_backlog(&mut self, bulk_task_count: usize) {
+        let backlog = bulk_task_count.max(self.0.transport.handshakes.queued_count());
+        self.0.transport.context.transfers.set_cpu_busy(backlog > MAX_CPU_BACKLOG);
+    }
+
+    /// Continues the handshake of a job. Jobs may finish in any order.
+    pub fn finish_handshake(&mut self, output: HandshakeOutput) {
+        self.0.transport.handshakes.finish_job(self.0.transport.now(), output);
+        self.0.perform_handshake_actions();
+        self.0.run_tasks();
+    }
+
+    /// Whether [`Endpoint::compute_spare_key`] would speed up a later handshake.
+    pub fn needs_spare_keys(&self) -> bool {
+        self.0.transport.handshakes.needs_spare_keys()
+    }
+
+    /// Computes one ephemeral key ahead of its use. Optional; call it only when there is nothing else to do.
+    pub fn compute_spare_key(&mut self) {
+        self.0.transport.handshakes.compute_spare_key();
+    }
+
+    /// Runs the waiting handshake jobs on this thread.
+    pub fn run_handshakes(&mut self) {
+        while let Some(job) = self.poll_handshake() {
+            self.finish_handshake(job.run());
+        }
+    }
+
+    /// Returns the next operation on connections or names.
+    pub fn poll_io_event(&mut self) -> Option<IoEvent> {
+        self.0.handle_pool_events();
+        self.0.transport.context.pool.poll_io_event().or_else(|| self.0.transport.resolutions.pop_front())
+    }
+
+    /// Registers an accepted connection. If the pool is full, returns `None`: keep the socket, accept
+    /// no other, and call again after [`IoEvent::AcceptReady`].
+    pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
+        let context = &mut self.0.transport.context;
+        context.pool.close_surplus_connections(context.now, context.partition_count.load(Relaxed));
+        context.pool.accept(context.now, canonicalize(source))
+    }
+
+    /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
+    pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
+        self.0.transport.handshakes.handle_resolved(self.0.transport.now(), session, addresses);
+        self.0.perform_handshake_actions();
+    }
+}

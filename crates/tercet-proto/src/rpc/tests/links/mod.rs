@@ -1,0 +1,13 @@
+//! Tests of links and handshakes on an in-memory network.
+
+mod authentication;
+mod fallback;
+mod liveness;
+mod mtu;
+mod network;
+mod paths;
+mod raw_endpoint;
+mod recovery;
+mod slots;
+
+pub(in crate::rpc) use self::raw_endpoint::LinkRecorder;
