@@ -77,6 +77,7 @@ impl Record {
             match packet {
                 RecordPacket::Encoded(bytes) => output.copy_from_slice(&bytes),
                 RecordPacket::Plaintext { key, number, head, header_length, body } => {
+                    prefix[0] = compute_length_check(output.len());
                     let (head_output, body_output) = output.split_at_mut(head.len());
                     head_output.copy_from_slice(&head);
                     key.seal(number, head_output, header_length, &body, body_output);
@@ -85,6 +86,11 @@ impl Record {
         }
         &scratch[..length]
     }
+}
+
+/// Returns the first byte of a sealed packet's prefix. A corrupt length would otherwise look like a slow packet.
+fn compute_length_check(length: usize) -> u8 {
+    (length % 251) as u8 + 1
 }
 
 /// Splits the bytes of one connection into packets.
@@ -157,8 +163,10 @@ impl RecordReader {
 
     fn peek_length(&self) -> Result<Option<usize>, Malformed> {
         let max_length = MAX_CONTROL_BYTES + if self.key.is_some() { MAX_RECORD_DATA_BYTES } else { 0 };
-        let length = self.buffer.first_chunk().map(|&prefix| u32::from_be_bytes(prefix) as usize);
-        if length > Some(max_length) { Err(Malformed) } else { Ok(length) }
+        let Some(&[check, high, middle, low]) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        let is_checked = check == compute_length_check(length) || (check == 0 && length <= MAX_CONTROL_BYTES);
+        if length <= max_length && is_checked { Ok(Some(length)) } else { Err(Malformed) }
     }
 
     fn split_packet(&mut self) -> Result<Option<ReceivedPacket>, Malformed> {

@@ -65,6 +65,8 @@ pub struct Ledger {
     pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
     /// For each reference that is a gift, the reference that was given.
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
+    /// For each gift in the arguments of a call, the caller.
+    pub gift_callers: FxHashMap<ReferenceId, usize>,
     /// The calls that a host refused because of a limit, an overload or a shutdown.
     pub refused_calls: FxHashSet<CallId>,
     /// Whether a host refused a call whose large payload, which names the call, had not arrived.

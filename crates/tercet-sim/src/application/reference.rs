@@ -132,6 +132,17 @@ impl Application {
         world.scenario.find_node(self.endpoint.reference(id).object_id()?.host())
     }
 
+    /// Whether the gift `name` timed out waiting for a caller that can reach this node only with datagrams, which were
+    /// blocked. A responder never dials the unconfirmed source of a first message.
+    fn has_lost_only_path(&self, world: &World, name: tercet_check::ReferenceId, error: &ReferenceError) -> bool {
+        let ReferenceError::HandoffTimeout { timeout, peer, .. } = error else { return false };
+        let Some(&caller) = world.ledger.gift_callers.get(&name) else { return false };
+        let links = [&world.network.links[caller][self.node], &world.network.links[self.node][caller]];
+        !world.scenario.nodes[self.node].is_dialable
+            && world.scenario.find_node(peer.node_id) == Some(caller)
+            && links.iter().any(|link| world.timeline.now < link.udp_blocked_until + *timeout / 2)
+    }
+
     /// Records the confirmation or the failure of the reference `id`.
     pub(super) fn update_reference(&mut self, world: &mut World, id: ReferenceId) {
         let Some(reference) = self.references.iter_mut().find(|reference| reference.id == id) else { return };
@@ -155,6 +166,9 @@ impl Application {
                     let object_id =
                         self.endpoint.reference(id).object_id().expect("a confirmed reference has an object ID");
                     bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
+                }
+                if result.as_ref().is_err_and(|error| self.has_lost_only_path(world, name, error)) {
+                    world.ledger.permit_failure(Operation::Handoff(name));
                 }
                 self.record_outcome(world, Operation::Handoff(name), result);
             }

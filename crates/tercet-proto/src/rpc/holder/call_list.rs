@@ -25,7 +25,8 @@ pub(super) struct CallList {
     /// The end of the latest gift's fence.
     last_fence: Position,
     known_drop_count: u64,
-    answered_at: Time,
+    /// The last answer, or the last progress of a channel that has ended.
+    progress_at: Time,
     /// The host's report that the calls from a position on wait for a call of a method.
     blocker: Option<Box<(Position, MethodName)>>,
 }
@@ -62,8 +63,8 @@ impl CallList {
         self.next_position
     }
 
-    pub fn answered_at(&self) -> Time {
-        self.answered_at
+    pub fn progress_at(&self) -> Time {
+        self.progress_at
     }
 
     pub fn sent(&self) -> impl DoubleEndedIterator<Item = Entry> {
@@ -98,8 +99,12 @@ impl CallList {
         if is_dropped {
             self.known_drop_count += 1;
         } else {
-            (self.answered_at, self.blocker) = (now, None);
+            (self.progress_at, self.blocker) = (now, None);
         }
+    }
+
+    pub fn record_progress(&mut self, time: Time) {
+        self.progress_at = self.progress_at.max(time);
     }
 
     pub fn has_drops(&self) -> bool {

@@ -80,6 +80,11 @@ impl Reference {
         }
     }
 
+    /// Whether the handoff can no longer be reported as failed. The calls before a break must still start.
+    pub fn allows_starts(&self) -> bool {
+        matches!(self.state, State::Confirmed | State::Broken(_))
+    }
+
     pub fn is_promise(&self) -> bool {
         matches!(self.state, State::Promised)
     }

@@ -230,3 +230,20 @@ fn complete_the_payload_of_an_ended_call_despite_a_later_timeout() {
     network.run_for(2 * SECOND);
     assert_eq!(network.take_request(HOST).unwrap().message.payload.len(), 200_000);
 }
+
+#[test]
+fn start_the_call_before_a_break_that_precedes_the_acceptance() {
+    let (mut network, reference, _) = start_tracked_call(1);
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    let certificate = network.issue_certificate(reference);
+    network.obtain_reference(CALLEE, HOST);
+    // The start window ends, so the host asks for an `Accept`.
+    network.run_for(5 * SECOND);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
+    let (id, _) = network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![0; 1025])).unwrap();
+    network.endpoints[CALLEE].call(id).detach();
+    assert_eq!(network.take_request(HOST).expect("the first call starts").message.payload, [1]);
+    assert!(matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Broken(_)));
+}

@@ -1,4 +1,4 @@
-//! A timeout that the program has set is not extended by the progress of a large payload.
+//! The timeouts of calls with large payloads.
 
 use super::*;
 
@@ -32,4 +32,22 @@ fn end_a_call_with_a_large_payload_at_its_own_timeout() {
         let (duration, is_ok) = run_slow_call(None, argument_bytes, result_bytes);
         assert!(is_ok && duration > SECOND, "with `call_timeout`, the call took {duration:?}; is_ok = {is_ok}");
     }
+}
+
+#[test]
+fn end_a_call_that_waits_behind_a_stalled_transfer_after_one_timeout() {
+    let config = Config { call_timeout: 8 * SECOND, max_buffered_bytes_per_peer: 1 << 20, ..Config::default() };
+    let mut network = Network::new(&config);
+    let reference = network.obtain_reference(CALLER, HOST);
+    for payload_bytes in [20_000, PAYLOAD_BYTES, PAYLOAD_BYTES] {
+        network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; payload_bytes])).unwrap();
+    }
+    // The reply frees the credit for the second call.
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    network.poll_endpoint(HOST);
+    network.isolated = Some(HOST);
+    let is_failure = |event: &&Event| matches!(event, Event::CallEnded { result: Err(_), .. });
+    let duration = network.run_until(|network| network.events[CALLER].iter().filter(is_failure).count() == 2);
+    assert!(duration <= 9 * SECOND, "the last call ended after {duration:?}");
 }

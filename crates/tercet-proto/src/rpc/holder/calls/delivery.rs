@@ -209,6 +209,9 @@ impl Calls {
         if call.has_channels && !call.has_fixed_deadline() {
             call.progress_at = call.progress_at.max(progress_at);
         }
+        if let Delivery::Sent { .. } = call.delivery {
+            self.lists[call.reference].record_progress(progress_at);
+        }
         self.unarmed.push(id);
         if let StreamError::Queued(cause) = error {
             self.abandon(outbox, id, UnknownReason::Queued(*cause), error);

@@ -1,6 +1,7 @@
 //! The timers of outgoing calls.
 
 use super::Calls;
+use crate::memory::RETRY_INTERVAL;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Delivery, Outcome};
 use crate::rpc::partition::{HolderTimer, Outbox, Task};
@@ -38,8 +39,10 @@ impl Calls {
         let (is_unsent, list) = (call.is_unsent(), self.lists.get(reference)?);
         // A transfer that waits for credit makes progress with the transfers before it.
         if is_unsent && counts_progress {
-            let is_transferring = list.sent().rev().any(|(_, id)| self.list_channels(id).next().is_some());
-            self.entries[id].progress_at = if is_transferring { now } else { call.progress_at.max(list.answered_at()) };
+            if list.sent().rev().any(|(_, id)| self.list_channels(id).next().is_some()) {
+                return Some(now + RETRY_INTERVAL.max(timeout / 8));
+            }
+            self.entries[id].progress_at = call.progress_at.max(list.progress_at());
         }
         let call = &mut self.entries[id];
         if now < call.deadline() {
@@ -63,7 +66,7 @@ impl Calls {
         self.entries[id].flags.set(CallFlags::DETACHED, true);
         let (now, Call { reference, position, timeout, progress_at, .. }) = (outbox.now(), &self.entries[id]);
         let (list, retention) = (&mut self.lists[*reference], Self::compute_retention(outbox.config(), *timeout));
-        let deadline = list.answered_at().max(*progress_at) + retention;
+        let deadline = list.progress_at().max(*progress_at) + retention;
         if now < deadline {
             return deadline;
         }

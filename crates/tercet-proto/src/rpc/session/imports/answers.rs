@@ -9,7 +9,6 @@ use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::Task;
 use crate::rpc::session::Context;
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
-use crate::rpc::session::import::Stage;
 use crate::{
     CallError, CallId, IncomingMessage, Limit, MAX_NAME_BYTES, ReferenceError, RejectReason, StreamError, UnknownReason,
 };
@@ -30,8 +29,8 @@ impl Imports {
                 self.fail(context, reference, error, evidence);
             }
             ImportFrame::RequestAccept(reference) => {
-                if let Some(Stage::Confirmed | Stage::Open) = self.entries.get(&reference).map(|import| import.stage())
-                {
+                let Some(import) = self.entries.get(&reference) else { return };
+                if context.tables.references[import.reference()].allows_starts() {
                     context.send(&ExportFrame::Accept(reference));
                 }
             }

@@ -169,3 +169,12 @@ fn dial_again_if_the_length_of_the_response_is_corrupt() {
     network.nodes[CLIENT].transport.connection(ConnectionId(0)).handle_records(&mut reader);
     assert!((2000..2200).contains(&network.run_until(|network| network.dial_count == 2)));
 }
+
+#[test]
+fn reject_the_corrupt_length_of_a_sealed_packet_at_once() {
+    for (prefix, is_valid) in [([248, 0, 3, 232], true), ([248, 0, 35, 232], false), ([0, 1, 3, 232], false)] {
+        let mut reader = RecordReader::default();
+        reader.prepare_buffer().extend_from_slice(&prefix);
+        assert_eq!(reader.pop_packet().is_ok(), is_valid, "{prefix:?}");
+    }
+}
