@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::ids::{Fence, Position, ReferenceNumber, RevokerId, Serial};
+use super::ids::{Fence, ReferenceNumber, RevokerId, Serial};
 use crate::config::{KIB, MAX_WORMHOLE_BYTES};
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
@@ -53,13 +53,33 @@ pub(super) struct Claims {
 
 impl Wire<'_> for Claims {
     fn encode(&self, output: &mut Vec<u8>) {
-        self.encode_required_fields(output);
-        self.encode_pending_calls(output);
+        self.object.encode(output);
+        self.issuer.encode(output);
+        self.reference.encode(output);
+        self.recipient.encode(output);
+        self.serial.encode(output);
+        self.fence.encode(output);
+        self.issued_at.encode(output);
+        self.ttl.encode(output);
+        self.grant.encode(output);
+        self.revokers.encode(output);
+        self.expected_delay.encode(output);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let mut claims = Self::decode_required_fields(input)?;
-        claims.decode_pending_calls(input).map(|()| claims)
+        Ok(Self {
+            object: Wire::decode(input)?,
+            issuer: Wire::decode(input)?,
+            reference: Wire::decode(input)?,
+            recipient: Wire::decode(input)?,
+            serial: Wire::decode(input)?,
+            fence: Wire::decode(input)?,
+            issued_at: Wire::decode(input)?,
+            ttl: Wire::decode(input)?,
+            grant: Wire::decode(input)?,
+            revokers: decode_list(input, RevokerId::MAX_DEPTH)?,
+            expected_delay: Wire::decode(input)?,
+        })
     }
 }
 
@@ -74,49 +94,6 @@ impl Claims {
 
     pub fn names_promise(&self) -> bool {
         self.object.number == PROMISED_OBJECT_NUMBER
-    }
-
-    fn encode_required_fields(&self, output: &mut Vec<u8>) {
-        self.object.encode(output);
-        self.issuer.encode(output);
-        self.reference.encode(output);
-        self.recipient.encode(output);
-        self.serial.encode(output);
-        self.fence.end.encode(output);
-        self.issued_at.encode(output);
-        self.ttl.encode(output);
-        self.grant.encode(output);
-        self.revokers.encode(output);
-        self.expected_delay.encode(output);
-    }
-
-    fn decode_required_fields(input: &mut &[u8]) -> Result<Self, Malformed> {
-        Ok(Self {
-            object: Wire::decode(input)?,
-            issuer: Wire::decode(input)?,
-            reference: Wire::decode(input)?,
-            recipient: Wire::decode(input)?,
-            serial: Wire::decode(input)?,
-            fence: Fence::settled(Wire::decode(input)?),
-            issued_at: Wire::decode(input)?,
-            ttl: Wire::decode(input)?,
-            grant: Wire::decode(input)?,
-            revokers: decode_list(input, RevokerId::MAX_DEPTH)?,
-            expected_delay: Wire::decode(input)?,
-        })
-    }
-
-    fn encode_pending_calls(&self, output: &mut Vec<u8>) {
-        (self.fence.end.0 - self.fence.first_pending.0).encode(output);
-        self.fence.known_drop_count.encode(output);
-        self.fence.abandoned_mask.encode(output);
-    }
-
-    fn decode_pending_calls(&mut self, input: &mut &[u8]) -> Result<(), Malformed> {
-        self.fence.first_pending = Position(self.fence.end.0.checked_sub(u64::decode(input)?).ok_or(Malformed)?);
-        self.fence.known_drop_count = u64::decode(input)?;
-        self.fence.abandoned_mask = u64::decode(input)?;
-        Ok(())
     }
 }
 
@@ -136,7 +113,7 @@ impl Certificate {
         &self.addresses
     }
 
-    /// Returns the number of the giver's calls that run before the recipient's.
+    /// Returns the position before which the giver's calls run ahead of the recipient's.
     pub fn fence(&self) -> u64 {
         self.claims.fence.end.0
     }
@@ -159,27 +136,19 @@ impl Certificate {
     /// Returns the versioned binary form.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![FORMAT_VERSION];
-        self.encode_required_fields(&mut bytes);
-        // The stored form omits the last fields if they have their default values.
-        if self.claims.fence != Fence::settled(self.claims.fence.end) {
-            self.claims.encode_pending_calls(&mut bytes);
-        }
+        self.encode(&mut bytes);
         bytes
     }
 
     /// Parses the output of [`Certificate::to_bytes`]. Only the host can tell whether it is authentic.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ParseError> {
-        let (&version, body) = bytes.split_first().ok_or_else(|| ParseError::new(SUBJECT, "it is empty"))?;
+        let (&version, mut body) = bytes.split_first().ok_or_else(|| ParseError::new(SUBJECT, "it is empty"))?;
         text::check_format_version(SUBJECT, version)?;
-        let mut rest = body;
-        let certificate = match Self::decode_required_fields(&mut rest) {
-            // Release 0.1 stored no `abandoned_mask`, which is then 0.
-            Ok(_) if !rest.is_empty() => {
-                Self::decode_exact(body).or_else(|_| Self::decode_exact(&[body, &[0]].concat()))
-            }
-            result => result,
-        };
-        certificate.map_err(|_| ParseError::new(SUBJECT, "it is truncated or malformed"))
+        // Release 0.1 could append two counts, which only a host of that release needs.
+        let certificate = Self::decode(&mut body)
+            .ok()
+            .filter(|_| body.is_empty() || (u64::decode(&mut body).is_ok() && u64::decode_exact(body).is_ok()));
+        certificate.ok_or_else(|| ParseError::new(SUBJECT, "it is truncated or malformed"))
     }
 
     /// Returns the size of the fields of variable length.
@@ -192,31 +161,21 @@ impl Certificate {
         let methods = self.claims.grant.allowed_methods().into_iter().flatten().map(str::len);
         names.chain(methods).map(|length| ELEMENT_BYTES + length).sum::<usize>() + self.wormhole.len()
     }
+}
 
-    fn encode_required_fields(&self, output: &mut Vec<u8>) {
-        self.claims.encode_required_fields(output);
+impl Wire<'_> for Certificate {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.claims.encode(output);
         self.mac.encode(output);
         self.addresses.encode(output);
         self.wormhole.as_slice().encode(output);
     }
 
-    fn decode_required_fields(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let (claims, mac) = (Claims::decode_required_fields(input)?, Wire::decode(input)?);
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (claims, mac) = (Claims::decode(input)?, Wire::decode(input)?);
         let (addresses, wormhole) = (decode_list(input, address::MAX_ADDRESSES)?, <&[u8]>::decode(input)?);
         let is_valid = address::is_within_limits(&addresses) && wormhole.len() <= MAX_SEALED_WORMHOLE_BYTES;
         if is_valid { Ok(Self { claims, mac, addresses, wormhole: wormhole.to_vec() }) } else { Err(Malformed) }
-    }
-}
-
-impl Wire<'_> for Certificate {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.encode_required_fields(output);
-        self.claims.encode_pending_calls(output);
-    }
-
-    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let mut certificate = Self::decode_required_fields(input)?;
-        certificate.claims.decode_pending_calls(input).map(|()| certificate)
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::certificate::Claims;
-use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial};
+use super::ids::{CallName, PlaceholderNumber, Position, ReferenceNumber, Serial, Waiver};
 use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
@@ -81,7 +81,7 @@ pub(super) enum ExportFrame<'a> {
         call: CallName,
         update: CallUpdate,
     },
-    /// Names the next call. The caller has dropped the ones before it without sending them.
+    /// Names the next call. The caller sends no call with a lower position.
     Skip(CallName),
     Release {
         reference: ReferenceNumber,
@@ -108,10 +108,11 @@ pub(super) enum ExportFrame<'a> {
         serial: Serial,
         bytes: &'a [u8],
     },
-    /// Answers a `Dropped` frame that has stopped the queue. Later calls start if `is_skipped`, and otherwise never.
+    /// Answers each `Dropped` frame. The calls that it has stopped start if `is_skipped`, and otherwise never.
     Decide {
         call: CallName,
         is_skipped: bool,
+        waiver: Waiver,
     },
 }
 
@@ -133,7 +134,7 @@ wire_enum!(ExportFrame<'a> {
     11 => Issued(history),
     12 => RequestResolve(placeholder),
     13 => Wormhole { reference, serial, bytes },
-    14 => Decide { call, is_skipped },
+    14 => Decide { call, is_skipped, waiver },
 });
 
 /// From the host or giver of a reference to its holder.
@@ -270,9 +271,13 @@ pub(super) enum CallUpdate {
     RetractSkip,
     /// Sets [`CallFlags::AWAITED`].
     Await,
+    /// Also lets later calls start without this one.
+    Waive(Waiver),
 }
 
-wire_enum!(CallUpdate { 0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip, 5 => Await });
+wire_enum!(CallUpdate {
+    0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip, 5 => Await, 6 => Waive(waiver),
+});
 
 /// The certificates that were issued on a reference. Its export outlives a release until each is redeemed or expired.
 #[derive(Clone, Copy, Default)]

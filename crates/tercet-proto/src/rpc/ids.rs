@@ -1,7 +1,7 @@
 //! Identifiers of the RPC layer.
 
 use crate::transport::SessionKey;
-use crate::wire::wire_struct;
+use crate::wire::{Malformed, Wire, wire_struct};
 
 slotmap::new_key_type! {
     /// A reference that this partition holds.
@@ -46,7 +46,7 @@ define_numbers! {
     ReferenceNumber;
     /// The name of a gift whose descriptor follows its message.
     PlaceholderNumber;
-    /// The number of earlier calls on a call's reference.
+    /// A call's index in the order of its reference. The holder may leave positions unused.
     Position;
     /// Identifies a certificate within its issuing session.
     Serial;
@@ -74,37 +74,49 @@ pub(super) struct CallName {
 
 wire_struct!(CallName { reference, position });
 
-/// A gift's place in the order of its giver's calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A gift's position in the order of its giver's calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Fence {
     /// Calls at lower positions run before any call through the gift.
     pub end: Position,
-    /// Calls at lower positions had run when the gift was made, or the program had read their errors.
-    pub first_pending: Position,
-    /// The number of calls that the giver then knew the host to have dropped.
-    pub known_drop_count: u64,
-    /// Bit `n` is set if the call at `first_pending + n` had no answer, but the program had read its timeout or
-    /// cancelled it.
-    pub abandoned_mask: u64,
+    /// Some of those calls had no answer and no waiver, so the gift fails if the host drops one.
+    pub is_conditional: bool,
 }
 
 impl Fence {
-    /// Creates the fence of a giver whose calls all have their outcomes.
-    pub fn settled(end: Position) -> Self {
-        Self { end, first_pending: end, known_drop_count: 0, abandoned_mask: 0 }
-    }
+    /// The host refuses this fence: an earlier call never runs, and the program has not read its error.
+    pub const FAILED: Self = Self { end: Position(0), is_conditional: true };
+    const CONDITIONAL_BIT: u64 = 1 << 62;
 
-    /// Creates a fence that the host refuses: an earlier call never runs, and the program has not read its error.
-    pub fn failed(end: Position) -> Self {
-        Self { known_drop_count: u64::MAX, ..Self::settled(end) }
-    }
-
-    /// Whether the gift must fail if the call at `position` is dropped and is not among the known drops.
-    pub fn requires_call(self, position: Position) -> bool {
-        let Some(offset) = position.0.checked_sub(self.first_pending.0) else { return false };
-        position < self.end && (offset >= u64::BITS.into() || self.abandoned_mask & (1 << offset) == 0)
+    /// Whether the gift must not run without the call at `position`.
+    pub fn requires_call(self, position: Position, waiver: Waiver) -> bool {
+        self.is_conditional && position < self.end && self.end <= waiver.last_fence
     }
 }
+
+impl Wire<'_> for Fence {
+    fn encode(&self, output: &mut Vec<u8>) {
+        (self.end.0 | if self.is_conditional { Self::CONDITIONAL_BIT } else { 0 }).encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let bits = u64::decode(input)?;
+        Ok(Self { end: Position(bits & !Self::CONDITIONAL_BIT), is_conditional: bits & Self::CONDITIONAL_BIT != 0 })
+    }
+}
+
+/// Lets later gifts run without a call, because the program has cancelled it or read its error.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Waiver {
+    /// The end of the last fence before the waiver.
+    pub last_fence: Position,
+}
+
+impl Waiver {
+    pub const NONE: Self = Self { last_fence: Position(u64::MAX) };
+}
+
+wire_struct!(Waiver { last_fence });
 
 /// The name of a held reference in a session of its own partition.
 #[derive(Clone, Copy, PartialEq, Eq)]

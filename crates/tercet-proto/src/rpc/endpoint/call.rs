@@ -30,13 +30,13 @@ impl CallHandle<'_> {
 
     /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.
     pub fn mark_error_read(&mut self) {
-        self.partition.tables.calls.take_unread_error(self.id);
+        self.partition.tables.calls.take_unread_error(&mut self.partition.tables.outbox, self.id);
     }
 
     /// Returns the call's unread error and marks it as read, if later calls may run without the call. The error is
     /// available before its [`Event::CallEnded`] is polled.
     pub fn take_refusal(&mut self) -> Option<CallError> {
-        self.partition.tables.calls.take_refusal(self.id)
+        self.partition.tables.calls.take_refusal(&mut self.partition.tables.outbox, self.id)
     }
 
     /// Stops waiting for a call and signals its handler. The call can start until its deadline.

@@ -16,7 +16,6 @@ pub use self::reference::ReferenceHandle;
 pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
 use super::holder::Capability;
-use super::ids::Fence;
 use super::node::NodeState;
 use super::partition::{Partition, Phase, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
@@ -263,7 +262,7 @@ impl Endpoint {
         giving::find_local_route(&self.0, &gift)?;
         let (uri, mut gift) = (self.0.tables.node.create_uri(name), self.lend_gift(gift));
         // An earlier call that is dropped must not make every lookup fail.
-        gift.gift.fence = Fence::settled(gift.gift.fence.end);
+        gift.gift.fence.is_conditional = false;
         let Tables { node, outbox, .. } = &mut self.0.tables;
         if let Some(replaced) = node.publications.insert(uri.secret, gift) {
             outbox.release_foreign_gift(replaced);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::FencedGift;
 use crate::rpc::frame::CallFlags;
-use crate::rpc::ids::Position;
+use crate::rpc::ids::{Position, Waiver};
 use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{CallId, MethodName, ReferenceId, StreamId, Time};
@@ -23,6 +23,7 @@ pub(in crate::rpc) struct Call {
     pub(super) is_awaited: bool,
     /// The program never reads the outcome.
     pub(super) is_ignored: bool,
+    pub(super) waiver: Option<Waiver>,
     /// Present until the call is sent, and while a callee that is not the host may return it.
     pub(super) content: Option<Content>,
     /// The pipelined reference to the result. The call holds one handle.
@@ -81,6 +82,7 @@ pub(in crate::rpc) struct Transmission {
     pub content: Content,
     pub promise: Option<ReferenceId>,
     pub flags: CallFlags,
+    pub waiver: Option<Waiver>,
     pub timeout: Duration,
     pub made_at: Time,
 }
@@ -133,6 +135,10 @@ impl Call {
     #[inline]
     pub fn gifts(&self) -> &[FencedGift] {
         self.content.as_ref().map_or(&[], |content| &content.gifts)
+    }
+
+    pub(super) fn is_listed(&self) -> bool {
+        !matches!(self.delivery, Delivery::Answered | Delivery::Ended)
     }
 
     pub(super) fn is_unsent(&self) -> bool {

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use crate::rpc::ids::{Fence, Position};
+use super::call::Call;
+use crate::rpc::ids::{Fence, Position, Waiver};
 use crate::rpc::spare::SpareBuffers;
 use crate::{CallId, MethodName, Time};
 
@@ -18,13 +19,15 @@ pub(super) struct CallList {
     next_position: Position,
     /// No call before it lacks an outcome.
     first_pending: Position,
-    /// No later gift depends on a call before it.
-    first_required: Position,
+    /// The entries without a waiver.
+    required_count: usize,
+    /// No call or conditional fence has followed the latest waiver.
+    has_new_waiver: bool,
     /// The calls that never run and whose errors the program has not read.
     unread_drop_count: usize,
     /// The end of the latest gift's fence.
     last_fence: Position,
-    known_drop_count: u64,
+    has_drops: bool,
     /// The last answer, or the last progress of a channel that has ended.
     progress_at: Time,
     /// The host's report that the calls from a position on wait for a call of a method.
@@ -37,14 +40,17 @@ impl CallList {
         spare.supply(&mut self.entries).push_back((self.next_position, id));
         self.next_position = self.next_position.next();
         self.byte_count += charge;
+        self.required_count += 1;
+        self.has_new_waiver = false;
     }
 
     #[inline]
-    pub fn remove(&mut self, spare: &mut SpareBuffers<Entry>, position: Position, charge: usize) {
-        let Some(index) = self.find_index(position) else { return };
+    pub fn remove(&mut self, spare: &mut SpareBuffers<Entry>, call: &Call) {
+        let Some(index) = self.find_index(call.position) else { return };
         self.entries.remove(index);
         self.sent_count -= usize::from(index < self.sent_count);
-        self.byte_count -= charge;
+        self.byte_count -= call.charge;
+        self.required_count -= usize::from(call.waiver.is_none());
         // A giver holds many references that it rarely calls.
         if self.entries.is_empty() {
             spare.reclaim(&mut self.entries);
@@ -97,7 +103,7 @@ impl CallList {
     #[inline]
     pub fn record_answer(&mut self, now: Time, is_dropped: bool) {
         if is_dropped {
-            self.known_drop_count += 1;
+            self.has_drops = true;
         } else {
             (self.progress_at, self.blocker) = (now, None);
         }
@@ -108,7 +114,7 @@ impl CallList {
     }
 
     pub fn has_drops(&self) -> bool {
-        self.known_drop_count > 0
+        self.has_drops
     }
 
     pub fn add_unread_drop(&mut self) {
@@ -119,35 +125,31 @@ impl CallList {
         self.unread_drop_count -= 1;
     }
 
-    /// `is_required` selects the calls without which the gift must not run.
-    pub fn create_fence(&mut self, is_required: impl Fn(CallId) -> bool) -> Fence {
+    /// The caller must send the result to the host before any later call or fence.
+    pub fn create_waiver(&mut self, is_listed: bool) -> Waiver {
+        self.required_count -= usize::from(is_listed);
+        self.has_new_waiver = true;
+        Waiver { last_fence: self.last_fence }
+    }
+
+    pub fn create_fence(&mut self) -> Fence {
         if self.unread_drop_count > 0 {
-            return Fence::failed(self.next_position);
+            return Fence::FAILED;
+        }
+        let is_conditional = self.required_count > 0;
+        // The host reaches an unused position only after the waivers, and tells this gift from those before them.
+        if is_conditional && std::mem::take(&mut self.has_new_waiver) {
+            self.next_position = self.next_position.next();
         }
         self.last_fence = self.next_position;
-        self.first_required = self.find_position(self.first_required, &is_required);
-        let first_pending = self.first_required;
-        let abandoned_mask = self
-            .list_entries_from(first_pending)
-            .map(|(position, id)| (position.0 - first_pending.0, id))
-            .take_while(|&(offset, _)| offset < u64::BITS.into())
-            .filter(|&(_, id)| !is_required(id))
-            .fold(0, |mask, (offset, _)| mask | (1 << offset));
-        Fence { end: self.next_position, first_pending, known_drop_count: self.known_drop_count, abandoned_mask }
+        Fence { end: self.next_position, is_conditional }
     }
 
     /// Returns the position of the first call without an outcome, or else of the next call.
     pub fn find_first_pending(&mut self, is_pending: impl Fn(CallId) -> bool) -> Position {
-        self.first_pending = self.find_position(self.first_pending, is_pending);
+        let mut entries = self.entries.range(self.entries.partition_point(|entry| entry.0 < self.first_pending)..);
+        self.first_pending = entries.find(|entry| is_pending(entry.1)).map_or(self.next_position, |entry| entry.0);
         self.first_pending
-    }
-
-    fn find_position(&self, start: Position, is_selected: impl Fn(CallId) -> bool) -> Position {
-        self.list_entries_from(start).find(|entry| is_selected(entry.1)).map_or(self.next_position, |entry| entry.0)
-    }
-
-    fn list_entries_from(&self, start: Position) -> impl Iterator<Item = Entry> {
-        self.entries.range(self.entries.partition_point(|entry| entry.0 < start)..).copied()
     }
 
     pub fn precedes_gift(&self, position: Position) -> bool {

@@ -154,7 +154,7 @@ impl Tables {
     pub fn fence_gift(&mut self, gift: Gift) -> FencedGift {
         self.retain_gift(&gift);
         self.references.activate(&mut self.outbox, gift.reference);
-        FencedGift { fence: self.calls.create_fence(gift.reference), gift }
+        FencedGift { fence: self.calls.create_fence(&mut self.outbox, gift.reference), gift }
     }
 
     pub fn retain_gift(&mut self, gift: &Gift) {

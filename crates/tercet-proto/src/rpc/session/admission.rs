@@ -2,13 +2,14 @@
 
 use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule};
 use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
+use super::drop_log::UNDECIDED_DROP_BYTES;
 use super::export::{Export, Source};
 use super::export_table::ExportTable;
 use super::imports::refuse_message;
 use super::{Context, Imports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES, Violation};
-use crate::rpc::ids::{CallName, Position};
+use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::partition::Phase;
 use crate::{IncomingMessage, Limit, RejectReason, StreamError, log_limited};
@@ -24,6 +25,9 @@ pub(super) fn receive_call(
     frame: &mut CallFrame<'_>,
 ) -> Result<(), Violation> {
     let (usage, mut promise) = (table.usage(), None);
+    if usage.undecided_count * UNDECIDED_DROP_BYTES > context.config().max_buffered_bytes_per_peer {
+        return Err(Violation("dropped calls without a decision exceed max_buffered_bytes_per_peer"));
+    }
     let result = table.update(context, frame.reference, |export, context| {
         // The holder learns from an earlier `Break` or reply that the call did not run.
         if !export.accepts_calls() {
@@ -129,6 +133,7 @@ fn open_call(
             position,
             method: method.into(),
             flags,
+            waiver: Waiver::NONE,
             timeout,
             made_at: arrived_at.saturating_sub(elapsed),
             arrived_at,
@@ -165,6 +170,6 @@ fn refuse_call(
         } else {
             &[]
         });
-        export.report_drop(context, position, frame.flags, reason);
+        export.report_drop(context, position, (frame.flags, Waiver::NONE), reason);
     }
 }

@@ -4,10 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-use super::skip_barrier::SkipBarrier;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::rpc::frame::CallFlags;
-use crate::rpc::ids::{Position, ReferenceNumber};
+use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
 use crate::rpc::spare::{MAX_BUFFER_CAPACITY, MAX_BUFFER_COUNT};
 use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
 
@@ -16,6 +15,7 @@ pub(super) struct IncomingCall {
     pub position: Position,
     pub method: MethodName,
     pub flags: CallFlags,
+    pub waiver: Waiver,
     pub timeout: Duration,
     /// When the caller made the call, in this node's clock and neglecting the network's delay.
     pub made_at: Time,
@@ -88,8 +88,6 @@ pub(in crate::rpc) struct SpareQueues(Vec<LazyBox<Calls>>);
 pub(super) struct CallQueue {
     next_position: Position,
     last_started: Position,
-    /// Present while the holder has not decided about a dropped call.
-    barrier: Option<Box<SkipBarrier>>,
     /// Allocated only while there are calls.
     calls: LazyBox<Calls>,
 }
@@ -161,48 +159,11 @@ impl CallQueue {
     /// Reference order: a call starts only when the one before it no longer blocks the queue.
     #[inline]
     pub fn peek_startable(&self) -> Option<&QueuedCall> {
-        self.calls.queued.front().filter(|queued| {
-            self.calls.head == Head::Passed
-                && queued.missing_payload.is_none()
-                && !self.is_stopped_at(queued.call.position)
-        })
+        self.calls.queued.front().filter(|queued| self.calls.head == Head::Passed && queued.missing_payload.is_none())
     }
 
-    /// Returns the position of the first queued call that waits for a decision of the holder.
-    pub fn find_first_stopped(&self) -> Option<Position> {
-        let index = self.calls.queued.partition_point(|queued| !self.is_stopped_at(queued.call.position));
-        self.calls.queued.get(index).map(|queued| queued.call.position)
-    }
-
-    /// Stops the calls behind the dropped one at `position`. Returns false if one of them has already started.
-    pub fn stop_behind(&mut self, position: Position) -> bool {
-        let can_stop = self.last_started <= position;
-        if can_stop {
-            self.barrier.get_or_insert_default().record_drop(position);
-        }
-        can_stop
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        self.barrier.is_some()
-    }
-
-    pub fn skip_oldest_drop(&mut self) {
-        self.barrier.take_if(|barrier| {
-            barrier.skip_oldest_drop();
-            barrier.stop_position().is_none()
-        });
-    }
-
-    pub fn skip_drops_before(&mut self, end: Position) {
-        if let Some(barrier) = &mut self.barrier {
-            barrier.skip_drops_before(end);
-        }
-    }
-
-    #[inline]
-    fn is_stopped_at(&self, position: Position) -> bool {
-        self.barrier.as_ref().and_then(|barrier| barrier.stop_position()).is_some_and(|stop| stop <= position)
+    pub fn last_started(&self) -> Position {
+        self.last_started
     }
 
     pub fn queued(&self) -> &VecDeque<QueuedCall> {

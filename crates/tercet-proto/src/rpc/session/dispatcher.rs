@@ -130,7 +130,7 @@ impl Dispatcher {
                 timeout: call.timeout,
             };
             if let Some(error) = error {
-                send_error(context, export, name, call.flags, convert_error(error, &call));
+                send_error(context, export, name, &call, convert_error(error, &call));
             }
             if let Some(reply) = reply.as_mut().filter(|reply| reply.offers.len() + reply.streams.len() > 0) {
                 admit_streams(context, export, &reply.streams);
@@ -141,7 +141,7 @@ impl Dispatcher {
             }
             if let Some(large_reply) = reply.as_mut().filter(|reply| reply.payload.len() > LARGE_REPLY_BYTES) {
                 if let Err(error) = admit_large_reply(context, &call, large_reply) {
-                    send_error(context, export, name, call.flags, error);
+                    send_error(context, export, name, &call, error);
                     *reply = None;
                 }
                 self.throttle.record_large_reply(call.method);
@@ -280,15 +280,15 @@ fn admit_large_reply(context: &mut Context<'_>, call: &IncomingCall, reply: &mut
 }
 
 #[cold]
-fn send_error(context: &mut Context<'_>, export: &mut Export, call: CallName, flags: CallFlags, error: CallError) {
+fn send_error(context: &mut Context<'_>, export: &mut Export, name: CallName, call: &IncomingCall, error: CallError) {
     if let CallError::NotExecuted(reason) = error {
         if matches!(reason, RejectReason::Overloaded { .. }) {
             context.link.counters().calls_handled -= 1;
             context.link.counters().calls_refused += 1;
         }
-        export.report_drop(context, call.position, flags, reason);
+        export.report_drop(context, call.position, (call.flags, call.waiver), reason);
     } else {
-        context.send(&ImportFrame::Failure { call, error });
+        context.send(&ImportFrame::Failure { call: name, error });
     }
 }
 

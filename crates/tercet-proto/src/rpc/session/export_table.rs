@@ -111,7 +111,7 @@ impl ExportTable {
         }
         let output = change(export, context);
         let is_alive = export.advance(context);
-        self.usage.replace(before, export.usage());
+        self.usage.replace(before, if is_alive { export.usage() } else { Usage::default() });
         if export.is_ready() && !std::mem::replace(is_listed_as_ready, true) {
             match self.first_ready {
                 None => self.first_ready = Some(number),

@@ -4,16 +4,13 @@
 //! parent is open and has run them. Parent and fork then forget each other, so a chain of gifts takes no more memory
 //! than its live references.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::lazy_box::LazyBox;
-use crate::rpc::ids::{ExportAddress, Fence, Position};
+use crate::rpc::ids::{ExportAddress, Fence, Position, Waiver};
 use crate::rpc::node::{Object, Rights};
 use crate::{MethodName, NodeId};
-
-/// Older drops are merged, which can only make a gift fail that could have succeeded.
-const MAX_DROP_RECORDS: usize = 32;
 
 /// The export that a gift creates.
 #[derive(Clone, Copy)]
@@ -121,90 +118,13 @@ impl Forks {
     }
 
     /// Removes the confirmed forks that must not run without the call at `position`.
-    pub fn remove_dependents(&mut self, position: Position) -> Vec<ExportAddress> {
+    pub fn remove_dependents(&mut self, position: Position, waiver: Waiver) -> Vec<ExportAddress> {
         let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
         let keys: Vec<_> =
-            later_forks.filter(|(_, fence)| fence.requires_call(position)).map(|(&key, _)| key).collect();
+            later_forks.filter(|(_, fence)| fence.requires_call(position, waiver)).map(|(&key, _)| key).collect();
         for &(fence, fork) in &keys {
             self.remove(fence, fork);
         }
         keys.into_iter().map(|(_, fork)| fork).collect()
-    }
-}
-
-/// The calls that the host has dropped on one export.
-#[derive(Default)]
-pub(super) struct DropLog(LazyBox<VecDeque<DropRecord>>);
-
-struct DropRecord {
-    first: Position,
-    last: Position,
-    /// The number of drops up to and including this record's.
-    drop_count: u64,
-}
-
-impl DropLog {
-    pub fn record(&mut self, position: Position) {
-        let drop_count = self.0.back().map_or(0, |record| record.drop_count) + 1;
-        if self.0.len() == MAX_DROP_RECORDS
-            && let Some((oldest, next)) = self.0.pop_front().zip(self.0.front_mut())
-        {
-            (next.first, next.last) = (next.first.min(oldest.first), next.last.max(oldest.last));
-        }
-        self.0.push_back(DropRecord { first: position, last: position, drop_count });
-    }
-
-    /// Can also be true for a call between merged drops.
-    pub fn contains(&self, position: Position) -> bool {
-        self.0.iter().any(|record| (record.first..=record.last).contains(&position))
-    }
-
-    /// Whether a call was dropped whose error the giver's program had not read when it made the gift with `fence`.
-    pub fn affects(&self, fence: Fence) -> bool {
-        if fence == Fence::failed(fence.end) {
-            return true;
-        }
-        let mut unknown_records = self.0.iter().filter(|record| record.drop_count > fence.known_drop_count);
-        // Each search ends at the latest behind `abandoned_mask`.
-        unknown_records.any(|record| {
-            let mut positions = record.first.max(fence.first_pending).0..record.last.next().min(fence.end).0;
-            positions.any(|position| fence.requires_call(Position(position)))
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_fence(first_pending: u64, end: u64, known_drop_count: u64) -> Fence {
-        Fence { first_pending: Position(first_pending), known_drop_count, ..Fence::settled(Position(end)) }
-    }
-
-    #[test]
-    fn fail_only_gifts_made_while_the_dropped_call_had_no_outcome() {
-        let mut log = DropLog::default();
-        log.record(Position(5));
-        assert!(log.affects(create_fence(2, 6, 0)));
-        for fence in [create_fence(2, 5, 0), create_fence(6, 9, 0), create_fence(2, 9, 1)] {
-            assert!(!log.affects(fence), "{fence:?}");
-        }
-    }
-
-    #[test]
-    fn require_every_call_beyond_the_abandoned_mask() {
-        let (mut log, fence) = (DropLog::default(), Fence { abandoned_mask: !1, ..create_fence(2, 100, 0) });
-        (3..66).for_each(|position| log.record(Position(position)));
-        assert!(!log.affects(fence));
-        log.record(Position(66));
-        assert!(log.affects(fence));
-    }
-
-    #[test]
-    fn remember_merged_drops() {
-        let mut log = DropLog::default();
-        (0..1000).for_each(|position| log.record(Position(position)));
-        assert_eq!(log.0.len(), MAX_DROP_RECORDS);
-        assert!(log.affects(create_fence(3, 4, 3)));
     }
 }

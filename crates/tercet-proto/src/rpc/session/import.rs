@@ -3,7 +3,7 @@
 use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::credit::{ImportCredit, SessionCredit};
 use super::{CertificateIssuer, Context};
-use crate::rpc::frame::{CallFlags, CallFrame, ExportFrame, IssuedCertificates};
+use crate::rpc::frame::{CallFlags, CallFrame, CallUpdate, ExportFrame, IssuedCertificates};
 use crate::rpc::holder::{Capability, Evidence, FencedGift, Transmission};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
@@ -147,6 +147,10 @@ impl Import {
             metadata: &content.metadata,
             message,
         }));
+        if let Some(update) = call.waiver.map(CallUpdate::Waive) {
+            let call = CallName { reference: self.number, position: call.position };
+            context.send(&ExportFrame::UpdateCall { call, update });
+        }
         if has_channels {
             self.open_channels(context, call, has_payload_channel);
         }

@@ -8,6 +8,8 @@ pub(in crate::rpc) struct Usage {
     pub missing_bytes: usize,
     pub queued_count: usize,
     pub running_count: usize,
+    /// The dropped calls that await a `Decide`.
+    pub undecided_count: usize,
     pub unreleased_count: usize,
     /// The working references that derive from a certificate.
     pub gift_count: usize,
@@ -25,6 +27,7 @@ impl Usage {
         self.missing_bytes = self.missing_bytes + after.missing_bytes - before.missing_bytes;
         self.queued_count = self.queued_count + after.queued_count - before.queued_count;
         self.running_count = self.running_count + after.running_count - before.running_count;
+        self.undecided_count = self.undecided_count + after.undecided_count - before.undecided_count;
         self.unreleased_count = self.unreleased_count + after.unreleased_count - before.unreleased_count;
         self.gift_count = self.gift_count + after.gift_count - before.gift_count;
     }

@@ -185,13 +185,52 @@ fn keep_serving_an_overloaded_queue_whose_calls_are_awaited_after_they_were_sent
 }
 
 #[test]
-fn parse_a_stored_certificate_with_and_without_its_abandoned_mask() {
+fn parse_a_stored_certificate_with_and_without_the_counts_of_release_0_1() {
     let (mut network, reference, _) = start_tracked_call(1);
     let certificate = network.issue_certificate(reference);
-    let bytes = certificate.to_bytes();
-    for length in [bytes.len(), bytes.len() - 1] {
-        assert_eq!(crate::Certificate::from_bytes(&bytes[..length]).unwrap(), certificate);
+    for counts in [&[][..], &[1, 0]] {
+        let bytes = [&certificate.to_bytes(), counts].concat();
+        assert_eq!(crate::Certificate::from_bytes(&bytes).unwrap(), certificate);
     }
+}
+
+#[test]
+fn confirm_a_gift_behind_any_number_of_cancelled_and_dropped_calls() {
+    // The host drops the calls before it learns of the cancellations, and the giver may know of the drops.
+    for knows_drops in [false, true] {
+        let (mut network, reference, _) = start_tracked_call(1);
+        let mut start_call = |length| {
+            let call = OutgoingCall { tracks_error: true, ..create_call(vec![0; length]) };
+            network.endpoints[CALLER].reference(reference).start_call(call).unwrap().0
+        };
+        let refused_ids: Vec<_> = (0..200).map(|_| [start_call(1), start_call(1025)][1]).collect();
+        let earlier_certificate = network.issue_certificate(reference);
+        if knows_drops {
+            network.run_for(SECOND / 2);
+        }
+        refused_ids.into_iter().for_each(|id| network.endpoints[CALLER].call(id).cancel());
+        assert_eq!(give_reference(&mut network, reference), Poll::Ready(Ok(())));
+        let earlier_gift = network.endpoints[CALLEE].redeem(earlier_certificate);
+        network.run_for(SECOND);
+        let state = network.endpoints[CALLEE].reference(earlier_gift).poll_ready();
+        assert_eq!(state, Poll::Ready(Err(ReferenceError::CallDropped)));
+    }
+}
+
+#[test]
+fn close_a_session_whose_holder_never_decides_about_its_dropped_calls() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    let route = network.find_route(reference);
+    let mut frames = Vec::new();
+    (0..2000).for_each(|_| crate::rpc::frame::encode_with_prefix(&create_call_frame(route.number, 0), &mut frames));
+    let caller_id = network.endpoints[CALLER].0.tables.node.id;
+    let host = &mut network.endpoints[HOST].0;
+    let key = host.sessions.find_live(caller_id).next().unwrap().0;
+    host.update_session(key, |session| session.handle_data(ChannelId::MESSAGES, frames.into()));
+    network.run_for(2 * SECOND);
+    let state = network.endpoints[CALLER].reference(reference).poll_ready();
+    assert!(matches!(state, Poll::Ready(Err(ReferenceError::Session(SessionError::ProtocolViolation(_))))));
 }
 
 /// Sends a large call and a small one, then breaks their reference while the large payload is incomplete.

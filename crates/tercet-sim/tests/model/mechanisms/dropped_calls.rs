@@ -1,59 +1,88 @@
-//! A gift never overtakes a dropped call that had no outcome when the gift was made.
+//! A gift never overtakes a dropped call that had no outcome when the gift was made, and fails for no other call.
 
 use super::{Mechanism, Transition, check_mechanism, set_once};
 use crate::state::{Invariant, require_condition};
 
 const CALL_COUNT: usize = 3;
 
-/// The giver has made all of its calls, and they have reached the host.
+/// The giver has made all of its calls, and they have reached the host. Fences count the positions skipped since.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Reference {
     calls: [Call; CALL_COUNT],
-    drop_count: u8,
-    known_drop_count: u8,
-    fence: Option<Fence>,
-    is_gift_confirmed: bool,
-    has_gift_run: bool,
+    has_new_waiver: bool,
+    last_fence: Option<u8>,
+    gifts: [Gift; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct Call {
     has_started: bool,
-    /// The value of `drop_count` after its drop.
-    drop_number: Option<u8>,
-    has_outcome: bool,
-    was_pending_at_gift: bool,
+    is_dropped: bool,
+    /// The value of `last_fence` when the call got its outcome.
+    waiver: Option<Option<u8>>,
+    has_waiver_arrived: bool,
 }
 
-#[derive(Clone, Copy, Debug, Hash, PartialEq)]
-struct Fence {
-    first_pending: usize,
-    known_drop_count: u8,
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
+struct Gift {
+    fence: Option<u8>,
+    /// The calls that had no outcome when the gift was made. The host learns only whether there was one.
+    was_pending: [bool; CALL_COUNT],
+    is_confirmed: bool,
+    is_refused: bool,
+    has_run: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Defect {
     ConfirmationIgnoresDrops,
     DropIgnoresConfirmedGift,
+    WaiverCoversEarlierGifts,
+    FenceSkipsNoPosition,
 }
 
 impl Call {
     fn is_queued(&self) -> bool {
-        !self.has_started && self.drop_number.is_none()
+        !self.has_started && !self.is_dropped
     }
 }
 
 fn drop_call<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) -> Option<()> {
+    let is_allowed =
+        !state.gifts.iter().any(|gift| gift.is_confirmed) || defect == Some(Defect::DropIgnoresConfirmedGift);
     require_condition(state.calls[INDEX].is_queued())?;
-    require_condition(!state.is_gift_confirmed || defect == Some(Defect::DropIgnoresConfirmedGift))?;
-    state.drop_count += 1;
-    state.calls[INDEX].drop_number = Some(state.drop_count);
+    set_once(&mut state.calls[INDEX].is_dropped, is_allowed)
+}
+
+/// A timeout, a cancellation or a `Dropped` frame can give a call its outcome at any time.
+fn end_call<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) -> Option<()> {
+    state.has_new_waiver = true;
+    let last_fence = state.last_fence.filter(|_| defect != Some(Defect::WaiverCoversEarlierGifts));
+    require_condition(state.calls[INDEX].waiver.replace(last_fence).is_none())
+}
+
+fn deliver_waiver<const INDEX: usize>(state: &mut Reference, _: Option<Defect>) -> Option<()> {
+    let call = &mut state.calls[INDEX];
+    set_once(&mut call.has_waiver_arrived, call.waiver.is_some())
+}
+
+fn redeem_gift<const INDEX: usize>(state: &mut Reference, defect: Option<Defect>) -> Option<()> {
+    let (calls, gift) = (state.calls, &mut state.gifts[INDEX]);
+    require_condition(!gift.is_confirmed && !gift.is_refused)?;
+    // The `Skip` frame of an unused position follows the earlier waivers.
+    let have_waivers_arrived = (0..CALL_COUNT).all(|index| gift.was_pending[index] || calls[index].has_waiver_arrived);
+    require_condition(gift.fence? == 0 || have_waivers_arrived)?;
+    let is_required = |call: &Call| !call.has_waiver_arrived || Some(gift.fence) <= call.waiver;
+    gift.is_refused = gift.was_pending.contains(&true)
+        && calls.iter().any(|call| call.is_dropped && is_required(call))
+        && defect != Some(Defect::ConfirmationIgnoresDrops);
+    gift.is_confirmed = !gift.is_refused;
     Some(())
 }
 
-/// A timeout can give a call its outcome at any time.
-fn end_call<const INDEX: usize>(state: &mut Reference, _: Option<Defect>) -> Option<()> {
-    set_once(&mut state.calls[INDEX].has_outcome, true)
+fn run_gift<const INDEX: usize>(state: &mut Reference, _: Option<Defect>) -> Option<()> {
+    let gift = &mut state.gifts[INDEX];
+    set_once(&mut gift.has_run, gift.is_confirmed && !state.calls.iter().any(Call::is_queued))
 }
 
 impl Mechanism for Reference {
@@ -69,43 +98,44 @@ impl Mechanism for Reference {
         ("call 0 ends", end_call::<0>),
         ("call 1 ends", end_call::<1>),
         ("call 2 ends", end_call::<2>),
-        ("giver learns of a drop", |state, _| {
-            state.known_drop_count += 1;
-            state.calls.iter_mut().find(|call| call.drop_number == Some(state.known_drop_count))?.has_outcome = true;
+        ("waiver 0 arrives", deliver_waiver::<0>),
+        ("waiver 1 arrives", deliver_waiver::<1>),
+        ("waiver 2 arrives", deliver_waiver::<2>),
+        ("giver makes a gift", |state, defect| {
+            let gift = state.gifts.iter_mut().find(|gift| gift.fence.is_none())?;
+            gift.was_pending = state.calls.map(|call| call.waiver.is_none());
+            let skips_position = gift.was_pending.contains(&true)
+                && std::mem::take(&mut state.has_new_waiver)
+                && defect != Some(Defect::FenceSkipsNoPosition);
+            gift.fence = Some(state.last_fence.unwrap_or(0) + u8::from(skips_position));
+            state.last_fence = gift.fence;
             Some(())
         }),
-        ("giver makes the gift", |state, _| {
-            let first_pending = state.calls.iter().take_while(|call| call.has_outcome).count();
-            state.calls.iter_mut().for_each(|call| call.was_pending_at_gift = !call.has_outcome);
-            require_condition(
-                state.fence.replace(Fence { first_pending, known_drop_count: state.known_drop_count }).is_none(),
-            )
-        }),
-        ("host confirms the gift", |state, defect| {
-            let fence = state.fence?;
-            let is_affected =
-                state.calls[fence.first_pending..].iter().any(|call| call.drop_number > Some(fence.known_drop_count));
-            set_once(&mut state.is_gift_confirmed, !is_affected || defect == Some(Defect::ConfirmationIgnoresDrops))
-        }),
-        ("host runs a call through the gift", |state, _| {
-            set_once(&mut state.has_gift_run, state.is_gift_confirmed && !state.calls.iter().any(Call::is_queued))
-        }),
+        ("host judges gift 0", redeem_gift::<0>),
+        ("host judges gift 1", redeem_gift::<1>),
+        ("host runs a call through gift 0", run_gift::<0>),
+        ("host runs a call through gift 1", run_gift::<1>),
     ];
 
     fn find_violation(&self) -> Option<Invariant> {
-        let is_overtaken = self.calls.iter().any(|call| call.was_pending_at_gift && !call.has_started);
-        (self.has_gift_run && is_overtaken).then_some(Invariant::GiftOrder)
+        let is_misjudged = |gift: &Gift| {
+            let required_calls =
+                || (0..CALL_COUNT).filter(|&index| gift.was_pending[index]).map(|index| self.calls[index]);
+            (gift.has_run && required_calls().any(|call| !call.has_started))
+                || (gift.is_refused && !required_calls().any(|call| call.is_dropped))
+        };
+        self.gifts.iter().any(is_misjudged).then_some(Invariant::GiftOrder)
     }
 
-    /// A gift passes a known drop between two calls that have no outcome.
+    /// A gift passes a drop between two calls that have no outcome, although that drop has failed an earlier gift.
     fn is_goal(&self) -> bool {
-        let [first, second, third] = self.calls;
-        self.has_gift_run && first.was_pending_at_gift && second.drop_number.is_some() && third.was_pending_at_gift
+        self.gifts[0].is_refused && self.gifts[1].has_run && self.gifts[1].was_pending == [true, false, true]
     }
 }
 
 #[test]
 fn no_gift_overtakes_a_dropped_call() {
-    let defects = [Defect::ConfirmationIgnoresDrops, Defect::DropIgnoresConfirmedGift];
+    use Defect::*;
+    let defects = [ConfirmationIgnoresDrops, DropIgnoresConfirmedGift, WaiverCoversEarlierGifts, FenceSkipsNoPosition];
     check_mechanism::<Reference>(&defects.map(|defect| (defect, Invariant::GiftOrder)));
 }

@@ -4,7 +4,7 @@ use super::Calls;
 use crate::rpc::holder::call::{Call, Content, Delivery, Outcome};
 use crate::rpc::holder::call_list::CallList;
 use crate::rpc::holder::{Evidence, FencedGift, Transmission};
-use crate::rpc::ids::Position;
+use crate::rpc::ids::{Position, Waiver};
 use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::{
     CallError, CallId, IncomingMessage, MethodName, PeerDescription, ReferenceError, ReferenceId, RejectReason,
@@ -52,14 +52,14 @@ impl Calls {
         is_replayable: bool,
     ) -> Transmission {
         let call = &mut self.entries[id];
-        let Call { reference, position, peer, charge, promise, flags, timeout, progress_at, .. } = *call;
+        let Call { reference, position, peer, charge, promise, flags, waiver, timeout, progress_at, .. } = *call;
         let content = if is_recallable { call.content.clone() } else { call.content.take() };
         let (content, credit) = (content.expect("an unsent call has its content"), charge + descriptor_bytes);
         call.delivery = Delivery::Sent { credit, is_replayable };
         self.lists[reference].mark_sent();
         self.budgets.update(peer, |usage| usage.unsent_bytes -= charge);
         outbox.schedule_session(peer);
-        Transmission { id, position, credit, content, promise, flags, timeout, made_at: progress_at }
+        Transmission { id, position, credit, content, promise, flags, waiver, timeout, made_at: progress_at }
     }
 
     /// Takes an answered call out of its reference's order. Returns it and its credit; [`Self::end`] must follow.
@@ -80,6 +80,11 @@ impl Calls {
             later_calls.collect::<Vec<_>>().into_iter().for_each(|(_, id)| self.mark_awaited(outbox, id));
         }
         Some((id, self.unlist(outbox, id)))
+    }
+
+    /// Later gifts do not depend on the host's record of a call whose drop the holder knows.
+    pub fn waive_drop(&mut self, id: CallId) -> Waiver {
+        self.lists[self.entries[id].reference].create_waiver(false)
     }
 
     pub fn take_promise(&mut self, id: CallId) -> Option<ReferenceId> {

@@ -14,7 +14,7 @@ use super::call_list::{CallList, Entry};
 use super::{Evidence, FencedGift};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{CallFlags, CallUpdate, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
-use crate::rpc::ids::{Fence, Position};
+use crate::rpc::ids::Fence;
 use crate::rpc::message::{MAX_INLINE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{Outbox, Task};
 use crate::rpc::spare::SpareBuffers;
@@ -128,6 +128,7 @@ impl Calls {
             tracks_error,
             is_awaited: false,
             is_ignored: false,
+            waiver: None,
             has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
@@ -194,22 +195,31 @@ impl Calls {
     }
 
     /// Returns the unread error of a call that later calls may have passed, and marks it as read.
-    pub fn take_refusal(&mut self, id: CallId) -> Option<CallError> {
+    pub fn take_refusal(&mut self, outbox: &mut Outbox, id: CallId) -> Option<CallError> {
         use UnknownReason::{Blocked, Queued, Timeout};
         let UnreadError { error, is_dropped, .. } = self.unread_errors.get(&id)?;
         let is_refusal = matches!(
             error,
             CallError::NotExecuted(_) | CallError::OutcomeUnknown(Timeout { .. } | Blocked { .. } | Queued(_))
         );
-        if is_refusal || *is_dropped { self.take_unread_error(id) } else { None }
+        if is_refusal || *is_dropped { self.take_unread_error(outbox, id) } else { None }
     }
 
-    pub fn take_unread_error(&mut self, id: CallId) -> Option<CallError> {
+    pub fn take_unread_error(&mut self, outbox: &mut Outbox, id: CallId) -> Option<CallError> {
         let UnreadError { reference, error, is_dropped } = self.unread_errors.remove(&id)?;
         if is_dropped {
             self.remove_unread_drop(reference);
         }
+        self.waive(outbox, id);
         Some(error)
+    }
+
+    /// Lets later gifts run without an unanswered call whose outcome the program knows.
+    fn waive(&mut self, outbox: &mut Outbox, id: CallId) {
+        if let Some(call) = self.entries.get_mut(id).filter(|call| call.is_listed() && !call.is_ignored) {
+            let waiver = *call.waiver.insert(self.lists[call.reference].create_waiver(true));
+            self.update_host(outbox, id, CallUpdate::Waive(waiver));
+        }
     }
 
     /// Fails the gifts of `reference` until [`Self::remove_unread_drop`].
@@ -261,13 +271,14 @@ impl Calls {
         has_capacity
     }
 
-    /// Fixes the place of a gift that is made now.
-    pub fn create_fence(&mut self, reference: ReferenceId) -> Fence {
-        let Some(list) = self.lists.get_mut(reference) else { return Fence::settled(Position(0)) };
-        list.create_fence(|id| {
-            let call = &self.entries[id];
-            call.outcome == Outcome::Pending || call.is_ignored || self.unread_errors.contains_key(&id)
-        })
+    /// Fixes the position of a gift that is made now.
+    pub fn create_fence(&mut self, outbox: &mut Outbox, reference: ReferenceId) -> Fence {
+        let Some(list) = self.lists.get_mut(reference) else { return Fence::default() };
+        let (next_position, fence) = (list.next_position(), list.create_fence());
+        if fence.end > next_position {
+            outbox.schedule_reference(reference);
+        }
+        fence
     }
 
     /// Allows the reuse of an ID whose [`Event::CallEnded`] the driver has taken.
@@ -299,7 +310,7 @@ impl Calls {
 
     /// Returns the peer and the last progress of each call that awaits its answer.
     pub fn list_unanswered(&self) -> impl Iterator<Item = (SessionKey, Time)> {
-        let calls = self.entries.values().filter(|call| !matches!(call.delivery, Delivery::Answered | Delivery::Ended));
+        let calls = self.entries.values().filter(|call| call.is_listed());
         calls.map(|call| (call.peer, call.progress_at))
     }
 
@@ -376,6 +387,9 @@ impl Calls {
             self.list_channels(id).filter(|&(_, is_payload)| !is_payload || is_answered).map(|(stream, _)| stream);
         unsent_streams.chain(open_streams).for_each(|stream| outbox.fail_stream(stream, stream_error.clone()));
         self.report(outbox, id, Err(CallError::OutcomeUnknown(reason)));
+        if !self.entries[id].tracks_error {
+            self.waive(outbox, id);
+        }
     }
 
     #[inline]
@@ -403,7 +417,7 @@ impl Calls {
     #[inline]
     fn unlist(&mut self, outbox: &mut Outbox, id: CallId) -> usize {
         let call = &mut self.entries[id];
-        self.lists[call.reference].remove(&mut self.spare_lists, call.position, call.charge);
+        self.lists[call.reference].remove(&mut self.spare_lists, call);
         self.budgets.update(call.peer, |usage| {
             usage.total_bytes -= call.charge;
             usage.unsent_bytes -= if call.is_unsent() { call.charge } else { 0 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::expiry::SCAN_INTERVAL_PER_CALL;
 use super::{Acceptance, Export};
 use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
-use crate::rpc::ids::{CallName, Position};
+use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::partition::ExportMessage;
 use crate::rpc::session::Context;
 use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
@@ -34,6 +34,7 @@ impl Export {
             CallUpdate::Detach | CallUpdate::RetractSkip => call.flags.set(CallFlags::DETACHED, true),
             CallUpdate::Await => call.flags.set(CallFlags::AWAITED, true),
             CallUpdate::SetTimeout(timeout) => call.timeout = timeout,
+            CallUpdate::Waive(waiver) => call.waiver = waiver,
         };
         if let Some(queued) = self.queue.find_queued(position) {
             apply(&mut queued.call);
@@ -49,7 +50,15 @@ impl Export {
             } else if is_cancelled && !was_cancelled {
                 self.cancel_request(context, position);
             }
-        } else if matches!(update, CallUpdate::RetractSkip) && self.drops.contains(position) && self.accepts_calls() {
+        } else if self.drops.is_undecided(position) {
+            self.update_dropped_call(context, position, update);
+        }
+    }
+
+    fn update_dropped_call(&mut self, context: &mut Context<'_>, position: Position, update: CallUpdate) {
+        if let CallUpdate::Waive(waiver) = update {
+            self.drops.apply_waiver(position, waiver);
+        } else if matches!(update, CallUpdate::RetractSkip) && self.accepts_calls() {
             // The calls that the holder has made since it detached this one follow the update.
             self.fail_from(context, self.queue.next_position(), ReferenceError::CallDropped);
         }
@@ -135,19 +144,18 @@ impl Export {
         &mut self,
         context: &mut Context<'_>,
         position: Position,
-        flags: CallFlags,
+        (flags, waiver): (CallFlags, Waiver),
         reason: RejectReason,
     ) {
-        self.drops.record(position);
         // The driver may refuse a call after a gift was confirmed behind it.
-        for fork in self.forks.remove_dependents(position) {
+        for fork in self.forks.remove_dependents(position, waiver) {
             context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::CallDropped));
         }
-        let stops_queue = !flags.allows_skip() && self.queue.stop_behind(position);
         // The remaining gifts prove that the holder skips the call, and must not depend on its `Decide`.
-        if let Some(end) = self.forks.find_last_confirmed_fence() {
-            self.queue.skip_drops_before(end);
-        }
+        let is_skipped =
+            flags.allows_skip() || waiver != Waiver::NONE || self.forks.find_last_confirmed_fence() > Some(position);
+        let stops_queue = !is_skipped && self.queue.last_started() <= position;
+        self.drops.record_drop(position, waiver, stops_queue);
         context.send(&ImportFrame::Dropped {
             call: CallName { reference: self.number, position },
             reason,
@@ -156,9 +164,8 @@ impl Export {
     }
 
     /// Applies the holder's decision about the dropped call at `position`.
-    pub fn apply_decision(&mut self, context: &mut Context<'_>, position: Position, is_skipped: bool) {
-        self.queue.skip_oldest_drop();
-        if !is_skipped {
+    pub fn apply_decision(&mut self, context: &mut Context<'_>, position: Position, is_skipped: bool, waiver: Waiver) {
+        if self.drops.apply_decision(position, waiver) && !is_skipped {
             self.truncate_queue(context, position);
         }
     }
@@ -206,9 +213,9 @@ impl Export {
             _ => counters.calls_refused += 1,
         }
         context.tables.report_dropped_call(&queued.message.payload);
-        let flags = queued.call.flags;
+        let terms = (queued.call.flags, queued.call.waiver);
         discard_call(context, queued);
-        self.report_drop(context, position, flags, reason);
+        self.report_drop(context, position, terms, reason);
     }
 
     /// Removes the queued calls from `start` on, without answering them.

@@ -61,7 +61,7 @@ impl Export {
             Some(object) => {
                 let (object, mut parent) = (object.clone(), None);
                 // A confirmed gift must not depend on its giver's `Decide`.
-                self.queue.skip_drops_before(fence.end);
+                self.drops.skip_drops_before(fence.end);
                 if !matches!(self.state, State::Open) || self.queue.first_unfinished() < fence.end {
                     self.forks.insert_unopened(fence, fork.address);
                     let next_method = self.queue.queued().front().map(|queued| &queued.call.method);

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use self::expiry::SCAN_INTERVAL_PER_CALL;
 use super::call_queue::CallQueue;
-use super::forks::{Confirmation, DropLog, Forks, Parent};
+use super::drop_log::DropLog;
+use super::forks::{Confirmation, Forks, Parent};
 use super::{Context, Usage};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Permit, Quota};
@@ -175,6 +176,7 @@ impl Export {
             && self.acceptance != Acceptance::Awaited
             && !self.awaits_caller_time
             && self.queue.peek_startable().is_some()
+            && self.drops.first_stop().is_none_or(|stop| self.queue.first_unstarted() < stop)
     }
 
     #[inline]
@@ -189,6 +191,7 @@ impl Export {
             missing_bytes: self.queue.missing_bytes(),
             queued_count: self.queue.queued().len(),
             running_count: self.queue.running().len(),
+            undecided_count: self.drops.count_undecided(),
             unreleased_count: usize::from(self.release.is_none()),
             // A gift counts before its certificate is consumed, which can happen in another partition.
             gift_count: usize::from(
@@ -268,7 +271,7 @@ impl Export {
     /// Precedes a change that may let queued calls start, so that their wait is not taken for an overload. The round
     /// trips for a decision or the caller's time do not count, since an overload causes them.
     pub fn record_blocked_time(&mut self, now: Time) {
-        if !self.is_ready() && !self.queue.is_stopped() && !self.awaits_caller_time {
+        if !self.is_ready() && self.drops.first_stop().is_none() && !self.awaits_caller_time {
             self.blocked_until = now;
         }
     }
@@ -365,7 +368,9 @@ impl Export {
             self.discard(context);
         }
         // No `Decide` follows a release.
-        if let Some(position) = self.release.and_then(|_| self.queue.find_first_stopped()) {
+        if let Some(position) = self.release.and(self.drops.first_stop())
+            && self.queue.queued().back().is_some_and(|queued| position < queued.call.position)
+        {
             self.truncate_queue(context, position);
         }
         if !self.forks.is_empty() {

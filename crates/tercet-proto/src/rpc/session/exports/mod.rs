@@ -11,6 +11,7 @@ use self::descriptors::Placeholder;
 pub(in crate::rpc) use self::redemption::Redemption;
 use super::dispatcher::Dispatcher;
 use super::drain::AwaitedCertificates;
+use super::drop_log::UNDECIDED_DROP_BYTES;
 use super::export::{Export, Source, log_refusal};
 use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
@@ -103,9 +104,9 @@ impl Exports {
                     export.accept();
                 });
             }
-            ExportFrame::Decide { call, is_skipped } => {
+            ExportFrame::Decide { call, is_skipped, waiver } => {
                 self.table.update(context, call.reference, |export, context| {
-                    export.apply_decision(context, call.position, is_skipped)
+                    export.apply_decision(context, call.position, is_skipped, waiver)
                 });
             }
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
@@ -325,7 +326,7 @@ impl Exports {
     }
 
     pub(super) fn count_ledger_bytes(&self) -> usize {
-        self.ledger.byte_count()
+        self.ledger.byte_count() + self.usage().undecided_count * UNDECIDED_DROP_BYTES
     }
 
     pub(super) fn awaits_certificates(&self) -> bool {

@@ -4,7 +4,7 @@ use super::Imports;
 use super::descriptors::refuse_descriptor;
 use crate::rpc::frame::{ExportFrame, ImportFrame};
 use crate::rpc::holder::Evidence;
-use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::rpc::ids::{CallName, ReferenceNumber, Waiver};
 use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::Task;
 use crate::rpc::session::Context;
@@ -124,24 +124,20 @@ impl Imports {
     /// Skips a call that the host did not execute if the program can read its error, and otherwise breaks the reference.
     fn handle_dropped(&mut self, context: &mut Context<'_>, call: CallName, reason: RejectReason, stops_queue: bool) {
         let Some(id) = self.take_answered_call(context, call, true) else {
-            // The reference has broken. The host still counts the answers, for the calls before the break.
-            if stops_queue {
-                context.send(&ExportFrame::Decide { call, is_skipped: false });
-            }
+            // The reference has broken.
+            context.send(&ExportFrame::Decide { call, is_skipped: false, waiver: Waiver::NONE });
             return;
         };
         if let RejectReason::Overloaded { delay } = reason {
             self.credit.pause(context.now(), delay);
         }
         let tables = &mut *context.tables;
-        let reference = tables.calls[id].reference();
+        let (reference, waiver) = (tables.calls[id].reference(), tables.calls.waive_drop(id));
         // A callee that is not the host cannot fail the gifts behind the call.
         let must_break = tables.calls[id].is_ignored() || tables.references[reference].is_speculative();
         let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
         tables.calls.end(&mut tables.outbox, id, Err(CallError::NotExecuted(reason)));
-        if stops_queue {
-            context.send(&ExportFrame::Decide { call, is_skipped: !must_break });
-        }
+        context.send(&ExportFrame::Decide { call, is_skipped: !must_break, waiver });
         if must_break {
             context.tables.references.end_speculation(&mut context.tables.outbox, reference);
             // Earlier calls can still start, so a handoff must not fail before its start window ends.
