@@ -255,7 +255,8 @@ impl Streams {
         stream.channel.free_empty_tail();
         self.backlog.replace(before, stream.channel.backlog());
         if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
-            self.schedule.push_back(channel);
+            // Lost bytes may fill the window, so the streams behind a repair could not send.
+            self.schedule.insert(if stream.channel.has_repair() { 0 } else { self.schedule.len() }, channel);
         }
         self.trim_schedule();
         Some(output)

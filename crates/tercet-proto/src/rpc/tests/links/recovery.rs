@@ -124,6 +124,22 @@ fn repair_a_stream_that_fills_the_window_before_sending_new_bytes() {
 }
 
 #[test]
+fn repair_a_lost_window_of_one_stream_with_one_timeout_while_another_waits() {
+    let mut network = Network::create_pair(0);
+    let [lossy_channel, other_channel] = [(); 2].map(|()| network.start_stream(CLIENT, HOST, 0));
+    network.run_for(100);
+    network.max_datagram_bytes = Some(1232);
+    network.lost_indexes = (network.datagram_count..network.datagram_count + 13).collect();
+    network.link(CLIENT, HOST).write_channel(lossy_channel, vec![0; 15_000].into());
+    network.run_node(CLIENT);
+    network.link(CLIENT, HOST).write_channel(other_channel, vec![0; 30_000].into());
+    network.send_message(CLIENT, HOST, 30_000);
+    network.run_for(2000);
+    assert_eq!(network.nodes[HOST].stream_bytes, 45_000);
+    assert!(network.statistics(CLIENT).counters.retransmissions <= 1);
+}
+
+#[test]
 fn report_the_share_of_lost_datagrams_and_forget_it() {
     let mut network = Network::create_pair(100);
     for index in 0..200 {
