@@ -83,7 +83,17 @@ impl Context<'_> {
     /// Returns the end offset of the frame in the message channel.
     #[inline]
     pub fn send<'f>(&mut self, frame: &impl Wire<'f>) -> u64 {
-        self.link.write_message(|output| encode_with_prefix(frame, output))
+        self.link.write_message(|output| {
+            if !self.peer.deferred_frames.is_empty() {
+                output.append(&mut std::mem::take(&mut self.peer.deferred_frames));
+            }
+            encode_with_prefix(frame, output)
+        })
+    }
+
+    /// Sends a frame that needs no packet of its own before the next frame of [`Self::send`].
+    pub fn defer_frame<'f>(&mut self, frame: &impl Wire<'f>) {
+        encode_with_prefix(frame, &mut self.peer.deferred_frames);
     }
 
     /// Like [`Self::send`], for a frame that is no control frame, because another limit bounds its memory.

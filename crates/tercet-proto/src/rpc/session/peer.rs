@@ -1,5 +1,6 @@
 //! The other node of a session, and what it is charged.
 
+use crate::lazy_box::LazyBox;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::statistics::MeanLatency;
 use crate::transport::SessionInfo;
@@ -14,6 +15,7 @@ pub(in crate::rpc) struct Peer {
     pub(super) account: MemoryAccount,
     /// An upper bound on the unacknowledged bytes of replies and presentations.
     pub(super) data_bytes: usize,
+    pub(super) deferred_frames: LazyBox<Vec<u8>>,
     is_ended: bool,
     is_issuer: bool,
     has_redeemed: bool,
@@ -33,6 +35,7 @@ impl Peer {
             permit: None,
             account: MemoryAccount::new(root),
             data_bytes: 0,
+            deferred_frames: LazyBox::default(),
             is_ended: false,
             is_issuer: false,
             has_redeemed: false,

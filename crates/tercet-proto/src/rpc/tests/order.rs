@@ -286,3 +286,16 @@ fn start_the_call_before_a_break_that_precedes_the_acceptance() {
     assert_eq!(network.take_request(HOST).expect("the first call starts").message.payload, [1]);
     assert!(matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Broken(_)));
 }
+
+#[test]
+fn send_no_frame_for_the_refusal_of_an_awaited_call_before_the_next_call() {
+    let (mut network, reference, id) = start_tracked_call(1025);
+    network.endpoints[CALLER].call(id).mark_awaited();
+    network.poll_endpoint(CALLER);
+    network.poll_endpoint(HOST);
+    network.poll_endpoint(CALLER);
+    let key = network.find_route(reference).session;
+    let usage = network.endpoints[CALLER].0.update_session(key, |session| session.context.link.buffer_usage());
+    assert!(matches!(network.events[CALLER][..], [Event::CallEnded { result: Err(_), .. }]));
+    assert_eq!(usage.unwrap().message_bytes, 0);
+}

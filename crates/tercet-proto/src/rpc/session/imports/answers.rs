@@ -137,7 +137,11 @@ impl Imports {
         let must_break = tables.calls[id].is_ignored() || tables.references[reference].is_speculative();
         let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
         tables.calls.end(&mut tables.outbox, id, Err(CallError::NotExecuted(reason)));
-        context.send(&ExportFrame::Decide { call, is_skipped: !must_break, waiver });
+        let decision = ExportFrame::Decide { call, is_skipped: !must_break, waiver };
+        match stops_queue {
+            true => _ = context.send(&decision),
+            false => context.defer_frame(&decision),
+        }
         if must_break {
             context.tables.references.end_speculation(&mut context.tables.outbox, reference);
             // Earlier calls can still start, so a handoff must not fail before its start window ends.
