@@ -20,6 +20,24 @@ where
     }
 }
 
+/// These removals never allocate, and free the map with its last entry.
+impl<K: Ord + Copy + 'static, V: 'static> LazyBox<BTreeMap<K, V>> {
+    pub fn take_value(&mut self, key: &K) -> Option<V> {
+        self.0.as_mut()?.remove(key).inspect(|_| self.free_if_empty())
+    }
+
+    pub fn pop_first_if(&mut self, is_selected: impl FnOnce(&K) -> bool) -> Option<(K, V)> {
+        let key = self.keys().next().copied().filter(is_selected)?;
+        Some((key, self.take_value(&key)?))
+    }
+}
+
+impl<T: Ord> LazyBox<BTreeSet<T>> {
+    pub fn take_element(&mut self, element: &T) -> Option<T> {
+        self.0.as_mut()?.take(element).inspect(|_| self.free_if_empty())
+    }
+}
+
 impl<T: Empty> Deref for LazyBox<T> {
     type Target = T;
 

@@ -50,11 +50,11 @@ impl<K: Copy + Ord + 'static, V: 'static> SmallMap<K, V> {
     }
 
     /// `key` must be absent.
-    pub fn insert(&mut self, key: K, value: V) {
+    pub fn insert(&mut self, key: K, value: V) -> &mut V {
         debug_assert!(self.get(&key).is_none());
         match self.inline {
-            None => self.inline = Some((key, value)),
-            Some(_) => drop(self.others.insert(key, value)),
+            None => &mut self.inline.insert((key, value)).1,
+            Some(_) => self.others.entry(key).or_insert(value),
         }
     }
 

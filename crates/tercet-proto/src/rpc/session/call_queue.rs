@@ -5,7 +5,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use crate::lazy_box::{Empty, LazyBox};
-use crate::rpc::frame::CallFlags;
+use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
 use crate::rpc::spare::{MAX_BUFFER_CAPACITY, MAX_BUFFER_COUNT};
 use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
@@ -35,6 +35,20 @@ impl IncomingCall {
     pub fn deadline(&self) -> Option<Time> {
         let has_streams = self.attachments.as_ref().is_some_and(|attachments| !attachments.streams.is_empty());
         Some(self.made_at + self.timeout).filter(|&deadline| deadline < Time::MAX && !has_streams)
+    }
+
+    pub fn is_detached(&self) -> bool {
+        self.flags.contains(CallFlags::DETACHED)
+    }
+
+    pub fn apply_update(&mut self, update: CallUpdate) {
+        match update {
+            CallUpdate::Cancel | CallUpdate::Expire => self.flags.set(CallFlags::CANCELLED, true),
+            CallUpdate::Detach | CallUpdate::RetractSkip => self.flags.set(CallFlags::DETACHED, true),
+            CallUpdate::Await => self.flags.set(CallFlags::AWAITED, true),
+            CallUpdate::SetTimeout(timeout) => self.timeout = timeout,
+            CallUpdate::Waive(waiver) => self.waiver = waiver,
+        }
     }
 }
 
@@ -73,10 +87,6 @@ impl QueuedCall {
             true => self.call.made_at,
             false => self.call.deadline().filter(|_| self.missing_payload.is_none()).unwrap_or(Time::MAX),
         }
-    }
-
-    pub fn is_detached(&self) -> bool {
-        self.call.flags.contains(CallFlags::DETACHED)
     }
 }
 
@@ -223,17 +233,10 @@ impl CallQueue {
         Some(queued)
     }
 
-    /// Removes the last call if its position is at least `start`.
-    pub fn pop_queued_from(&mut self, start: Position) -> Option<QueuedCall> {
-        self.remove_queued(
-            self.calls.queued.back().map(|queued| queued.call.position).filter(|&position| position >= start)?,
-        )
-    }
-
     /// Forgets the positions from `end` on, whose calls were removed.
     pub fn truncate(&mut self, end: Position) {
         debug_assert!(self.calls.queued.back().is_none_or(|queued| queued.call.position < end));
-        self.next_position = end;
+        self.next_position = self.next_position.min(end);
     }
 
     /// Starts the call that [`Self::peek_startable`] has returned. Returns its method, arguments and metadata.

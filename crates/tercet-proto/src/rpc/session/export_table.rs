@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use derive_more::{Add, Sub};
+
+use super::Context;
 use super::call_queue::IncomingCall;
 use super::export::{Export, Source};
-use super::{Context, Usage};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
@@ -12,6 +14,28 @@ use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::small_map::SmallMap;
 use crate::{Limit, LimitError, Time};
+
+/// What exports hold. A session's total is updated with the difference that each operation makes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Add, Sub)]
+pub(in crate::rpc) struct Usage {
+    /// The charges of the calls that are queued or running.
+    pub charged_bytes: usize,
+    /// The part of `charged_bytes` that has not arrived.
+    pub missing_bytes: usize,
+    pub queued_count: usize,
+    pub running_count: usize,
+    /// The dropped calls that await a `Decide`.
+    pub undecided_count: usize,
+    pub unreleased_count: usize,
+    /// The working references that derive from a certificate.
+    pub gift_count: usize,
+}
+
+impl Usage {
+    pub fn call_count(&self) -> usize {
+        self.queued_count + self.running_count
+    }
+}
 
 /// An export changes only through [`Self::update`].
 #[derive(Default)]
@@ -70,14 +94,15 @@ impl ExportTable {
         &self.delaying_gifts
     }
 
-    /// Creates an export within the limits. `giver` is the quota of the node that gave the reference.
+    /// Creates an export within the limits. `giver` is the quota of the node that gave the reference. The caller
+    /// may complete the export, without changing its usage.
     pub fn insert(
         &mut self,
         context: &mut Context<'_>,
         number: ReferenceNumber,
         source: Source,
         giver: Option<&Quota>,
-    ) -> Result<(), LimitError> {
+    ) -> Result<&mut Export, LimitError> {
         let mut permit = None;
         if !context.is_loopback() {
             // The peer may count on a release that is still queued.
@@ -89,9 +114,9 @@ impl ExportTable {
             context.peer.assign_quota(&quota)?;
         }
         let export = Export::new(context, number, source, permit);
-        self.usage.replace(Usage::default(), export.usage());
-        self.entries.insert(number, Box::new(Entry { export, is_listed_as_ready: false, is_abandoned: false }));
-        Ok(())
+        self.usage = self.usage + export.usage();
+        let entry = Box::new(Entry { export, is_listed_as_ready: false, is_abandoned: false });
+        Ok(&mut self.entries.insert(number, entry).export)
     }
 
     /// Applies `change` to an export if it exists, lets it advance, and removes it if it has ended.
@@ -111,7 +136,7 @@ impl ExportTable {
         }
         let output = change(export, context);
         let is_alive = export.advance(context);
-        self.usage.replace(before, if is_alive { export.usage() } else { Usage::default() });
+        self.usage = self.usage - before + if is_alive { export.usage() } else { Usage::default() };
         if export.is_ready() && !std::mem::replace(is_listed_as_ready, true) {
             match self.first_ready {
                 None => self.first_ready = Some(number),
@@ -119,8 +144,7 @@ impl ExportTable {
             }
         }
         if export.is_delaying_gift() != was_delaying_gift && !self.delaying_gifts.insert(number) {
-            self.delaying_gifts.remove(&number);
-            self.delaying_gifts.free_if_empty();
+            self.delaying_gifts.take_element(&number);
         }
         if !is_alive {
             self.entries.remove(&number);
@@ -212,7 +236,7 @@ impl ExportTable {
             compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.is_delaying_gift())?;
             let is_listed = self.first_ready == Some(*number) || self.later_ready.contains(number);
             compare_counts("export is ready", is_listed && export.is_ready(), export.is_ready())?;
-            usage.replace(Usage::default(), export.usage());
+            usage = usage + export.usage();
         }
         compare_counts("usage of exports", self.usage, usage)
     }

@@ -7,16 +7,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::Context;
 use crate::lazy_box::LazyBox;
-use crate::rpc::ids::{ExportAddress, Fence, Position, Waiver};
+use crate::rpc::ids::{ExportAddress, Fence, Position, ReferenceNumber, Waiver};
 use crate::rpc::node::{Object, Rights};
-use crate::{MethodName, NodeId};
+use crate::rpc::partition::{ExportMessage, Outbox};
+use crate::{MethodName, NodeId, ReferenceError};
 
 /// The export that a gift creates.
 #[derive(Clone, Copy)]
 pub(in crate::rpc) struct Fork {
     pub address: ExportAddress,
     pub holder: NodeId,
+}
+
+impl Fork {
+    pub(super) fn new(context: &Context<'_>, number: ReferenceNumber) -> Self {
+        Self { address: context.create_export_address(number), holder: context.peer.node_id() }
+    }
 }
 
 pub(in crate::rpc) struct ForkRequest {
@@ -63,13 +71,7 @@ impl Forks {
     /// Whether a fork waits for the call at `position`.
     #[inline]
     pub fn waits_for(&self, position: Position) -> bool {
-        !self.is_empty()
-            && self
-                .unconfirmed
-                .keys()
-                .next_back()
-                .max(self.unopened.keys().next_back())
-                .is_some_and(|fork| position < fork.0)
+        self.find_last().is_some_and(|(fence, _)| position < fence)
     }
 
     pub fn insert_unconfirmed(&mut self, request: ForkRequest) {
@@ -80,51 +82,44 @@ impl Forks {
         self.unopened.insert((fence.end, fork), fence);
     }
 
-    pub fn find_last_confirmed_fence(&self) -> Option<Position> {
-        self.unopened.keys().next_back().map(|fork| fork.0)
-    }
-
-    pub fn remove(&mut self, fence: Position, fork: ExportAddress) -> Option<ForkRequest> {
-        let key = (fence, fork);
-        if self.unopened.contains_key(&key) {
-            self.unopened.remove(&key);
-            self.unopened.free_if_empty();
-            return None;
-        }
-        let request = self.unconfirmed.remove(&key);
-        self.unconfirmed.free_if_empty();
-        request
+    pub fn remove(&mut self, key: (Position, ExportAddress)) {
+        self.unopened.take_value(&key);
+        self.unconfirmed.take_value(&key);
     }
 
     /// Removes an unconfirmed fork whose fence is at most `end`.
     pub fn pop_unconfirmed(&mut self, end: Position) -> Option<ForkRequest> {
-        let &(fence, fork) = self.unconfirmed.keys().next().filter(|fork| fork.0 <= end)?;
-        self.remove(fence, fork)
+        Some(self.unconfirmed.pop_first_if(|&(fence, _)| fence <= end)?.1)
     }
 
-    /// Removes a confirmed fork whose fence is at most `end`.
-    pub fn pop_unopened(&mut self, end: Position) -> Option<ExportAddress> {
-        let &(fence, fork) = self.unopened.keys().next().filter(|fork| fork.0 <= end)?;
-        self.remove(fence, fork);
-        Some(fork)
-    }
-
-    /// Removes any fork whose fence is at least `start`.
-    pub fn pop_from(&mut self, start: Position) -> Option<ExportAddress> {
-        let last_forks = [self.unconfirmed.keys().next_back(), self.unopened.keys().next_back()];
-        let &(fence, fork) = last_forks.into_iter().flatten().find(|fork| fork.0 >= start)?;
-        self.remove(fence, fork);
-        Some(fork)
-    }
-
-    /// Removes the confirmed forks that must not run without the call at `position`.
-    pub fn remove_dependents(&mut self, position: Position, waiver: Waiver) -> Vec<ExportAddress> {
-        let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
-        let keys: Vec<_> =
-            later_forks.filter(|(_, fence)| fence.requires_call(position, waiver)).map(|(&key, _)| key).collect();
-        for &(fence, fork) in &keys {
-            self.remove(fence, fork);
+    /// Opens the confirmed forks whose fence is at most `end`.
+    pub fn open_until(&mut self, outbox: &mut Outbox, end: Position) {
+        while let Some(((_, fork), _)) = self.unopened.pop_first_if(|&(fence, _)| fence <= end) {
+            outbox.post_to_export(fork, ExportMessage::Open);
         }
-        keys.into_iter().map(|(_, fork)| fork).collect()
+    }
+
+    /// Refuses the forks whose fence is at least `start`.
+    pub fn refuse_from(&mut self, outbox: &mut Outbox, start: Position, error: &ReferenceError) {
+        while let Some(key) = self.find_last().filter(|&(fence, _)| start <= fence) {
+            self.remove(key);
+            outbox.post_to_export(key.1, ExportMessage::refuse(error.clone()));
+        }
+    }
+
+    /// Refuses the confirmed forks that require the call at `position`. Returns whether others remain behind it.
+    pub fn refuse_dependents(&mut self, outbox: &mut Outbox, position: Position, waiver: Waiver) -> bool {
+        let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
+        let dependents = later_forks.filter(|(_, fence)| fence.requires_call(position, waiver));
+        for key in dependents.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.remove(key);
+            outbox.post_to_export(key.1, ExportMessage::refuse(ReferenceError::CallDropped));
+        }
+        self.unopened.keys().next_back().is_some_and(|&(fence, _)| position < fence)
+    }
+
+    #[inline]
+    fn find_last(&self) -> Option<(Position, ExportAddress)> {
+        (!self.is_empty()).then(|| self.unconfirmed.keys().next_back().max(self.unopened.keys().next_back()))?.copied()
     }
 }

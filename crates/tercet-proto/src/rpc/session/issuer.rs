@@ -125,13 +125,8 @@ impl CertificateIssuer {
 
     /// Forgets a revoker that was released, or whose revocation the host has confirmed.
     pub(super) fn remove_revoker(&mut self, context: &mut Context<'_>, id: RevokerId) {
-        if self.pending_revocations.contains(&id) {
-            self.pending_revocations.remove(&id);
-            self.pending_revocations.free_if_empty();
-        }
-        if self.revokers.contains(&id) {
-            self.revokers.remove(&id);
-            self.revokers.free_if_empty();
+        self.pending_revocations.take_element(&id);
+        if self.revokers.take_element(&id).is_some() {
             context.tables.revokers.unbind(&mut context.tables.outbox, id, context.link.key(), None);
         }
         if self.keeps_open {

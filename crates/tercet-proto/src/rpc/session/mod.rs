@@ -5,6 +5,7 @@
 
 mod active;
 mod admission;
+mod call_expiry;
 mod call_queue;
 mod context;
 mod credit;
@@ -15,25 +16,27 @@ mod export;
 mod export_table;
 mod exports;
 mod forks;
+mod gift_sender;
 mod import;
 mod imports;
 mod issuer;
 mod ledger;
 mod peer;
+mod redemption;
 mod throttle;
-mod usage;
 mod wormholes;
 
 pub(super) use self::active::ActiveSession;
 pub(super) use self::call_queue::SpareQueues;
 pub(super) use self::context::Context;
 use self::context::StreamOwner;
-pub(super) use self::exports::{Exports, Redemption, Reply};
+use self::export_table::Usage;
+pub(super) use self::exports::{Exports, Reply};
 pub(super) use self::forks::{Confirmation, Fork};
 use self::imports::Imports;
 use self::issuer::CertificateIssuer;
 pub(super) use self::peer::Peer;
-use self::usage::Usage;
+pub(super) use self::redemption::Redemption;
 use super::holder::Dial;
 use super::partition::Tables;
 use crate::lazy_box::LazyBox;

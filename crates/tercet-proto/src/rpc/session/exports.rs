@@ -1,27 +1,21 @@
 //! The references that the peer holds through one session: how they are created, given on and ended.
 
-mod descriptors;
-mod redemption;
-
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Poll;
 
-use self::descriptors::Placeholder;
-pub(in crate::rpc) use self::redemption::Redemption;
 use super::dispatcher::Dispatcher;
 use super::drain::AwaitedCertificates;
 use super::drop_log::UNDECIDED_DROP_BYTES;
-use super::export::{Export, Source, log_refusal};
+use super::export::{Export, Source, refuse_reference};
 use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
-use super::ledger::Ledger;
+use super::gift_sender::GiftSender;
+use super::redemption::{Redeemer, Redemption};
 use super::{Context, Imports, Usage, admission};
 use crate::crypto::{self, Secret, Tag};
-use crate::lazy_box::LazyBox;
 use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, Violation};
 use crate::rpc::holder::{FencedGift, Offer};
-use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial};
+use crate::rpc::ids::{CallName, PlaceholderNumber, ReferenceNumber, Serial};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
@@ -31,20 +25,12 @@ use crate::{ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
 pub(in crate::rpc) struct Exports {
     table: ExportTable,
     dispatcher: Dispatcher,
-    ledger: Ledger,
-    /// The latest expiry that is accepted once the session has ended, so that its ledger does not last for ever.
-    final_expiry: Option<Time>,
-    placeholders: LazyBox<BTreeMap<PlaceholderNumber, Placeholder>>,
-    /// Gifts of promises whose calls have not arrived yet.
-    early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
-    last_holder_number: ReferenceNumber,
-    /// Counts the reference and placeholder numbers that this node has allocated.
-    number_count: u64,
+    redeemer: Redeemer,
+    gifts: GiftSender,
     /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
     awaited_certificates: AwaitedCertificates,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
-    has_sent_placeholder: bool,
 }
 
 /// A handler's result.
@@ -65,63 +51,50 @@ impl Exports {
     ) -> Result<(), Violation> {
         match frame {
             ExportFrame::Lookup { reference, publication, proof } => {
-                self.claim_holder_number(reference)?;
+                self.redeemer.claim_holder_number(reference)?;
                 if let Err(error) = self.start_lookup(context, reference, publication, &proof) {
                     refuse_reference(context, reference, error, true);
                 }
             }
             ExportFrame::Redeem(frame) => {
-                self.claim_holder_number(frame.reference)?;
-                self.start_redemption(context, frame);
+                self.redeemer.claim_holder_number(frame.reference)?;
+                Redemption::start(context, &mut self.table, frame);
             }
             ExportFrame::Call(ref mut frame) => {
                 let promise = frame.promise;
-                promise.map(|number| self.claim_holder_number(number)).transpose()?;
+                promise.map(|number| self.redeemer.claim_holder_number(number)).transpose()?;
                 admission::receive_call(context, &mut self.table, imports, frame)?;
-                if let Some(number) = promise.filter(|_| !self.early_forks.is_empty()) {
-                    self.attach_early_forks(context, number);
+                if promise.is_some() {
+                    self.redeemer.attach_early_forks(context, &mut self.table);
                 }
             }
-            ExportFrame::UpdateCall { call, update } => {
-                self.table.update(context, call.reference, |export, context| {
-                    export.update_call(context, call.position, update)
-                });
+            ExportFrame::UpdateCall { call: CallName { reference, position }, update } => {
+                self.update(context, reference, |export, context| export.update_call(context, position, update));
             }
             // Positions must stay distinct.
             ExportFrame::Skip(call) if call.position.0 > u64::MAX / 2 => {
                 return Err(Violation("position is out of range"));
             }
-            ExportFrame::Skip(call) => {
-                self.table.update(context, call.reference, |export, _| export.skip_to(call.position));
-            }
+            ExportFrame::Skip(call) => self.update(context, call.reference, |export, _| export.skip_to(call.position)),
             ExportFrame::Release { reference, certificates } => {
                 let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
                 self.table.release(context, reference, IssuedCertificates { last_expiry, ..certificates });
             }
-            ExportFrame::Accept(reference) => {
-                self.table.update(context, reference, |export, context| {
-                    export.record_blocked_time(context.now());
-                    export.accept();
-                });
-            }
+            ExportFrame::Accept(reference) => self.update(context, reference, |export, context| {
+                export.record_blocked_time(context.now());
+                export.accept();
+            }),
             ExportFrame::Decide { call, is_skipped, waiver } => {
-                self.table.update(context, call.reference, |export, context| {
-                    export.apply_decision(context, call.position, is_skipped, waiver)
-                });
+                self.update(context, call.reference, |export, context| {
+                    export.apply_decision(context, call.position, is_skipped, waiver);
+                })
             }
             ExportFrame::Revoke { revoker, last_expiry } => self.start_revocation(context, revoker, last_expiry)?,
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
             ExportFrame::Issued(history) => {
                 self.awaited_certificates.record_report(history, context.now() + context.config().certificate_ttl);
             }
-            ExportFrame::RequestResolve(placeholder) => {
-                match self.placeholders.get_mut(&placeholder) {
-                    Some(pending) => pending.is_requested = true,
-                    // The peer ignores this if another `Resolve` is under way.
-                    None => drop(context.send(&ImportFrame::Resolve { placeholder, descriptor: Descriptor::Promise })),
-                }
-                self.placeholders.free_if_empty();
-            }
+            ExportFrame::RequestResolve(placeholder) => self.gifts.request_resolution(context, placeholder),
             ExportFrame::Wormhole { reference, serial, bytes } => {
                 if let Some(&Parent { address, fence, .. }) = self.table.get(reference).and_then(Export::parent) {
                     let fence = CallName { reference: address.number, position: fence };
@@ -131,11 +104,6 @@ impl Exports {
             ExportFrame::HostFailed(host) => context.tables.outbox.broadcast(|| HolderMessage::ProbeHost(host)),
         }
         Ok(())
-    }
-
-    fn claim_holder_number(&mut self, number: ReferenceNumber) -> Result<(), Violation> {
-        let is_new = std::mem::replace(&mut self.last_holder_number, number) < number && !number.is_allocated_by_host();
-        if is_new { Ok(()) } else { Err(Violation("reference number is not new")) }
     }
 
     fn start_lookup(
@@ -149,7 +117,7 @@ impl Exports {
         let expected = publications.compute_proof(publication, context.peer.node_id());
         expected.filter(|expected| crypto::is_equal(expected, proof)).ok_or(ReferenceError::NotPublished)?;
         self.table.insert(context, number, Source::Lookup, None)?;
-        let (fork, outbox) = (create_fork(context, number), &mut context.tables.outbox);
+        let (fork, outbox) = (Fork::new(context, number), &mut context.tables.outbox);
         outbox.post_to_holder(outbox.partition(), HolderMessage::Lookup { publication, fork });
         Ok(())
     }
@@ -160,10 +128,12 @@ impl Exports {
         revoker: RevokerId,
         last_expiry: Time,
     ) -> Result<(), Violation> {
-        if self.ledger.byte_count() >= 2 * context.config().max_buffered_bytes_per_peer && !context.is_loopback() {
+        if self.redeemer.ledger.byte_count() >= 2 * context.config().max_buffered_bytes_per_peer
+            && !context.is_loopback()
+        {
             return Err(Violation("revocation records exceed twice max_buffered_bytes_per_peer"));
         }
-        for member in self.ledger.revoke(revoker, last_expiry, context.now()) {
+        for member in self.redeemer.ledger.revoke(revoker, last_expiry, context.now()) {
             let issuer = context.address();
             context.tables.outbox.post_to_export(member, ExportMessage::Revoke { issuer, revoker });
         }
@@ -172,7 +142,7 @@ impl Exports {
     }
 
     fn confirm_revocation(&self, context: &mut Context<'_>, revoker: RevokerId) {
-        if !self.ledger.is_revoking(revoker) {
+        if !self.redeemer.ledger.is_revoking(revoker) {
             context.send(&ImportFrame::Revoked(revoker));
         }
     }
@@ -197,10 +167,29 @@ impl Exports {
         inherited: &Rights,
     ) -> Result<(), ReferenceError> {
         let mut rights = Rights::new(gift.grant.clone(), context.now(), false);
-        self.ledger.add_revokers(&mut rights, &gift.revokers, context.now() + context.config().certificate_ttl)?;
+        self.redeemer.ledger.add_revokers(
+            &mut rights,
+            &gift.revokers,
+            context.now() + context.config().certificate_ttl,
+        )?;
         rights.restrict(inherited);
-        self.table.update(context, number, |parent, _| parent.accept());
-        self.add_fork(context, number, ForkRequest { fork, fence: *fence, rights }).ok_or(ReferenceError::NotLocal)
+        let result = self.table.update(context, number, |parent, context| {
+            parent.accept();
+            parent.add_fork(context, ForkRequest { fork, fence: *fence, rights });
+        });
+        result.ok_or(ReferenceError::NotLocal)
+    }
+
+    pub(super) fn redeem(&mut self, context: &mut Context<'_>, redemption: Redemption) {
+        self.redeemer.redeem(context, &mut self.table, redemption);
+    }
+
+    pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
+        self.gifts.describe(context, &mut self.table, offer, rights)
+    }
+
+    pub(super) fn resolve_placeholder(&mut self, context: &mut Context<'_>, number: PlaceholderNumber, offer: Offer) {
+        self.gifts.resolve_placeholder(context, &mut self.table, number, offer);
     }
 
     pub(super) fn handle_message(
@@ -225,30 +214,23 @@ impl Exports {
         });
         match message {
             Some(ExportMessage::Refuse { error, is_proof }) => refuse_reference(context, number, *error, is_proof),
-            Some(ExportMessage::RemoveFork { fork, .. }) => {
-                self.early_forks.remove(&(number, fork));
-                self.early_forks.free_if_empty();
-            }
+            Some(ExportMessage::RemoveFork { fork, .. }) => self.redeemer.remove_early_fork(number, fork),
             Some(message) => context.tables.discard_message(SessionMessage::Export(number, message)),
             None => {}
         }
     }
 
     pub(super) fn acknowledge_revocation(&mut self, context: &mut Context<'_>, revoker: RevokerId) {
-        self.ledger.record_acknowledgement(revoker);
+        self.redeemer.ledger.record_acknowledgement(revoker);
         self.confirm_revocation(context, revoker);
-    }
-
-    fn add_fork(&mut self, context: &mut Context<'_>, parent: ReferenceNumber, request: ForkRequest) -> Option<()> {
-        self.table.update(context, parent, |parent, context| parent.add_fork(context, request))
     }
 }
 
 /// What the application causes.
 impl Exports {
     pub fn insert_local(&mut self, context: &mut Context<'_>, number: ReferenceNumber, object: Arc<Object>) {
-        self.table.insert(context, number, Source::LocalGift, None).expect("the loopback session has no limits");
-        self.table.update(context, number, |export, _| export.set_object(object));
+        let export = self.table.insert(context, number, Source::LocalGift, None);
+        export.expect("the loopback session has no limits").set_object(object);
     }
 
     #[inline]
@@ -289,10 +271,10 @@ impl Exports {
             return;
         };
         if let Some(reply) = reply {
-            let references = match call.rights.take() {
-                Some(rights) => self.describe_result(context, &mut call, std::mem::take(&mut reply.offers), &rights),
-                None => Vec::new(),
-            };
+            let references = call.rights.take().map_or(Vec::new(), |rights| {
+                let offers = std::mem::take(&mut reply.offers);
+                self.gifts.describe_result(context, &mut self.table, &mut call, offers, &rights)
+            });
             self.dispatcher.send_reply(context, &self.table, (name, &call), reply, references);
         }
         if let Some(unresolved) = call.promise {
@@ -313,7 +295,7 @@ impl Exports {
     }
 
     pub fn count_certificate_records(&self) -> usize {
-        self.ledger.len()
+        self.redeemer.ledger.len()
     }
 
     #[inline]
@@ -326,7 +308,7 @@ impl Exports {
     }
 
     pub(super) fn count_ledger_bytes(&self) -> usize {
-        self.ledger.byte_count() + self.usage().undecided_count * UNDECIDED_DROP_BYTES
+        self.redeemer.ledger.byte_count() + self.usage().undecided_count * UNDECIDED_DROP_BYTES
     }
 
     pub(super) fn awaits_certificates(&self) -> bool {
@@ -342,7 +324,7 @@ impl Exports {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.usage().call_count() + self.placeholders.len() > 0
+        self.usage().call_count() > 0 || self.gifts.has_placeholders()
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -350,7 +332,7 @@ impl Exports {
     }
 
     pub(super) fn has_sent_placeholder(&self) -> bool {
-        self.has_sent_placeholder
+        self.gifts.has_sent_placeholder
     }
 
     pub(super) fn is_delaying_gifts(&self) -> bool {
@@ -374,20 +356,20 @@ impl Exports {
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) -> Time {
         let teardown_at = if self.table.continue_teardown(context) { context.now() } else { Time::MAX };
-        self.ledger.purge(context.now(), context.config().certificate_ttl);
-        let deadline = self.awaited_certificates.advance(&self.ledger, context.now()).min(teardown_at);
+        self.redeemer.ledger.purge(context.now(), context.config().certificate_ttl);
+        let deadline = self.awaited_certificates.advance(&self.redeemer.ledger, context.now()).min(teardown_at);
         self.dispatcher
             .advance(context, &mut self.table)
             .min(deadline)
-            .min(self.ledger.next_deadline().unwrap_or(Time::MAX))
+            .min(self.redeemer.ledger.next_deadline().unwrap_or(Time::MAX))
     }
 
     /// The peer's certificates remain valid until `last_expiry`.
     pub(super) fn end(&mut self, context: &mut Context<'_>, last_expiry: Time) {
-        (self.is_kept_open, self.placeholders) = Default::default();
-        self.ledger.limit_revocations(*self.final_expiry.get_or_insert(compute_max_expiry(context)));
+        (self.is_kept_open, self.gifts) = Default::default();
+        self.redeemer.limit_expiry(context);
         self.table.abandon_all(context, last_expiry);
-        self.attach_early_forks(context, ReferenceNumber(u64::MAX));
+        self.redeemer.attach_early_forks(context, &mut self.table);
     }
 
     pub(super) fn audit(&self) -> Result<(), String> {
@@ -397,20 +379,4 @@ impl Exports {
     pub(super) fn fail_all(&mut self, context: &mut Context<'_>, error: &ReferenceError) {
         self.table.update_all(context, |export, context| export.fail(context, error.clone()));
     }
-}
-
-/// Returns the latest expiry of a certificate that was issued by now. The allowance beyond the TTL covers the error of
-/// the giver's estimate of this node's clock.
-fn compute_max_expiry(context: &Context<'_>) -> Time {
-    context.now() + 2 * context.config().certificate_ttl + context.config().lease_duration / 8
-}
-
-fn create_fork(context: &Context<'_>, number: ReferenceNumber) -> Fork {
-    Fork { address: context.create_export_address(number), holder: context.peer.node_id() }
-}
-
-/// `is_proof`: no copy of the peer's calls on the reference has run or will run.
-fn refuse_reference(context: &mut Context<'_>, reference: ReferenceNumber, error: ReferenceError, is_proof: bool) {
-    log_refusal(context, &error);
-    context.send(&ImportFrame::Break { reference, error, first_unstarted: is_proof.then_some(Position(0)) });
 }

@@ -1,30 +1,46 @@
 //! Describes the gifts that this node sends to the peer.
 
-use super::{Exports, create_fork};
+use std::collections::BTreeMap;
+
+use super::dispatcher::FinishedCall;
+use super::export::Source;
+use super::export_table::ExportTable;
+use super::{Context, Fork};
 use crate::ForeignGift;
+use crate::lazy_box::LazyBox;
 use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::{DeferredGift, Offer, Recipient};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::Rights;
 use crate::rpc::partition::HolderMessage;
-use crate::rpc::session::Context;
-use crate::rpc::session::dispatcher::FinishedCall;
-use crate::rpc::session::export::Source;
 
-/// A gift that this node must resolve.
-pub(super) struct Placeholder {
-    /// What its object inherits if this node hosts it.
-    rights: Rights,
-    pub is_requested: bool,
+#[derive(Default)]
+pub(super) struct GiftSender {
+    placeholders: LazyBox<BTreeMap<PlaceholderNumber, Placeholder>>,
+    /// Counts the reference and placeholder numbers that this node has allocated.
+    number_count: u64,
+    pub has_sent_placeholder: bool,
 }
 
-impl Exports {
+/// A gift that this node must resolve.
+struct Placeholder {
+    /// What its object inherits if this node hosts it.
+    rights: Rights,
+    is_requested: bool,
+}
+
+impl GiftSender {
+    pub fn has_placeholders(&self) -> bool {
+        !self.placeholders.is_empty()
+    }
+
     /// The first reference resolves the call's promise if this node hosts it. Otherwise no pipelined call runs here, and
     /// the caller sends them to the real host.
-    pub(super) fn describe_result(
+    pub fn describe_result(
         &mut self,
         context: &mut Context<'_>,
+        table: &mut ExportTable,
         call: &mut FinishedCall,
         offers: Vec<Offer>,
         rights: &Rights,
@@ -32,26 +48,32 @@ impl Exports {
         let mut promise = call.promise.filter(|_| call.resolves_promise);
         let describe = |offer| match (offer, promise.take()) {
             (Offer::Fork { gift, .. }, Some(number))
-                if self.table.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
+                if table.update(context, number, |promise, context| promise.resolve(context)) == Some(true) =>
             {
                 call.promise = None;
                 request_local_fork(context, number, gift, rights);
                 Descriptor::Promise
             }
-            (offer, _) => self.describe(context, offer, rights),
+            (offer, _) => self.describe(context, table, offer, rights),
         };
         offers.into_iter().map(describe).collect()
     }
 
     /// Turns an offer into a descriptor for the peer. An object of this node is restricted by `rights`.
-    pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
+    pub fn describe(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut ExportTable,
+        offer: Offer,
+        rights: &Rights,
+    ) -> Descriptor {
         // The recipient has a round trip and a handshake ahead of it, so the giver's calls still arrive first.
         context.link.prioritize();
         match offer {
             Offer::Certificate { certificate, is_lazy } => Descriptor::Certificate { certificate, is_lazy },
             Offer::Fork { gift, object_number } => {
                 let reference = ReferenceNumber(2 * self.allocate_number() + 1);
-                if let Err(error) = self.table.insert(context, reference, Source::LocalGift, None) {
+                if let Err(error) = table.insert(context, reference, Source::LocalGift, None) {
                     context.tables.outbox.release_foreign_gift(gift);
                     return Descriptor::Broken(error.into());
                 }
@@ -72,22 +94,30 @@ impl Exports {
         }
     }
 
-    pub(in crate::rpc::session) fn resolve_placeholder(
+    pub fn resolve_placeholder(
         &mut self,
         context: &mut Context<'_>,
+        table: &mut ExportTable,
         placeholder: PlaceholderNumber,
         offer: Offer,
     ) {
-        match self.placeholders.remove(&placeholder) {
+        match self.placeholders.take_value(&placeholder) {
             // The recipient learns this from the callee's confirmation.
             Some(Placeholder { is_requested: false, .. }) if matches!(offer, Offer::Promise) => {}
             Some(Placeholder { rights, .. }) => {
-                let descriptor = self.describe(context, offer, &rights);
+                let descriptor = self.describe(context, table, offer, &rights);
                 context.send(&ImportFrame::Resolve { placeholder, descriptor });
             }
             None => context.tables.discard_offer(offer),
         }
-        self.placeholders.free_if_empty();
+    }
+
+    pub fn request_resolution(&mut self, context: &mut Context<'_>, placeholder: PlaceholderNumber) {
+        match self.placeholders.take_value(&placeholder) {
+            Some(pending) => drop(self.placeholders.insert(placeholder, Placeholder { is_requested: true, ..pending })),
+            // The peer ignores this if another `Resolve` is under way.
+            None => drop(context.send(&ImportFrame::Resolve { placeholder, descriptor: Descriptor::Promise })),
+        }
     }
 
     fn allocate_number(&mut self) -> u64 {
@@ -97,6 +127,6 @@ impl Exports {
 }
 
 fn request_local_fork(context: &mut Context<'_>, number: ReferenceNumber, gift: ForeignGift, rights: &Rights) {
-    let message = HolderMessage::Fork { gift: gift.gift, fork: create_fork(context, number), rights: rights.clone() };
+    let message = HolderMessage::Fork { gift: gift.gift, fork: Fork::new(context, number), rights: rights.clone() };
     context.tables.outbox.post_to_holder(gift.partition, message);
 }

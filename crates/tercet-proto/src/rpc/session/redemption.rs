@@ -1,15 +1,19 @@
 //! A certificate is verified in its recipient's session, and consumed in its giver's.
 
-use super::{Exports, compute_max_expiry, create_fork, refuse_reference};
+use std::collections::BTreeMap;
+
+use super::Context;
+use super::export::{Source, refuse_reference};
+use super::export_table::ExportTable;
+use super::forks::{Fork, ForkRequest, Parent};
+use super::ledger::Ledger;
+use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::Claims;
-use crate::rpc::frame::RedeemFrame;
+use crate::rpc::frame::{RedeemFrame, Violation};
 use crate::rpc::ids::{ExportAddress, ReferenceNumber};
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{ExportMessage, SessionMessage};
-use crate::rpc::session::Context;
-use crate::rpc::session::export::Source;
-use crate::rpc::session::forks::{Fork, ForkRequest, Parent};
-use crate::{Limit, LimitError, ReferenceError};
+use crate::{Limit, LimitError, ReferenceError, Time};
 
 /// An authentic certificate, on its way to the session that issued it.
 pub(in crate::rpc) struct Redemption {
@@ -23,10 +27,8 @@ impl Redemption {
     pub fn fork_address(&self) -> ExportAddress {
         self.fork.address
     }
-}
 
-impl Exports {
-    pub(super) fn start_redemption(&mut self, context: &mut Context<'_>, frame: RedeemFrame) {
+    pub(super) fn start(context: &mut Context<'_>, table: &mut ExportTable, frame: RedeemFrame) {
         let RedeemFrame { reference, claims, mac, start_window } = frame;
         let issuer = match context.tables.node.issuers.verify(context.peer.node_id(), &claims, &mac, context.now()) {
             Ok(issuer) => issuer,
@@ -41,19 +43,37 @@ impl Exports {
         if !context.link.is_confirmed() {
             context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));
         }
-        let source = Source::Certificate { parent, start_deadline };
-        let refusal = self.table.insert(context, reference, source, Some(&issuer.quota)).err();
-        let redemption = Redemption { claims, fork: create_fork(context, reference), refusal };
+        let export = table.insert(context, reference, Source::Certificate, Some(&issuer.quota));
+        let refusal = export.map(|export| export.set_parent(parent, start_deadline)).err();
+        let redemption = Self { claims, fork: Fork::new(context, reference), refusal };
         context.post(issuer.address, SessionMessage::Redeem(redemption));
     }
+}
 
-    /// Judges a certificate that the peer has issued, and forks the export that it names.
-    pub(in crate::rpc::session) fn redeem(&mut self, context: &mut Context<'_>, redemption: Redemption) {
+/// Judges the certificates that one session's peer has issued.
+#[derive(Default)]
+pub(super) struct Redeemer {
+    pub ledger: Ledger,
+    /// The latest expiry that is accepted once the session has ended, so that its ledger does not last for ever.
+    final_expiry: Option<Time>,
+    /// Gifts of promises whose calls have not arrived yet.
+    early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
+    last_holder_number: ReferenceNumber,
+}
+
+impl Redeemer {
+    pub fn claim_holder_number(&mut self, number: ReferenceNumber) -> Result<(), Violation> {
+        let is_new = std::mem::replace(&mut self.last_holder_number, number) < number && !number.is_allocated_by_host();
+        if is_new { Ok(()) } else { Err(Violation("reference number is not new")) }
+    }
+
+    /// Forks the export that the certificate names.
+    pub fn redeem(&mut self, context: &mut Context<'_>, table: &mut ExportTable, redemption: Redemption) {
         let fork = redemption.fork.address;
         let result = match self.consume_certificate(context, &redemption.claims) {
             // This presentation did not consume the serial, so another copy of it may have, or still may.
             Err(error) => Err((error, false)),
-            Ok(()) => self.fork_certified_export(context, redemption).map_err(|error| (error, true)),
+            Ok(()) => self.fork_export(context, table, redemption).map_err(|error| (error, true)),
         };
         if let Err((error, is_proof)) = result {
             context.link.counters().certificates_refused += 1;
@@ -76,9 +96,10 @@ impl Exports {
         if self.ledger.consume_serial(claims.serial, expiry) { Ok(()) } else { Err(ReferenceError::AlreadyRedeemed) }
     }
 
-    fn fork_certified_export(
+    fn fork_export(
         &mut self,
         context: &mut Context<'_>,
+        table: &mut ExportTable,
         redemption: Redemption,
     ) -> Result<(), ReferenceError> {
         let Redemption { claims, fork, refusal } = redemption;
@@ -95,29 +116,43 @@ impl Exports {
             self.early_forks.insert((reference, fork.address), request);
             return Ok(());
         }
-        let result = self.table.update(context, reference, |parent, context| {
+        let result = table.update(context, reference, |parent, context| {
             parent.record_redemption();
             if !names_promise && parent.object_number().is_some_and(|number| number != object.number) {
                 return Err(ReferenceError::InvalidCertificate);
             }
             admission.map(|()| parent.add_fork(context, request))
         });
-        result.unwrap_or(Err(if names_promise {
-            ReferenceError::PipelineFailed
-        } else {
-            ReferenceError::InvalidCertificate
-        }))
+        let error = if names_promise { ReferenceError::PipelineFailed } else { ReferenceError::InvalidCertificate };
+        result.unwrap_or(Err(error))
     }
 
-    /// Continues the gifts of the promises up to `last_number`, whose calls have arrived or never will.
-    pub(super) fn attach_early_forks(&mut self, context: &mut Context<'_>, last_number: ReferenceNumber) {
-        while let Some(entry) = self.early_forks.first_entry().filter(|entry| entry.key().0 <= last_number) {
-            let ((number, fork), request) = entry.remove_entry();
-            self.table.update(context, number, |parent, _| parent.record_redemption());
-            if self.add_fork(context, number, request).is_none() {
+    /// Continues the gifts of the promises whose calls have arrived or never will.
+    pub fn attach_early_forks(&mut self, context: &mut Context<'_>, table: &mut ExportTable) {
+        while let Some(((number, fork), request)) =
+            self.early_forks.pop_first_if(|key| key.0 <= self.last_holder_number || context.peer.is_ended())
+        {
+            let result = table.update(context, number, |parent, context| {
+                parent.record_redemption();
+                parent.add_fork(context, request);
+            });
+            if result.is_none() {
                 context.tables.outbox.post_to_export(fork, ExportMessage::refuse(ReferenceError::PipelineFailed));
             }
         }
-        self.early_forks.free_if_empty();
     }
+
+    pub fn remove_early_fork(&mut self, promise: ReferenceNumber, fork: ExportAddress) {
+        self.early_forks.take_value(&(promise, fork));
+    }
+
+    pub fn limit_expiry(&mut self, context: &Context<'_>) {
+        self.ledger.limit_revocations(*self.final_expiry.get_or_insert(compute_max_expiry(context)));
+    }
+}
+
+/// Returns the latest expiry of a certificate that was issued by now. The allowance beyond the TTL covers the error of
+/// the giver's estimate of this node's clock.
+fn compute_max_expiry(context: &Context<'_>) -> Time {
+    context.now() + 2 * context.config().certificate_ttl + context.config().lease_duration / 8
 }

@@ -1,0 +1,98 @@
+//! Decides which queued calls of one export have expired.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use smart_default::SmartDefault;
+
+use super::Context;
+use super::call_queue::{CallQueue, IncomingCall, QueuedCall};
+use super::forks::Forks;
+use crate::Time;
+use crate::rpc::holder::Calls;
+use crate::rpc::ids::Position;
+
+/// The search for expired calls visits every queued call, so a long queue is searched less often.
+const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
+
+#[derive(SmartDefault)]
+pub(super) struct CallExpiry {
+    /// No queued call needs attention before this time.
+    #[default(Time::MAX)]
+    pub scan_at: Time,
+    /// No call starts before `scan_at`.
+    pub awaits_caller_time: bool,
+    /// The deadline of the latest call that started.
+    pub busy_until: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Scan {
+    /// The positions and timeouts of the calls to drop.
+    pub expired: Vec<(Position, Duration)>,
+    /// Some call has used half of its time.
+    pub is_delayed: bool,
+}
+
+impl CallExpiry {
+    /// Requests a scan at `time`, or as soon after it as the length of `queue` allows.
+    pub fn request_scan(&mut self, queue: &CallQueue, now: Time, time: Time) {
+        let interval = SCAN_INTERVAL_PER_CALL.saturating_mul(queue.queued().len().try_into().unwrap_or(u32::MAX));
+        self.scan_at = self.scan_at.min(time.max(now + interval));
+    }
+
+    /// Returns whether a call that could start has expired.
+    #[inline]
+    pub fn poll_expired(&mut self, context: &mut Context<'_>, queued: &QueuedCall) -> Poll<bool> {
+        let (now, deadline, arrived_at) = (context.now(), queued.deadline(), queued.call.arrived_at);
+        let caller_time = queued.caller_time.filter(|_| !context.peer.is_ended());
+        let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
+        if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
+            return Poll::Ready(true);
+        }
+        // A retransmitted first message has its original clock reading, so only its certificates limit its age.
+        context.peer.first_message_bound.take_if(|_| context.link.is_confirmed());
+        let max_hidden_age = context.peer.first_message_bound.map_or(Duration::ZERO, |bound| arrived_at - bound);
+        if context.link.estimate_peer_time() + max_hidden_age < caller_deadline {
+            return Poll::Ready(false);
+        }
+        // Either the call has expired on its way or the caller's clock has stopped. A round trip tells which.
+        let delay = (now - arrived_at).max(context.link.min_round_trip()).max(SCAN_INTERVAL_PER_CALL);
+        (self.awaits_caller_time, self.scan_at) = (true, deadline.min(now + delay));
+        context.link.probe();
+        Poll::Pending
+    }
+
+    /// Checks the calls of a blocked queue. The error is the position of a detached call that has waited too long.
+    pub fn scan_calls(
+        &mut self,
+        context: &Context<'_>,
+        queue: &CallQueue,
+        forks: &Forks,
+        has_streams: bool,
+    ) -> Result<Scan, Position> {
+        let now = context.now();
+        self.awaits_caller_time = false;
+        let is_streaming = has_streams && queue.blocking_call().is_some_and(|call| call.attachments.is_some());
+        let progress_at = self.busy_until.max(if is_streaming || queue.missing_bytes() > 0 { now } else { Time::ZERO });
+        let (mut scan, mut scan_at) = (Scan::default(), Time::MAX);
+        for queued in queue.queued() {
+            let IncomingCall { position, timeout, made_at, .. } = queued.call;
+            let half_time = made_at + timeout / 2;
+            scan.is_delayed |= half_time <= now;
+            let deadline = match queued.call.is_detached() {
+                _ if forks.waits_for(position) => Time::MAX,
+                true => progress_at.max(made_at) + Calls::compute_retention(context.config(), timeout),
+                false => queued.deadline(),
+            };
+            match deadline <= now {
+                true if queued.call.is_detached() => return Err(position),
+                true => scan.expired.push((position, timeout)),
+                false => scan_at = scan_at.min(if now < half_time { half_time.min(deadline) } else { deadline }),
+            }
+        }
+        self.scan_at = Time::MAX;
+        self.request_scan(queue, now, scan_at);
+        Ok(scan)
+    }
+}
