@@ -1,5 +1,7 @@
 # Where handlers run
 
+**Replaced** by [blocked-handlers](blocked-handlers.md), whose watchdog replaces a blocked driver, and by the fixed order of work in [service-order](service-order.md).
+
 ## Problem
 
 The usual design spawns a task for each request. Here a reference's next call starts only when the previous one has

@@ -1,5 +1,7 @@
 # A host on several cores
 
+**Replaced** by the partitions of [session-ownership](session-ownership.md): one node now serves its peers on several threads, behind one identity.
+
 ## Problem
 
 One task serves a node's UDP socket, and one mutex guards its endpoint. At the baseline, eight cores moved 4.3x the bulk

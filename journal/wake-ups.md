@@ -1,5 +1,7 @@
 # Wake-ups of a sparse session
 
+**Replaced** by [deferred-acks](deferred-acks.md): the acknowledgement of a reply now waits for the next call.
+
 **Problem.** At peak a reference sees a burst about every 150 ms, and a burst cost its worker 330 us of CPU. `strace` showed
 four to six wake-ups where two suffice: a retransmission timer stayed armed after the reply, and the delayed acknowledgement
 waited 15 ms for data that never came.

@@ -1,5 +1,7 @@
 # Wide jobs in parts
 
+**Replaced** by [wide-messages](wide-messages.md). [grid-without-polling](grid-without-polling.md) removed the parts, because a wide message is the library's job.
+
 With [offloading](offload.md), a job of 470 references still took 28 ms: 3.5 for the scheduler to prepare it, 8 to issue and
 transfer 100 KB in slow start, and 17 at the worker. The profile of each stage was flat, so the stages had to overlap. The
 library cannot do that, because the message does not exist until the application has built it.
