@@ -1,6 +1,5 @@
 //! Addresses at which a node can be dialled.
 
-use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
@@ -13,11 +12,13 @@ pub(crate) const MAX_ADDRESSES: usize = 8;
 pub(crate) const MAX_ADDRESS_BYTES: usize = 300;
 
 /// An IP address or a host name, with a port: `192.0.2.1:7400`, `[::1]:7400` or `shard.example:7400`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display, derive_more::From)]
 pub enum Address {
     /// An IP address and port.
+    #[from]
     Ip(SocketAddr),
     /// A host name, which is resolved for each new session.
+    #[display("{host}:{port}")]
     Name {
         /// The DNS name.
         host: String,
@@ -31,21 +32,6 @@ impl Address {
         match self {
             Self::Ip(address) => address.port(),
             Self::Name { port, .. } => *port,
-        }
-    }
-}
-
-impl From<SocketAddr> for Address {
-    fn from(address: SocketAddr) -> Self {
-        Self::Ip(address)
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Ip(address) => address.fmt(formatter),
-            Self::Name { host, port } => write!(formatter, "{host}:{port}"),
         }
     }
 }

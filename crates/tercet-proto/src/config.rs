@@ -14,102 +14,124 @@ pub(crate) const MIB: usize = 1 << 20;
 /// The UDP payload of a jumbo frame.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
+const MAX_SIZE: usize = usize::MAX / 1024;
+const MILLISECOND: Duration = Duration::from_millis(1);
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
-/// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
-///
-/// ```
-/// # use tercet_proto::Config;
-/// let config = Config::from_toml("max_connections = 1024")?;
-/// assert_eq!(config, Config { max_connections: 1024, ..Config::default() });
-/// # Ok::<_, Box<dyn std::error::Error>>(())
-/// ```
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Config {
-    /// Time within which a handoff or a URI lookup succeeds or fails. Default: 10 s.
-    #[serde(with = "humantime_serde")]
-    pub handoff_timeout: Duration,
-    /// Time for which a certificate can be redeemed. The lower of the giver's and the host's value
-    /// applies. An abandoned gift keeps its object alive this long. Default: 30 s.
-    #[serde(with = "humantime_serde")]
-    pub certificate_ttl: Duration,
-    /// Longest pause or partition that a session survives. The lower of the two peers' values
-    /// applies. A dead peer is detected within 7/6 of it. Default: 60 s.
-    #[serde(with = "humantime_serde")]
-    pub lease_duration: Duration,
-    /// Time without progress after which a call or stream fails. Default: 30 s.
-    #[serde(with = "humantime_serde")]
-    pub call_timeout: Duration,
-    /// Lifetime of a certificate's reference if its grant names none. Default: 24 h.
-    #[serde(with = "humantime_serde")]
-    pub gift_lifetime: Duration,
-    /// Time for which a session without references or calls is kept for reuse; at most half of
-    /// the lease. Default: 10 s.
-    #[serde(with = "humantime_serde")]
-    pub session_linger: Duration,
-    /// Time for which a graceful shutdown waits for calls and streams. Default: 10 s.
-    #[serde(with = "humantime_serde")]
-    pub shutdown_timeout: Duration,
-    /// Longest time for which an idle node polls before it sleeps; 0 disables polling. The node polls only while
-    /// packets follow each other so closely that this takes less CPU time than sleeping. Default: 100 µs.
-    #[serde(with = "humantime_serde")]
-    pub max_spin_duration: Duration,
+/// Defines [`Config`] from the default and the valid range of each setting.
+macro_rules! define_config {
+    (
+        durations { $($(#[$duration_doc:meta])* $duration:ident = $duration_default:expr, in $duration_range:expr;)* }
+        $($(#[$doc:meta])* $key:ident: $type:ty = $default:expr $(, in $range:expr)?;)*
+    ) => {
+        /// Timeouts and limits of a node. In TOML, a duration is a string such as `"10s"`.
+        ///
+        /// ```
+        /// # use tercet_proto::Config;
+        /// let config = Config::from_toml("max_connections = 1024")?;
+        /// assert_eq!(config, Config { max_connections: 1024, ..Config::default() });
+        /// # Ok::<_, Box<dyn std::error::Error>>(())
+        /// ```
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Config {
+            $($(#[$duration_doc])* #[serde(with = "humantime_serde")] pub $duration: Duration,)*
+            $($(#[$doc])* pub $key: $type,)*
+        }
+
+        impl Default for Config {
+            fn default() -> Self {
+                Self { $($duration: $duration_default,)* $($key: $default,)* }
+            }
+        }
+
+        impl Config {
+            /// Checks that each value is in its range.
+            pub fn validate(&self) -> Result<(), ConfigError> {
+                $(check_range(stringify!($duration), self.$duration, $duration_range)?;)*
+                $($(check_range(stringify!($key), self.$key, $range)?;)?)*
+                Ok(())
+            }
+        }
+    };
+}
+
+define_config! {
+    durations {
+        /// Time within which a handoff or a URI lookup succeeds or fails. Default: 10 s.
+        handoff_timeout = Duration::from_secs(10), in MILLISECOND..=YEAR;
+        /// Time for which a certificate can be redeemed. The lower of the giver's and the host's value
+        /// applies. An abandoned gift keeps its object alive this long. Default: 30 s.
+        certificate_ttl = Duration::from_secs(30), in MILLISECOND..=YEAR;
+        /// Longest pause or partition that a session survives. The lower of the two peers' values
+        /// applies. A dead peer is detected within 7/6 of it. Default: 60 s.
+        lease_duration = Duration::from_secs(60), in Duration::from_millis(100)..=YEAR;
+        /// Time without progress after which a call or stream fails. Default: 30 s.
+        call_timeout = Duration::from_secs(30), in MILLISECOND..=YEAR;
+        /// Lifetime of a certificate's reference if its grant names none. Default: 24 h.
+        gift_lifetime = Duration::from_hours(24), in MILLISECOND..=100 * YEAR;
+        /// Time for which a session without references or calls is kept for reuse; at most half of
+        /// the lease. Default: 10 s.
+        session_linger = Duration::from_secs(10), in Duration::ZERO..=YEAR;
+        /// Time for which a graceful shutdown waits for calls and streams. Default: 10 s.
+        shutdown_timeout = Duration::from_secs(10), in Duration::ZERO..=YEAR;
+        /// Longest time for which an idle node polls before it sleeps; 0 disables polling. The node polls only while
+        /// packets follow each other so closely that this takes less CPU time than sleeping. Default: 100 µs.
+        max_spin_duration = Duration::from_micros(100), in Duration::ZERO..=Duration::from_millis(10);
+        /// Time after a full handshake for which two nodes resume sessions without public-key work; 0 disables
+        /// resumption. The lower of the two peers' values applies. Default: 24 h.
+        ticket_lifetime = Duration::from_hours(24), in Duration::ZERO..=Duration::from_hours(7 * 24);
+        /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
+        /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
+        stream_queue_timeout = Duration::from_hours(1), in MILLISECOND..=YEAR;
+    }
     /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Sessions wait
     /// for a slot beyond it. Default: 16,384.
-    pub max_connections: usize,
+    max_connections: usize = 16_384, in 1..=MAX_SIZE;
     /// Largest encoded argument list or result. Default: 16 MiB.
-    pub max_message_bytes: usize,
+    max_message_bytes: usize = 16 * MIB, in KIB..=1024 * MIB;
     /// Most references, and most result streams, that a peer holds through one session. Default: 65,536.
-    pub max_references_per_peer: usize,
+    max_references_per_peer: usize = 65_536, in 1..=MAX_SIZE;
     /// Most references that all peers hold, at about 600 bytes each. Default: 2,097,152.
-    pub max_references: usize,
+    max_references: usize = 2_097_152, in 1..=MAX_SIZE;
     /// Most bytes of unanswered calls from one session, and the amount of unacknowledged replies
     /// at which its calls stop starting. Default: 32 MiB.
-    pub max_buffered_bytes_per_peer: usize,
+    max_buffered_bytes_per_peer: usize = 32 * MIB, in 64 * KIB..=MAX_SIZE;
     /// Most bytes of calls, replies and stream windows for all peers. Default: 1 GiB.
-    pub max_buffered_bytes: usize,
+    max_buffered_bytes: usize = 1024 * MIB, in 64 * KIB..=MAX_SIZE;
     /// Most handlers that run at once for one session; further calls wait. Default: 4,096.
-    pub max_concurrent_calls_per_peer: usize,
+    max_concurrent_calls_per_peer: usize = 4096, in 1..=MAX_SIZE;
     /// Most sessions. Default: 65,536.
-    pub max_sessions: usize,
+    max_sessions: usize = 65_536, in 1..=MAX_SIZE;
     /// Most sessions that one node ID opens. Default: 64.
-    pub max_sessions_per_peer: usize,
+    max_sessions_per_peer: usize = 64, in 1..=MAX_SIZE;
     /// Most handshakes that wait for the CPU; further ones get a retry delay. Default: 8,192.
-    pub max_queued_handshakes: usize,
+    max_queued_handshakes: usize = 8192, in 1..=MAX_SIZE;
     /// Ephemeral keys that the node computes ahead, at about 250 bytes each. Each shortens one handshake by about
     /// 10 µs, so a host that expects stampedes raises it. Default: 32.
-    pub spare_key_count: usize,
+    spare_key_count: usize = 32, in 0..=MIB;
     /// Largest receive window of a stream, which bounds its bytes per round trip. Default: 16 MiB.
-    pub max_stream_window_bytes: usize,
+    max_stream_window_bytes: usize = 16 * MIB, in 64 * KIB..=MAX_SIZE;
     /// Most unacknowledged bytes that a certificate carries to the host; 0 disables the wormhole.
     /// Default: 1,024.
-    pub max_wormhole_bytes: usize,
+    max_wormhole_bytes: usize = KIB, in 0..=MAX_WORMHOLE_BYTES;
     /// Largest UDP payload. A session starts at 1,232 bytes and probes upwards. Default: 8,952.
-    pub max_datagram_bytes: usize,
+    max_datagram_bytes: usize = MAX_DATAGRAM_BYTES, in 1232..=MAX_DATAGRAM_BYTES;
     /// Requested size of the UDP socket's buffers; the kernel may grant less. Default: 4 MiB.
-    pub socket_buffer_bytes: usize,
+    socket_buffer_bytes: usize = 4 * MIB, in KIB..=1024 * MIB;
     /// Most threads of the runtime's blocking pool that share a burst of handshakes or sends. The node uses
     /// fewer than the process has cores, and none for 0. Default: 7.
-    pub max_offload_threads: usize,
+    max_offload_threads: usize = 7, in 0..=256;
     /// Network paths that sessions use. Default: [`Paths::Auto`].
-    pub paths: Paths,
+    paths: Paths = Paths::Auto;
     /// Networks that the node may dial, such as `"10.0.0.0/8"`. Default: empty, which allows every
     /// address that is not link-local, multicast, broadcast, unspecified or that of a cloud's metadata service.
-    pub allowed_networks: Vec<IpNet>,
-    /// Time after a full handshake for which two nodes resume sessions without public-key work; 0 disables resumption.
-    /// The lower of the two peers' values applies. Default: 24 h.
-    #[serde(with = "humantime_serde")]
-    pub ticket_lifetime: Duration,
+    allowed_networks: Vec<IpNet> = Vec::new();
     /// Most resumption tickets kept for each role, at about 150 bytes each. Default: 65,536.
-    pub max_tickets: usize,
-    /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
-    /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
-    #[serde(with = "humantime_serde")]
-    pub stream_queue_timeout: Duration,
+    max_tickets: usize = 65_536, in 1..=MAX_SIZE;
     /// Most partitions of a listening node, each of which serves its share of the peers on one thread at a time. The
     /// node has at most one for each worker thread of its runtime. Default: 16.
-    pub max_partitions: usize,
+    max_partitions: usize = 16, in 1..=64;
 }
 
 /// The network paths that a node uses.
@@ -151,43 +173,6 @@ pub enum ConfigError {
     },
 }
 
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            handoff_timeout: Duration::from_secs(10),
-            certificate_ttl: Duration::from_secs(30),
-            lease_duration: Duration::from_secs(60),
-            call_timeout: Duration::from_secs(30),
-            gift_lifetime: Duration::from_hours(24),
-            session_linger: Duration::from_secs(10),
-            shutdown_timeout: Duration::from_secs(10),
-            max_spin_duration: Duration::from_micros(100),
-            max_connections: 16_384,
-            max_message_bytes: 16 * MIB,
-            max_references_per_peer: 65_536,
-            max_references: 2_097_152,
-            max_buffered_bytes_per_peer: 32 * MIB,
-            max_buffered_bytes: 1024 * MIB,
-            max_concurrent_calls_per_peer: 4096,
-            max_sessions: 65_536,
-            max_sessions_per_peer: 64,
-            max_queued_handshakes: 8192,
-            spare_key_count: 32,
-            max_stream_window_bytes: 16 * MIB,
-            max_wormhole_bytes: KIB,
-            max_datagram_bytes: MAX_DATAGRAM_BYTES,
-            socket_buffer_bytes: 4 * MIB,
-            max_offload_threads: 7,
-            ticket_lifetime: Duration::from_hours(24),
-            max_tickets: 65_536,
-            stream_queue_timeout: Duration::from_hours(1),
-            max_partitions: 16,
-            paths: Paths::Auto,
-            allowed_networks: Vec::new(),
-        }
-    }
-}
-
 impl Config {
     /// Reads and validates a TOML file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
@@ -199,32 +184,6 @@ impl Config {
     pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
         let config: Self = toml::from_str(text).map_err(|error| ConfigError::Syntax(error.to_string()))?;
         config.validate().map(|()| config)
-    }
-
-    /// Checks that each value is in its range.
-    pub fn validate(&self) -> Result<(), ConfigError> {
-        macro_rules! check {
-            ($($key:ident),+ in $range:expr) => { $(check_range(stringify!($key), self.$key, $range)?;)+ };
-        }
-        let max_size = usize::MAX / 1024;
-        check!(handoff_timeout, certificate_ttl, call_timeout in Duration::from_millis(1)..=YEAR);
-        check!(lease_duration in Duration::from_millis(100)..=YEAR);
-        check!(gift_lifetime in Duration::from_millis(1)..=100 * YEAR);
-        check!(session_linger, shutdown_timeout in Duration::ZERO..=YEAR);
-        check!(max_connections, max_sessions, max_sessions_per_peer, max_queued_handshakes in 1..=max_size);
-        check!(max_references, max_references_per_peer, max_concurrent_calls_per_peer in 1..=max_size);
-        check!(max_message_bytes, socket_buffer_bytes in KIB..=1024 * MIB);
-        check!(max_buffered_bytes, max_buffered_bytes_per_peer, max_stream_window_bytes in 64 * KIB..=max_size);
-        check!(max_spin_duration in Duration::ZERO..=Duration::from_millis(10));
-        check!(spare_key_count in 0..=MIB);
-        check!(max_offload_threads in 0..=256);
-        check!(ticket_lifetime in Duration::ZERO..=Duration::from_hours(7 * 24));
-        check!(max_tickets in 1..=max_size);
-        check!(stream_queue_timeout in Duration::from_millis(1)..=YEAR);
-        check!(max_partitions in 1..=64);
-        check!(max_wormhole_bytes in 0..=MAX_WORMHOLE_BYTES);
-        check!(max_datagram_bytes in 1232..=MAX_DATAGRAM_BYTES);
-        Ok(())
     }
 
     pub(crate) fn allows_dialing(&self, address: SocketAddr) -> bool {

@@ -14,7 +14,8 @@ use crate::wire::wire_struct;
 const KEY_SCHEME: &str = "tercet-key";
 
 /// A node's identity: its X25519 public key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Debug)]
+#[debug("NodeId({self:.10})")]
 pub struct NodeId([u8; 32]);
 
 impl NodeId {
@@ -32,12 +33,6 @@ impl NodeId {
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&BASE32.encode(&self.0))
-    }
-}
-
-impl fmt::Debug for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "NodeId({self:.10})")
     }
 }
 
@@ -63,7 +58,8 @@ serde_as_text!(NodeId, ToString::to_string);
 /// assert_eq!(NodeKey::load(&path)?.id(), key.id());
 /// # Ok::<_, Box<dyn std::error::Error>>(())
 /// ```
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("NodeKey {{ id: {:?}, .. }}", self.id())]
 pub struct NodeKey(Arc<PrivateKey>);
 
 /// Shared by all clones, so that there is one copy to erase.
@@ -125,12 +121,6 @@ impl NodeKey {
     }
 }
 
-impl fmt::Debug for NodeKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("NodeKey").field("id", &self.id()).finish_non_exhaustive()
-    }
-}
-
 impl FromStr for NodeKey {
     type Err = ParseError;
 
@@ -146,7 +136,8 @@ pub(crate) struct Incarnation(pub [u8; 8]);
 wire_struct!(Incarnation { 0 });
 
 /// The identity of an object. It is equal for all references to the object and is never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
+#[display("{host}/{}/{number}", BASE32.encode(&incarnation.0))]
 pub struct ObjectId {
     pub(crate) host: NodeId,
     pub(crate) incarnation: Incarnation,
@@ -157,12 +148,6 @@ impl ObjectId {
     /// Returns the node that hosts the object.
     pub fn host(&self) -> NodeId {
         self.host
-    }
-}
-
-impl fmt::Display for ObjectId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}/{}/{}", self.host, BASE32.encode(&self.incarnation.0), self.number)
     }
 }
 

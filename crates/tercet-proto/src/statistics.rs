@@ -2,136 +2,119 @@
 
 use std::time::Duration;
 
+use derive_more::{Add, Sum};
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 
 use crate::{Address, NodeId};
 
 /// The greatest length of a node's name.
 pub const MAX_NAME_BYTES: usize = 128;
 
-/// Defines structs whose values for the partitions of a node add up field by field.
-macro_rules! define_totals {
-    ($($(#[$doc:meta])* pub struct $name:ident { $($(#[$field_doc:meta])* pub $field:ident: $type:ty,)* })*) => {$(
-        $(#[$doc])*
-        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-        #[serde(default)]
-        #[non_exhaustive]
-        pub struct $name { $($(#[$field_doc])* pub $field: $type,)* }
-
-        impl std::ops::Add for $name {
-            type Output = Self;
-
-            fn add(self, other: Self) -> Self {
-                Self { $($field: self.$field + other.$field),* }
-            }
-        }
-
-        impl std::iter::Sum for $name {
-            fn sum<I: Iterator<Item = Self>>(values: I) -> Self {
-                values.fold(Self::default(), std::ops::Add::add)
-            }
-        }
-    )*};
+/// A snapshot of a node. Each `_count` and `buffered_bytes` is a gauge that returns to zero when
+/// the node holds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Add, Sum, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct Statistics {
+    /// Sessions, including those in their handshake.
+    pub session_count: usize,
+    /// Ended sessions whose calls still run or whose certificates can still be redeemed.
+    pub retained_session_count: usize,
+    /// TCP connections.
+    pub connection_count: usize,
+    /// Handshakes that wait for the CPU.
+    pub queued_handshake_count: usize,
+    /// Objects that this node hosts.
+    pub object_count: usize,
+    /// References that this node holds, including local ones.
+    pub held_reference_count: usize,
+    /// References to this node's objects, including local ones and released ones with unredeemed certificates.
+    pub hosted_reference_count: usize,
+    /// Calls that this node made and that have no reply.
+    pub outgoing_call_count: usize,
+    /// Calls that are queued or running on this node.
+    pub incoming_call_count: usize,
+    /// Byte streams and large messages in transfer.
+    pub stream_count: usize,
+    /// Records of redeemed and revoked certificates.
+    pub certificate_record_count: usize,
+    /// Bytes that count against `max_buffered_bytes`.
+    pub buffered_bytes: usize,
+    /// Totals since the node started.
+    pub counters: Counters,
+    /// Sessions that wait for a connection slot of this node.
+    pub queued_connection_count: usize,
+    /// Sessions whose streams or large messages wait for this node's network link, counted once for each direction.
+    pub queued_transfer_count: usize,
+    /// Bytes of outgoing streams and large messages that count against the transfer scheduler's limit.
+    pub outgoing_transfer_bytes: usize,
+    /// Bytes of incoming streams and large messages that count against the transfer scheduler's limit.
+    pub incoming_transfer_bytes: usize,
 }
 
-define_totals! {
-    /// A snapshot of a node. Each `_count` and `buffered_bytes` is a gauge that returns to zero when
-    /// the node holds nothing.
-    pub struct Statistics {
-        /// Sessions, including those in their handshake.
-        pub session_count: usize,
-        /// Ended sessions whose calls still run or whose certificates can still be redeemed.
-        pub retained_session_count: usize,
-        /// TCP connections.
-        pub connection_count: usize,
-        /// Handshakes that wait for the CPU.
-        pub queued_handshake_count: usize,
-        /// Objects that this node hosts.
-        pub object_count: usize,
-        /// References that this node holds, including local ones.
-        pub held_reference_count: usize,
-        /// References to this node's objects, including local ones and released ones with unredeemed certificates.
-        pub hosted_reference_count: usize,
-        /// Calls that this node made and that have no reply.
-        pub outgoing_call_count: usize,
-        /// Calls that are queued or running on this node.
-        pub incoming_call_count: usize,
-        /// Byte streams and large messages in transfer.
-        pub stream_count: usize,
-        /// Records of redeemed and revoked certificates.
-        pub certificate_record_count: usize,
-        /// Bytes that count against `max_buffered_bytes`.
-        pub buffered_bytes: usize,
-        /// Totals since the node started.
-        pub counters: Counters,
-        /// Sessions that wait for a connection slot of this node.
-        pub queued_connection_count: usize,
-        /// Sessions whose streams or large messages wait for this node's network link, counted once for each direction.
-        pub queued_transfer_count: usize,
-        /// Bytes of outgoing streams and large messages that count against the transfer scheduler's limit.
-        pub outgoing_transfer_bytes: usize,
-        /// Bytes of incoming streams and large messages that count against the transfer scheduler's limit.
-        pub incoming_transfer_bytes: usize,
-    }
-
-    /// Totals since a node started.
-    pub struct Counters {
-        /// UDP and TCP payload bytes sent.
-        pub bytes_sent: u64,
-        /// UDP and TCP payload bytes received.
-        pub bytes_received: u64,
-        /// Packets dropped as malformed, oversized or unauthenticated.
-        pub packets_dropped: u64,
-        /// Retransmission timeouts.
-        pub retransmissions: u64,
-        /// Sessions established.
-        pub handshakes_completed: u64,
-        /// Handshakes that were answered with a retry delay.
-        pub handshakes_deferred: u64,
-        /// Connections closed to free a slot.
-        pub connections_evicted: u64,
-        /// Sessions ended by their lease.
-        pub leases_expired: u64,
-        /// Handlers started.
-        pub calls_handled: u64,
-        /// Incoming calls that were refused because of a limit or a shutdown.
-        pub calls_refused: u64,
-        /// Calls of this node that returned a result.
-        pub calls_completed: u64,
-        /// Calls of this node that were not executed.
-        pub calls_not_executed: u64,
-        /// Calls of this node whose outcome is unknown.
-        pub calls_unknown: u64,
-        /// Certificates issued as a giver.
-        pub certificates_issued: u64,
-        /// Certificates accepted as a host.
-        pub certificates_accepted: u64,
-        /// Certificates refused as a host.
-        pub certificates_refused: u64,
-        /// Sessions that moved to TCP because their datagrams were lost.
-        pub path_fallbacks: u64,
-        /// Times that a peer became suspect.
-        pub peers_suspected: u64,
-        /// Sessions established with a resumption ticket.
-        pub handshakes_resumed: u64,
-        /// First messages with an unknown resumption ticket.
-        pub tickets_rejected: u64,
-        /// Handshakes that the peer filter refused.
-        pub peers_refused: u64,
-        /// Incoming calls that were dropped at their deadline.
-        pub calls_expired: u64,
-        /// Results that were dropped because their caller stopped acknowledging.
-        pub replies_discarded: u64,
-    }
+/// Totals since a node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Add, Sum, Serialize, Deserialize)]
+#[serde(default)]
+#[non_exhaustive]
+pub struct Counters {
+    /// UDP and TCP payload bytes sent.
+    pub bytes_sent: u64,
+    /// UDP and TCP payload bytes received.
+    pub bytes_received: u64,
+    /// Packets dropped as malformed, oversized or unauthenticated.
+    pub packets_dropped: u64,
+    /// Retransmission timeouts.
+    pub retransmissions: u64,
+    /// Sessions established.
+    pub handshakes_completed: u64,
+    /// Handshakes that were answered with a retry delay.
+    pub handshakes_deferred: u64,
+    /// Connections closed to free a slot.
+    pub connections_evicted: u64,
+    /// Sessions ended by their lease.
+    pub leases_expired: u64,
+    /// Handlers started.
+    pub calls_handled: u64,
+    /// Incoming calls that were refused because of a limit or a shutdown.
+    pub calls_refused: u64,
+    /// Calls of this node that returned a result.
+    pub calls_completed: u64,
+    /// Calls of this node that were not executed.
+    pub calls_not_executed: u64,
+    /// Calls of this node whose outcome is unknown.
+    pub calls_unknown: u64,
+    /// Certificates issued as a giver.
+    pub certificates_issued: u64,
+    /// Certificates accepted as a host.
+    pub certificates_accepted: u64,
+    /// Certificates refused as a host.
+    pub certificates_refused: u64,
+    /// Sessions that moved to TCP because their datagrams were lost.
+    pub path_fallbacks: u64,
+    /// Times that a peer became suspect.
+    pub peers_suspected: u64,
+    /// Sessions established with a resumption ticket.
+    pub handshakes_resumed: u64,
+    /// First messages with an unknown resumption ticket.
+    pub tickets_rejected: u64,
+    /// Handshakes that the peer filter refused.
+    pub peers_refused: u64,
+    /// Incoming calls that were dropped at their deadline.
+    pub calls_expired: u64,
+    /// Results that were dropped because their caller stopped acknowledging.
+    pub replies_discarded: u64,
 }
 
 /// What one session's peer holds, and how fast it answers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, SmartDefault, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct PeerStatistics {
     /// The peer's authenticated identity.
+    #[default(NodeId::from_bytes([0; 32]))]
     pub node_id: NodeId,
     /// The address from which the peer's packets arrive.
+    #[default(Address::Ip(([0; 4], 0).into()))]
     pub address: Address,
     /// Whether small messages travel over UDP.
     pub uses_datagrams: bool,
@@ -180,31 +163,7 @@ pub struct PeerStatistics {
 impl PeerStatistics {
     /// Creates the statistics of a peer that holds nothing and has no measurements.
     pub fn new(node_id: NodeId, address: Address) -> Self {
-        Self {
-            node_id,
-            address,
-            uses_datagrams: false,
-            has_connection: false,
-            round_trip_us: 0,
-            held_reference_count: 0,
-            hosted_reference_count: 0,
-            incoming_call_count: 0,
-            stream_count: 0,
-            buffered_bytes: 0,
-            bytes_sent: 0,
-            bytes_received: 0,
-            is_suspect: false,
-            datagram_bytes: 0,
-            name: String::new(),
-            outgoing_call_count: 0,
-            oldest_call_us: 0,
-            outgoing_latency_us: 0,
-            incoming_latency_us: 0,
-            loss_per_mille: 0,
-            has_queued_transfer: false,
-            has_queued_connection: false,
-            is_draining: false,
-        }
+        Self { node_id, address, ..Self::default() }
     }
 
     /// Returns a key that orders peers from the fastest to the slowest, and then those that are suspect.

@@ -1,8 +1,8 @@
 //! URIs of published objects.
 
+use std::io;
 use std::path::Path;
 use std::str::FromStr;
-use std::{fmt, io};
 
 use crate::address::MAX_ADDRESSES;
 use crate::crypto::Secret;
@@ -22,8 +22,9 @@ const SCHEME: &str = "tercet";
 /// assert_eq!(uri.expose().parse::<Uri>()?, uri);
 /// # Ok::<_, Box<dyn std::error::Error>>(())
 /// ```
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, derive_more::Debug)]
 pub struct Uri {
+    #[debug(skip)]
     pub(crate) secret: Secret,
     node_id: NodeId,
     addresses: Vec<Address>,
@@ -66,13 +67,6 @@ impl Uri {
     /// Atomically and durably writes the text form to a file with mode 0600. It replaces a file at `path`.
     pub fn save(&self, path: impl AsRef<Path>) -> io::Result<()> {
         text::write_secret_file(path.as_ref(), self.expose(), IfExists::Replace)
-    }
-}
-
-impl fmt::Debug for Uri {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { node_id, addresses, .. } = self;
-        formatter.debug_struct("Uri").field("node_id", node_id).field("addresses", addresses).finish_non_exhaustive()
     }
 }
 

@@ -91,18 +91,6 @@ impl Wire<'_> for u8 {
     }
 }
 
-impl Wire<'_> for bool {
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        output.push(u8::from(*self));
-    }
-
-    #[inline]
-    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        Self::try_from(u8::decode(input)?).map_err(|_| Malformed)
-    }
-}
-
 impl Wire<'_> for u64 {
     #[inline]
     fn encode(&self, output: &mut Vec<u8>) {
@@ -150,6 +138,7 @@ macro_rules! wire_via {
     };
 }
 
+wire_via!(bool, u8, |value: &bool| u8::from(*value), |value| value.try_into().ok());
 wire_via!(u16, u64, |value: &u16| u64::from(*value), |value| value.try_into().ok());
 wire_via!(u32, u64, |value: &u32| u64::from(*value), |value| value.try_into().ok());
 wire_via!(usize, u64, |value: &usize| *value as u64, |value| value.try_into().ok());

@@ -1,7 +1,5 @@
 //! The health check, and remote access to a node's statistics.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use crate::node::WeakNode;
@@ -9,13 +7,15 @@ use crate::shared::Phase;
 use crate::{Node, NodeId, PeerStatistics, ReferenceError, Statistics, Uri};
 
 /// Whether a node can take more work, as returned by [`Node::check_health`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum Health {
     /// The node accepts sessions and calls.
+    #[display("serving")]
     Serving,
     /// The node has used at least 90% of a node-wide limit.
+    #[display("overloaded: {used} of {limit} = {maximum}")]
     Overloaded {
         /// The name of the setting in [`Config`](crate::Config).
         limit: String,
@@ -25,26 +25,17 @@ pub enum Health {
         maximum: usize,
     },
     /// The node is draining or shutting down: it takes no new work, and finishes the work in progress.
+    #[display("shutting down")]
     ShuttingDown,
     /// The node has closed its sockets.
+    #[display("stopped")]
     Stopped,
     /// The application cannot serve, and has said so with [`Node::set_unavailable`].
+    #[display("unavailable: {}", reason.escape_debug())]
     Unavailable {
         /// The application's description of the cause.
         reason: String,
     },
-}
-
-impl fmt::Display for Health {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Serving => formatter.write_str("serving"),
-            Self::Overloaded { limit, used, maximum } => write!(formatter, "overloaded: {used} of {limit} = {maximum}"),
-            Self::ShuttingDown => formatter.write_str("shutting down"),
-            Self::Unavailable { reason } => write!(formatter, "unavailable: {}", reason.escape_debug()),
-            Self::Stopped => formatter.write_str("stopped"),
-        }
-    }
 }
 
 /// The interface that [`Node::publish_administration`] publishes, and that `tercet top` uses.

@@ -5,11 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, PeerFilter, Time};
+use tercet_proto::{Endpoint, MAX_NAME_BYTES, PeerFilter, Time};
 
 use crate::driver::platform::{Platform, Sockets, list_interface_ips};
 use crate::driver::{Executor, Supervisor};
-use crate::options::Options;
 use crate::shared::{Settings, Shared};
 use crate::telemetry::{Telemetry, spawn_metrics_task};
 use crate::{Address, Config, ConfigError, Interceptor, Node, NodeId, NodeKey};
@@ -32,14 +31,17 @@ const MIN_CONNECTIONS_PER_PARTITION: usize = 32;
 /// # Ok(node)
 /// # }
 /// ```
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default, derive_more::Debug)]
 #[must_use = "call `start` to start the node"]
 pub struct NodeBuilder {
     key: Option<NodeKey>,
     listen_address: Option<SocketAddr>,
     advertised_addresses: Vec<Address>,
     config: Config,
-    options: Options,
+    name: Option<String>,
+    #[debug(skip)]
+    interceptors: Vec<Arc<dyn Interceptor>>,
+    metrics_interval: Option<Duration>,
     peer_filter: Option<PeerFilter>,
     platform: Option<Arc<dyn Platform>>,
 }
@@ -99,22 +101,20 @@ impl NodeBuilder {
     /// `interval`. Install the recorder before the node starts.
     ///
     /// It is off by default, because it reads the clock twice for each call and wakes an idle node.
-    pub fn metrics_interval(mut self, interval: Duration) -> Self {
-        self.options.metrics_interval = Some(interval);
-        self
+    pub fn metrics_interval(self, interval: Duration) -> Self {
+        Self { metrics_interval: Some(interval), ..self }
     }
 
     /// Sets the node's name in metric labels, logs and `tercet top`. The default is its ID.
     ///
     /// The holders of its references also see it, in their statistics.
-    pub fn name(mut self, name: impl Into<String>) -> Self {
-        self.options.name = Some(name.into());
-        self
+    pub fn name(self, name: impl Into<String>) -> Self {
+        Self { name: Some(name.into()), ..self }
     }
 
     /// Adds an interceptor of the calls that the node makes and handles.
     pub fn interceptor(mut self, interceptor: impl Interceptor) -> Self {
-        self.options.interceptors.push(Arc::new(interceptor));
+        self.interceptors.push(Arc::new(interceptor));
         self
     }
 
@@ -144,7 +144,7 @@ impl NodeBuilder {
         let max_connections = self.config.max_connections.min(runtime.platform().descriptor_limit() / 4 * 3);
         let sockets = self.bind_sockets(&runtime, max_connections)?;
         let local_address = sockets.local_address;
-        let Self { key, advertised_addresses, config, options, peer_filter, .. } = self;
+        let Self { key, advertised_addresses, config, name, interceptors, metrics_interval, peer_filter, .. } = self;
         let addresses = match local_address {
             Some(local_address) => select_addresses(advertised_addresses, local_address)?,
             None => Vec::new(),
@@ -159,8 +159,9 @@ impl NodeBuilder {
         if let Some(filter) = peer_filter {
             endpoints.iter_mut().for_each(|endpoint| endpoint.set_peer_filter(filter.clone()));
         }
-        options.name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
-        let settings = Settings { id, addresses, local_address, config, telemetry: Telemetry::new(id, options) };
+        name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
+        let telemetry = Telemetry::new(name.unwrap_or_else(|| id.to_string()), interceptors, metrics_interval);
+        let settings = Settings { id, addresses, local_address, config, telemetry };
         let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);
@@ -186,12 +187,18 @@ impl NodeBuilder {
     }
 
     fn validate(&self) -> Result<(), ConfigError> {
-        let reject =
-            |key, value, expected: &str| Err(ConfigError::InvalidValue { key, value, expected: expected.into() });
+        let reject = |key, value, expected| Err(ConfigError::InvalidValue { key, value, expected });
         if let (None, Some(address)) = (self.listen_address, self.advertised_addresses.first()) {
-            return reject("advertise", address.to_string(), "reachable without `listen`");
+            return reject("advertise", address.to_string(), "reachable without `listen`".into());
         }
-        self.options.validate()?;
+        if self.metrics_interval == Some(Duration::ZERO) {
+            return reject("metrics_interval", "0s".into(), "positive".into());
+        }
+        let is_valid = |name: &str| (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+        if let Some(name) = self.name.as_ref().filter(|name| !is_valid(name)) {
+            let expected = format!("1 to {MAX_NAME_BYTES} bytes without control characters");
+            return reject("name", format!("{name:?}"), expected);
+        }
         self.config.validate()
     }
 

@@ -3,9 +3,10 @@
 use std::task::{self, Poll, ready};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use tercet_proto::{RequestId, Time};
 use tokio::sync::watch;
-use tokio_util::sync::ReusableBoxFuture;
+use tokio_stream::wrappers::WatchStream;
 
 use crate::shared::Shared;
 use crate::{Metadata, Node, NodeId, RequestError};
@@ -126,7 +127,8 @@ pub(crate) struct ParentWatch {
     lifetime: CallLifetime,
     /// The endpoint counts the nested call's timeout from this time.
     started_at: Instant,
-    change: ReusableBoxFuture<'static, watch::Receiver<CallStatus>>,
+    /// Never ends, because `lifetime` is a sender.
+    changes: WatchStream<CallStatus>,
 }
 
 pub(crate) enum ParentChange {
@@ -136,8 +138,8 @@ pub(crate) enum ParentChange {
 
 impl ParentWatch {
     pub(crate) fn new(lifetime: &CallLifetime) -> Box<Self> {
-        let change = ReusableBoxFuture::new(wait_for_change(lifetime.0.subscribe()));
-        Box::new(Self { lifetime: lifetime.clone(), started_at: tokio::time::Instant::now().into_std(), change })
+        let changes = WatchStream::from_changes(lifetime.0.subscribe());
+        Box::new(Self { lifetime: lifetime.clone(), started_at: tokio::time::Instant::now().into_std(), changes })
     }
 
     /// Without a deadline, the parent's cancellation ends the nested call when the parent times out.
@@ -150,18 +152,7 @@ impl ParentWatch {
     }
 
     pub(crate) fn poll_change(&mut self, context: &mut task::Context<'_>) -> Poll<ParentChange> {
-        let receiver = ready!(self.change.poll(context));
-        self.change.set(wait_for_change(receiver));
-        Poll::Ready(if self.lifetime.get_status().is_cancelled {
-            ParentChange::Cancelled
-        } else {
-            ParentChange::Deadline
-        })
+        let is_cancelled = ready!(self.changes.poll_next_unpin(context)).is_none_or(|status| status.is_cancelled);
+        Poll::Ready(if is_cancelled { ParentChange::Cancelled } else { ParentChange::Deadline })
     }
-}
-
-async fn wait_for_change(mut receiver: watch::Receiver<CallStatus>) -> watch::Receiver<CallStatus> {
-    // The `ParentWatch` holds a sender, so the channel stays open.
-    _ = receiver.changed().await;
-    receiver
 }

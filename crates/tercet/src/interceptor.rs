@@ -1,6 +1,5 @@
 //! Hooks around the calls and handlers of a node.
 
-use std::fmt;
 use std::time::{Duration, Instant};
 
 use tercet_proto::MethodName;
@@ -49,12 +48,6 @@ pub trait Interceptor: Send + Sync + 'static {
 
     /// Runs when the handler has ended or was refused. A method's own `Err` is a result, not an `error`.
     fn after_handler(&self, call: &CallInfo, error: Option<&RequestError>) {}
-}
-
-impl fmt::Debug for dyn Interceptor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Interceptor")
-    }
 }
 
 /// What an [`Interceptor`] knows about a call.

@@ -53,7 +53,6 @@ mod metadata;
 mod nested_error;
 mod node;
 mod object;
-mod options;
 mod payload;
 mod reconnecting;
 mod reference;
@@ -74,6 +73,8 @@ pub use builder::{NodeBuilder, StartError};
 pub use bytes::Bytes;
 pub use call::Call;
 pub use context::Context;
+#[doc(hidden)]
+pub use driver::platform;
 pub use dynamic::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, TypeDescription};
 pub use interceptor::{CallInfo, Interceptor};
 pub use message_stream::{MessageError, MessageStream};
@@ -81,8 +82,6 @@ pub use metadata::Metadata;
 /// The version of the `metrics` crate for which a recorder must be installed.
 pub use metrics;
 pub use nested_error::NestedCallError;
-#[doc(hidden)]
-pub use node::platform;
 pub use node::{Node, ShutdownReport};
 pub use reconnecting::Reconnecting;
 pub use reference::Reference;

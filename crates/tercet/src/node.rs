@@ -9,8 +9,6 @@ use tokio::net::ToSocketAddrs;
 
 pub use crate::driver::ShutdownReport;
 use crate::driver::Supervisor;
-#[doc(hidden)]
-pub use crate::driver::platform;
 use crate::shared::Shared;
 use crate::{
     Address, Certificate, Config, NodeBuilder, NodeId, PeerStatistics, Reference, ReferenceError, Remote, StartError,
@@ -34,7 +32,8 @@ use crate::{
 /// client.shutdown().await;
 /// # });
 /// ```
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Node {{ id: {:?}, addresses: {:?} }}", self.id(), self.addresses())]
 pub struct Node(Arc<PartitionHandle>);
 
 /// Aligned so that the reference counts of different partitions do not share a cache line.
@@ -212,12 +211,6 @@ impl Node {
             supervisor: self.supervisor().clone(),
             shared: self.shared().clone(),
         }
-    }
-}
-
-impl fmt::Debug for Node {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Node").field("id", &self.id()).field("addresses", &self.addresses()).finish()
     }
 }
 

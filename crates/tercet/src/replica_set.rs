@@ -1,12 +1,10 @@
 //! References to equivalent objects on several hosts.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 
-use futures_core::Stream;
+use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -82,7 +80,7 @@ impl<R: Remote> ReplicaSet<R> {
         self.node.shared().spawn(async move {
             let mut source = pin!(source);
             while let Some(uris) = tokio::select! {
-                uris = poll_fn(|context| source.as_mut().poll_next(context)) => uris,
+                uris = source.next() => uris,
                 () = sender.closed() => None,
                 () = node.shared().stopped.cancelled() => None,
             } {
@@ -200,17 +198,10 @@ impl<R: Remote> ReplicaSet<R> {
                 if let Some(replica) = choose(&members) {
                     return Some(replica);
                 }
-                let mut waits = Vec::new();
-                for member in members.values() {
-                    waits.push(Box::pin(member.handle.ready()));
-                }
-                let any_member = poll_fn(|context| {
-                    let is_ready = waits.iter_mut().any(|wait| wait.as_mut().poll(context).is_ready());
-                    if is_ready { Poll::Ready(()) } else { Poll::Pending }
-                });
+                let mut waits = FuturesUnordered::from_iter(members.values().map(|member| member.handle.ready()));
                 tokio::select! {
                     () = self.node.shared().stopped.cancelled() => return None,
-                    () = any_member => {}
+                    Some(_) = waits.next() => {}
                     _ = receiver.changed() => {}
                 }
             }

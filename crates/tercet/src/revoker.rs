@@ -1,6 +1,5 @@
 //! Revocation of gifts.
 
-use std::fmt;
 use std::sync::Arc;
 
 use tercet_proto::RevokerId;
@@ -23,8 +22,9 @@ use crate::{Node, ReferenceError, SessionError};
 /// assert!(matches!(gift.add(1).await, Err(CallError::NotExecuted(_))));
 /// # });
 /// ```
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
 pub struct Revoker {
+    #[debug(skip)]
     pub(crate) handle: Arc<RevokerHandle>,
 }
 
@@ -58,12 +58,6 @@ impl Revoker {
             let _handle = handle;
             receiver.await.unwrap_or(Err(ReferenceError::Session(SessionError::LocalShutdown)))
         }
-    }
-}
-
-impl fmt::Debug for Revoker {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Revoker").finish_non_exhaustive()
     }
 }
 

@@ -19,28 +19,37 @@ use crate::{ByteStream, Reference};
 /// let arguments = Value::from_fields([("job_id", Value::from(7)), ("name", Value::from("main.o"))]);
 /// assert_eq!(arguments.get("job_id"), Some(&Value::Integer(7)));
 /// ```
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, derive_more::From)]
+#[serde(untagged)]
 pub enum Value {
     /// `None` or `()`, also inside `Some`.
     #[default]
     Null,
     /// A Boolean.
+    #[from]
     Bool(bool),
     /// An integer.
-    Integer(i128),
+    #[from(i32, i64, u32, u64)]
+    Integer(#[serde(serialize_with = "serialize_integer")] i128),
     /// A floating-point number.
+    #[from]
     Float(f64),
     /// UTF-8 text.
+    #[from(&str, String)]
     String(String),
     /// Binary data.
-    Bytes(Vec<u8>),
+    #[from(&[u8], Vec<u8>)]
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A sequence or tuple.
+    #[from]
     Array(Vec<Value>),
     /// Key-value pairs in their encoded order.
-    Map(Vec<(Value, Value)>),
+    Map(#[serde(serialize_with = "serialize_entries")] Vec<(Value, Value)>),
     /// A reference to an object.
+    #[from]
     Reference(Reference),
     /// A byte stream.
+    #[from]
     Stream(ByteStream),
 }
 
@@ -74,46 +83,17 @@ impl PartialEq for Value {
     }
 }
 
-macro_rules! implement_from {
-    ($($variant:ident($($source:ty),+)),+) => {$($(
-        impl From<$source> for Value {
-            fn from(value: $source) -> Self {
-                Self::$variant(value.into())
-            }
-        }
-    )+)+};
+/// Not every format supports `i128`.
+fn serialize_integer<S: Serializer>(value: &i128, serializer: S) -> Result<S::Ok, S::Error> {
+    match (u64::try_from(*value), i64::try_from(*value)) {
+        (Ok(unsigned), _) => serializer.serialize_u64(unsigned),
+        (_, Ok(signed)) => serializer.serialize_i64(signed),
+        _ => serializer.serialize_i128(*value),
+    }
 }
 
-implement_from!(
-    Bool(bool),
-    Integer(i32, i64, u32, u64),
-    Float(f64),
-    String(&str, String),
-    Bytes(&[u8], Vec<u8>),
-    Array(Vec<Value>),
-    Reference(Reference),
-    Stream(ByteStream)
-);
-
-impl Serialize for Value {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::Null => serializer.serialize_unit(),
-            Self::Bool(value) => serializer.serialize_bool(*value),
-            Self::Integer(value) => match (u64::try_from(*value), i64::try_from(*value)) {
-                (Ok(unsigned), _) => serializer.serialize_u64(unsigned),
-                (_, Ok(signed)) => serializer.serialize_i64(signed),
-                _ => serializer.serialize_i128(*value),
-            },
-            Self::Float(value) => serializer.serialize_f64(*value),
-            Self::String(value) => serializer.serialize_str(value),
-            Self::Bytes(value) => serializer.serialize_bytes(value),
-            Self::Array(elements) => serializer.collect_seq(elements),
-            Self::Map(entries) => serializer.collect_map(entries.iter().map(|(key, value)| (key, value))),
-            Self::Reference(reference) => reference.serialize(serializer),
-            Self::Stream(stream) => stream.serialize(serializer),
-        }
-    }
+fn serialize_entries<S: Serializer>(entries: &[(Value, Value)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(entries.iter().map(|(key, value)| (key, value)))
 }
 
 impl<'de> Deserialize<'de> for Value {

@@ -1,6 +1,5 @@
 //! Errors that name a limit.
 
-use std::fmt;
 use std::time::Duration;
 
 use super::wire_error;
@@ -23,21 +22,16 @@ wire_struct!(LimitError { limit, requested, maximum });
 macro_rules! define_limits {
     ($($tag:literal => $variant:ident: $name:literal,)*) => {
         /// A setting of [`Config`](crate::Config), or a fixed limit of the protocol.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
         #[non_exhaustive]
         pub enum Limit {
-            $(#[doc = concat!("`", $name, "`")] $variant,)*
+            $(#[doc = concat!("`", $name, "`")] #[display($name)] $variant,)*
             /// A limit of the peer that only a later release defines.
+            #[display("a limit of a later release")]
             Unrecognized(u8),
         }
 
-        impl fmt::Display for Limit {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.write_str(match self { $(Self::$variant => $name,)* Self::Unrecognized(_) => "a limit of a later release" })
-            }
-        }
-
-        wire_error!(Limit { $($tag => $variant),* });
+        wire_error!(Limit { $($tag => $variant {}),* });
     };
 }
 

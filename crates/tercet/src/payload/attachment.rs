@@ -1,12 +1,13 @@
 //! Carries references and streams through serde.
 //!
 //! The payload holds a MessagePack extension value with an index into a table of the message. Serde has no context
-//! parameter, so the tables of the message that is being converted are thread-local.
+//! parameter, so the tables of the message that is being converted are thread-local. A guard restores the previous
+//! ones, also when a user's serde implementation panics.
 
 use std::cell::RefCell;
 use std::fmt;
-use std::thread::LocalKey;
 
+use scopeguard::guard;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use tercet_proto::{ReferenceId, StreamId};
 
@@ -38,35 +39,16 @@ impl IncomingTables {
 /// Runs `serialize`, and returns the references and streams that it visited.
 #[inline]
 pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, Option<Box<Attachments>>) {
-    let _scope = Scope::enter(&OUTGOING, None);
+    let _scope = guard(OUTGOING.replace(Some(None)), |previous| drop(OUTGOING.replace(previous)));
     (serialize(), OUTGOING.take().flatten())
 }
 
 /// Runs `deserialize` with access to `tables`.
 #[inline]
 pub(super) fn provide<T>(tables: Option<Box<IncomingTables>>, deserialize: impl FnOnce() -> T) -> T {
-    let _scope = tables.map(|tables| Scope::enter(&INCOMING, tables));
+    let _scope =
+        tables.map(|tables| guard(INCOMING.replace(Some(tables)), |previous| drop(INCOMING.replace(previous))));
     deserialize()
-}
-
-/// Restores a thread-local value on drop, also when a user's serde implementation panics.
-struct Scope<T: 'static> {
-    key: &'static LocalKey<RefCell<Option<T>>>,
-    previous: Option<T>,
-}
-
-impl<T> Scope<T> {
-    #[inline]
-    fn enter(key: &'static LocalKey<RefCell<Option<T>>>, value: T) -> Self {
-        Self { key, previous: key.replace(Some(value)) }
-    }
-}
-
-impl<T> Drop for Scope<T> {
-    #[inline]
-    fn drop(&mut self) {
-        self.key.replace(self.previous.take());
-    }
 }
 
 struct AttachmentVisitor;

@@ -17,8 +17,7 @@ pub(crate) use self::observation::Observation;
 use self::peer_metrics::PeerMetrics;
 pub(crate) use self::recording::spawn_metrics_task;
 pub use self::trace_context::{ParseTraceContextError, TraceContext};
-use crate::options::Options;
-use crate::{Interceptor, NodeId};
+use crate::Interceptor;
 
 /// A node's name, interceptors and metrics.
 pub(crate) struct Telemetry {
@@ -31,16 +30,15 @@ pub(crate) struct Telemetry {
 }
 
 impl Telemetry {
-    pub(crate) fn new(node_id: NodeId, Options { name, interceptors, metrics_interval }: Options) -> Self {
-        let name = name.unwrap_or_else(|| node_id.to_string());
-        let register = |metric, description| metrics_interval.map(|_| CallMetrics::new(metric, description, &name));
+    pub(crate) fn new(name: String, interceptors: Vec<Arc<dyn Interceptor>>, interval: Option<Duration>) -> Self {
+        let register = |metric, description| interval.map(|_| CallMetrics::new(metric, description, &name));
         Self {
             call_metrics: register("tercet_call_duration_seconds", "Time from a call until its caller has the outcome"),
             handler_metrics: register("tercet_handler_duration_seconds", "Time from the start of a handler to its end"),
             peer_metrics: Default::default(),
             name,
             interceptors,
-            metrics_interval,
+            metrics_interval: interval,
         }
     }
 

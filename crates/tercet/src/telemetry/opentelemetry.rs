@@ -22,7 +22,7 @@ pub(super) fn find_trace(span: &Span) -> Option<Trace> {
 pub(super) fn link_span(span: &Span, parent: Option<&Trace>) -> Option<Trace> {
     if let Some(Trace { context, state }) = parent {
         let state = state.as_ref().and_then(|state| state.parse().ok()).unwrap_or_default();
-        let flags = TraceFlags::new(context.flags());
+        let flags = TraceFlags::new(context.flags);
         let parent = SpanContext::new(context.trace_id().into(), context.span_id().into(), flags, true, state);
         span.set_parent(Context::new().with_remote_span_context(parent)).ok()?;
     }

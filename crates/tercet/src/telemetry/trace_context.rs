@@ -1,6 +1,5 @@
 //! W3C trace context.
 
-use std::fmt;
 use std::num::NonZero;
 use std::str::FromStr;
 
@@ -28,11 +27,13 @@ const RANDOM_TRACE_ID_FLAG: u8 = 2;
 /// context.scope(async { counter.add(1).await }).await?;
 /// # });
 /// ```
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, derive_more::Debug, derive_more::Display)]
+#[debug("TraceContext({self})")]
+#[display("00-{trace_id:032x}-{span_id:016x}-{flags:02x}")]
 pub struct TraceContext {
     trace_id: NonZero<u128>,
     span_id: NonZero<u64>,
-    flags: u8,
+    pub(super) flags: u8,
 }
 
 /// The text is not a W3C `traceparent` header.
@@ -78,11 +79,6 @@ impl TraceContext {
         Self { span_id: OsRng.unwrap_err().random(), ..self }
     }
 
-    #[cfg(feature = "opentelemetry")]
-    pub(super) fn flags(&self) -> u8 {
-        self.flags
-    }
-
     pub(super) fn from_parts(trace_id: u128, span_id: u64, flags: u8) -> Option<Self> {
         // Flags that are not defined must not be passed on.
         let flags = flags & (SAMPLED_FLAG | RANDOM_TRACE_ID_FLAG);
@@ -109,17 +105,5 @@ impl FromStr for TraceContext {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         Self::parse_header(text.trim()).ok_or_else(|| ParseTraceContextError(text.into()))
-    }
-}
-
-impl fmt::Display for TraceContext {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "00-{:032x}-{:016x}-{:02x}", self.trace_id, self.span_id, self.flags)
-    }
-}
-
-impl fmt::Debug for TraceContext {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "TraceContext({self})")
     }
 }

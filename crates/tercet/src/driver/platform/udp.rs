@@ -16,8 +16,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Mutex, mpsc};
 
-use super::linux;
 #[cfg(target_os = "linux")]
+use super::linux;
 use super::wall_clock::WallClockReading;
 use super::{Datagram, DatagramSocket};
 
