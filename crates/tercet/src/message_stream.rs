@@ -2,27 +2,25 @@
 //!
 //! A frame is a kind byte, a 32-bit big-endian length, and a payload of that length.
 
+use std::io;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::{fmt, io};
 
-use bytes::{Buf, Bytes};
-use futures_core::Stream;
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncBufRead;
 
 use crate::ByteStream;
-use crate::payload::{append_data, decode_buffer};
+use crate::payload::{Encoder, decode_payload};
 
 const ITEM_KIND: u8 = 0;
 const ERROR_KIND: u8 = 1;
 const HEADER_BYTES: usize = 5;
 /// Bounds what a sender can make a reader hold outside the node's memory limits.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// The largest buffer that a reader keeps between messages.
-const MAX_KEPT_BYTES: usize = 4 << 10;
 /// Messages that are ready together share a chunk of about this size.
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -54,12 +52,13 @@ const BATCH_BYTES: usize = 64 << 10;
 /// assert!(matches!(messages.next_message().await, Err(tercet::MessageError::Application(_))));
 /// # });
 /// ```
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, derive_more::Debug)]
+#[debug("MessageStream {{ .. }}")]
 #[serde(bound(serialize = "", deserialize = "T: Deserialize<'de>, E: Deserialize<'de>"), from = "Fields<T, E>")]
 pub struct MessageStream<T, E = String> {
     #[serde(rename = "$messages")]
     bytes: ByteStream,
-    /// The part of the next frame that has arrived. Its buffer is reused.
+    /// The part of the next frame that has arrived.
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "refuse_partial_frame")]
     partial_frame: Vec<u8>,
     #[serde(skip)]
@@ -95,7 +94,7 @@ impl<T, E> MessageStream<T, E> {
     {
         let mut source = Box::pin(source);
         Self::from_frames(encode_frames(move |context| {
-            source.as_mut().poll_next(context).map_err(MessageError::Application)
+            source.poll_next_unpin(context).map_err(MessageError::Application)
         }))
     }
 
@@ -106,7 +105,7 @@ impl<T, E> MessageStream<T, E> {
         E: Serialize,
     {
         let mut source = Box::pin(source);
-        encode_frames(move |context| source.as_mut().poll_next(context))
+        encode_frames(move |context| source.poll_next_unpin(context))
     }
 
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
@@ -121,39 +120,28 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
         std::future::poll_fn(|context| Pin::new(&mut *self).poll_next(context)).await.transpose()
     }
 
+    /// Decodes a frame inside a chunk in place, and collects any other in `partial_frame`.
     #[inline]
-    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<T>, MessageError<E>>> {
-        let Some(kind) = ready!(self.poll_frame(context))? else { return Poll::Ready(Ok(None)) };
-        Poll::Ready(match kind {
-            ITEM_KIND => Ok(Some(self.decode_frame()?)),
-            ERROR_KIND => Err(MessageError::Application(self.decode_frame()?)),
-            _ => Err(create_data_error(format!("a message has the unknown kind {kind}")).into()),
-        })
-    }
-
-    #[inline]
-    fn decode_frame<V: DeserializeOwned>(&mut self) -> io::Result<V> {
-        let result = decode_buffer(&mut self.partial_frame, HEADER_BYTES);
-        self.partial_frame.shrink_to(MAX_KEPT_BYTES);
-        result.map_err(|cause| create_data_error(format!("cannot decode a message: {cause}")))
-    }
-
-    /// Completes `partial_frame`, and returns its kind.
-    #[inline]
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
+    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> {
         let Self { bytes, partial_frame, .. } = self;
         while partial_frame.len() < compute_frame_length(partial_frame)? {
             let available = ready!(Pin::new(&mut *bytes).poll_fill_buf(context))?;
-            let prefix = match (available, &partial_frame[..]) {
-                ([], []) => return Poll::Ready(Ok(None)),
-                ([], _) => return Poll::Ready(Err(create_data_error("the stream ended inside a message".into()))),
-                (prefix, []) | (_, prefix) => prefix,
+            let frame_length = match (available, &partial_frame[..]) {
+                ([], []) => return Poll::Ready(None),
+                ([], _) => Err(create_data_error("the stream ended inside a message"))?,
+                (prefix, []) | (_, prefix) => compute_frame_length(prefix)?,
             };
-            let length = available.len().min(compute_frame_length(prefix)? - partial_frame.len());
+            let length = available.len().min(frame_length - partial_frame.len());
+            if length == frame_length {
+                let message = decode_message(available[0], &available[HEADER_BYTES..length]);
+                Pin::new(bytes).consume(length);
+                return Poll::Ready(Some(message));
+            }
             partial_frame.extend_from_slice(&available[..length]);
             Pin::new(&mut *bytes).consume(length);
         }
-        Poll::Ready(Ok(Some(partial_frame[0])))
+        let frame = std::mem::take(partial_frame);
+        Poll::Ready(Some(decode_message(frame[0], &frame[HEADER_BYTES..])))
     }
 }
 
@@ -162,11 +150,11 @@ impl<T: DeserializeOwned, E: DeserializeOwned> Stream for MessageStream<T, E> {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let result = ready!(self.poll_message(context));
-        if result.is_err() {
+        if let Some(Err(_)) = result {
             // Dropping the byte stream stops its sender.
             *self = Self::from_frames(Bytes::new().into());
         }
-        Poll::Ready(result.transpose())
+        Poll::Ready(result)
     }
 }
 
@@ -176,71 +164,64 @@ impl<T, E> From<Fields<T, E>> for MessageStream<T, E> {
     }
 }
 
-impl<T, E> fmt::Debug for MessageStream<T, E> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("MessageStream").finish_non_exhaustive()
-    }
-}
-
 fn encode_frames<T: Serialize, E: Serialize>(
     poll_source: impl FnMut(&mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> + Send + Unpin + 'static,
 ) -> ByteStream {
-    ByteStream::from_stream(FrameEncoder { source: Some(poll_source), failure: None })
-}
-
-/// Converts messages to chunks of frames.
-struct FrameEncoder<F> {
-    /// `None` after its last item.
-    source: Option<F>,
-    /// Reported after the messages that preceded it.
-    failure: Option<io::Error>,
-}
-
-impl<T: Serialize, E: Serialize, F> Stream for FrameEncoder<F>
-where
-    F: FnMut(&mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> + Unpin,
-{
-    type Item = io::Result<Bytes>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let mut chunk = Vec::new();
-        while chunk.len() < BATCH_BYTES
-            && let Some(poll_source) = &mut self.source
+    // A failure is reported after the messages that preceded it.
+    let (mut source, mut failure, mut capacity) = (Some(poll_source), None, 0);
+    ByteStream::from_stream(stream::poll_fn(move |context| {
+        let mut encoder = Encoder::new(Vec::with_capacity(capacity));
+        while encoder.output.len() < BATCH_BYTES
+            && let Some(poll_source) = &mut source
             && let Poll::Ready(item) = poll_source(context)
         {
-            let is_last = !matches!(item, Some(Ok(_)));
-            self.failure = match item {
-                Some(Ok(message)) => append_frame(&mut chunk, ITEM_KIND, &message).err(),
-                Some(Err(MessageError::Application(error))) => append_frame(&mut chunk, ERROR_KIND, &error).err(),
-                Some(Err(MessageError::Stream(error))) => Some(error),
-                None => None,
+            let result = match item {
+                Some(Ok(message)) => match append_frame(&mut encoder, ITEM_KIND, &message) {
+                    Ok(()) => continue,
+                    error => error,
+                },
+                Some(Err(MessageError::Application(error))) => append_frame(&mut encoder, ERROR_KIND, &error),
+                Some(Err(MessageError::Stream(error))) => Err(error),
+                None => Ok(()),
             };
-            if is_last || self.failure.is_some() {
-                self.source = None;
-            }
+            (source, failure) = (None, result.err());
         }
-        match (chunk.is_empty(), &self.source) {
-            (false, _) => Poll::Ready(Some(Ok(chunk.into_boxed_slice().into()))),
+        // The next chunk is usually about as long.
+        capacity = encoder.output.len().min(BATCH_BYTES) / 8 * 9;
+        match (encoder.output.is_empty(), &source) {
+            (false, _) => Poll::Ready(Some(Ok(encoder.output.into_boxed_slice().into()))),
             (true, Some(_)) => Poll::Pending,
-            (true, None) => Poll::Ready(self.failure.take().map(Err)),
+            (true, None) => Poll::Ready(failure.take().map(Err)),
         }
-    }
+    }))
 }
 
 #[inline]
-fn append_frame(chunk: &mut Vec<u8>, kind: u8, message: &impl Serialize) -> io::Result<()> {
-    let start = chunk.len();
-    chunk.extend_from_slice(&[kind; HEADER_BYTES]);
-    let result = append_data(chunk, message).map_err(create_data_error);
+fn append_frame(encoder: &mut Encoder, kind: u8, message: &impl Serialize) -> io::Result<()> {
+    let start = encoder.output.len();
+    encoder.output.extend_from_slice(&[kind; HEADER_BYTES]);
+    let result = encoder.append_payload(message).map_err(create_data_error);
+    let chunk = &mut encoder.output;
     let length = chunk.len() - start - HEADER_BYTES;
     chunk[start + 1..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
     result.and_then(|()| check_message_length(length)).inspect_err(|_| chunk.truncate(start))
 }
 
+#[inline(always)]
+fn decode_message<T: DeserializeOwned, E: DeserializeOwned>(kind: u8, payload: &[u8]) -> Result<T, MessageError<E>> {
+    let explain = |cause| create_data_error(format_args!("cannot decode a message: {cause}"));
+    match kind {
+        ITEM_KIND => Ok(decode_payload(payload).map_err(explain)?),
+        ERROR_KIND => Err(MessageError::Application(decode_payload(payload).map_err(explain)?)),
+        _ => Err(create_data_error(format_args!("a message has the unknown kind {kind}")).into()),
+    }
+}
+
 /// Returns the length of the frame that starts with `prefix`, or that of a header if `prefix` is shorter.
 #[inline]
 fn compute_frame_length(prefix: &[u8]) -> io::Result<usize> {
-    let length = prefix.get(1..HEADER_BYTES).map_or(0, |mut length| length.get_u32() as usize);
+    let length =
+        prefix.first_chunk::<HEADER_BYTES>().map_or(0, |&[_, length @ ..]| u32::from_be_bytes(length) as usize);
     check_message_length(length).map(|()| HEADER_BYTES + length)
 }
 
@@ -256,6 +237,7 @@ fn refuse_partial_frame<S: serde::Serializer>(_: &[u8], _: S) -> Result<S::Ok, S
     Err(serde::ser::Error::custom("a partially read `MessageStream` cannot be passed on"))
 }
 
-fn create_data_error(message: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, message)
+#[cold]
+fn create_data_error(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
 }

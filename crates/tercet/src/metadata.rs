@@ -48,10 +48,10 @@ impl Metadata {
     }
 
     #[inline]
-    pub(crate) fn decode(bytes: Box<[u8]>) -> Result<Self, String> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, String> {
         if bytes.is_empty() {
             return Ok(Self::default());
         }
-        decode_payload(bytes.into()).map(Self).map_err(|error| format!("invalid metadata: {error}"))
+        decode_payload(bytes).map(Self).map_err(|error| format!("invalid metadata: {error}"))
     }
 }

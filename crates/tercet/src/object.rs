@@ -48,7 +48,7 @@ impl HostedObject {
     ) -> Result<Handler, RequestError> {
         let Request { id, caller, method, message, deadline, metadata, .. } = request;
         let arguments = Received::new(node, message);
-        let metadata = Metadata::decode(metadata).map_err(RequestError::InvalidArguments)?;
+        let metadata = Metadata::decode(&metadata).map_err(RequestError::InvalidArguments)?;
         let mut call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, lifetime };
         if Observation::is_needed(node, &call.metadata) {
             self.dispatch_observed(&mut call)

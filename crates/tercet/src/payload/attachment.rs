@@ -87,7 +87,8 @@ fn serialize_attachment<S: Serializer>(
     extension_type: u8,
     insert: impl FnOnce(&mut Attachments) -> Result<usize, &'static str>,
 ) -> Result<S::Ok, S::Error> {
-    const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call; \
+    const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call, \
+        so a message of a `MessageStream` cannot contain a reference or a stream; \
         use `issue_certificate` to store a reference";
     let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?.get_or_insert_default()));
     let index = u32::try_from(index.map_err(ser::Error::custom)?).map_err(ser::Error::custom)?;

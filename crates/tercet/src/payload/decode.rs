@@ -1,5 +1,6 @@
 //! Decodes an untrusted payload, and explains where and why that failed.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Buf;
@@ -23,30 +24,21 @@ const MIN_KEPT_BYTES: usize = 4096;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
-#[inline]
-pub(crate) fn decode_payload<T: DeserializeOwned>(mut payload: Vec<u8>) -> Result<T, String> {
-    decode_buffer(&mut payload, 0)
-}
-
-/// Decodes the payload from `offset` to the end of `buffer`. It leaves `buffer` empty, and usually keeps its capacity.
-#[inline]
-pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: &mut Vec<u8>, offset: usize) -> Result<T, String> {
-    let mut decoder = Decoder { payload: std::mem::take(buffer), offset, ..Decoder::default() };
+/// A large value of bytes can keep the buffer of an owned `payload`.
+#[inline(always)]
+pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a, [u8]>>) -> Result<T, String> {
+    let mut decoder = Decoder { payload: payload.into(), ..Decoder::default() };
     match T::deserialize(&mut decoder) {
-        Ok(value) if decoder.offset == decoder.payload.len() => {
-            decoder.payload.clear();
-            *buffer = decoder.payload;
-            Ok(value)
-        }
+        Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
         Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
-        Err(error) => Err(explain_error::<T>(decoder.payload.split_off(offset), error)),
+        Err(error) => Err(explain_error::<T>(decoder.payload, error)),
     }
 }
 
 /// Decodes the payload again to find the failing field. Tracking the path allocates, so valid payloads skip it.
 #[cold]
-fn explain_error<T: DeserializeOwned>(payload: Vec<u8>, error: Error) -> String {
+fn explain_error<T: DeserializeOwned>(payload: Cow<'_, [u8]>, error: Error) -> String {
     match serde_path_to_error::deserialize::<_, T>(&mut Decoder { payload, ..Decoder::default() }) {
         Err(located) if located.path().iter().len() > 0 => format!("`{}`: {error}", located.path()),
         _ => error.to_string(),
@@ -69,8 +61,8 @@ enum Token {
 }
 
 #[derive(Default)]
-struct Decoder {
-    payload: Vec<u8>,
+struct Decoder<'a> {
+    payload: Cow<'a, [u8]>,
     offset: usize,
     /// Whether `payload` is only what followed the value that took its buffer.
     is_buffer_taken: bool,
@@ -80,8 +72,8 @@ struct Decoder {
     visited_some_count: u8,
 }
 
-impl Decoder {
-    #[inline]
+impl Decoder<'_> {
+    #[inline(always)]
     fn read_range(&mut self, length: usize) -> Result<Range<usize>> {
         if length > self.payload.len() - self.offset {
             return Err(Error::new("the payload ends inside a value"));
@@ -90,12 +82,12 @@ impl Decoder {
         Ok(self.offset - length..self.offset)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_bytes(&mut self, length: usize) -> Result<&[u8]> {
         self.read_range(length).map(|range| &self.payload[range])
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
         Ok(self.read_bytes(LENGTH)?.try_into().expect("the slice has `LENGTH` bytes"))
     }
@@ -128,34 +120,27 @@ impl Decoder {
         Ok(token)
     }
 
-    /// Inlines the markers of field names and small values.
-    #[inline]
+    /// Inlines the markers of structs, short text and unsigned integers, so that their tokens stay in registers.
+    #[inline(always)]
     fn read_token(&mut self) -> Result<Token> {
-        let start = self.offset;
         let [marker] = self.read_array()?;
-        match Marker::from_u8(marker) {
-            Marker::FixPos(value) => Ok(Token::Unsigned(value.into())),
-            Marker::FixStr(length) => self.read_range(length.into()).map(Token::Text),
-            Marker::FixMap(count) => Ok(Token::Map(count.into())),
-            _ => {
-                self.offset = start;
-                self.read_any_token()
-            }
-        }
+        Ok(match marker {
+            0x00..=0x7f => Token::Unsigned(marker.into()),
+            0x80..=0x8f => Token::Map((marker & 0x0f).into()),
+            0xa0..=0xbf => Token::Text(self.read_range((marker & 0x1f).into())?),
+            0xcc => Token::Unsigned(u8::from_be_bytes(self.read_array()?).into()),
+            0xcd => Token::Unsigned(u16::from_be_bytes(self.read_array()?).into()),
+            0xce => Token::Unsigned(u32::from_be_bytes(self.read_array()?).into()),
+            0xcf => Token::Unsigned(u64::from_be_bytes(self.read_array()?)),
+            _ => self.read_other_token(marker)?,
+        })
     }
 
-    fn read_any_token(&mut self) -> Result<Token> {
-        let start = self.offset;
-        let [marker] = self.read_array()?;
+    fn read_other_token(&mut self, marker: u8) -> Result<Token> {
         Ok(match Marker::from_u8(marker) {
             Marker::Null => Token::Nil,
             Marker::True => Token::Bool(true),
             Marker::False => Token::Bool(false),
-            Marker::FixPos(value) => Token::Unsigned(value.into()),
-            Marker::U8 => Token::Unsigned(self.read_integer(1)?),
-            Marker::U16 => Token::Unsigned(self.read_integer(2)?),
-            Marker::U32 => Token::Unsigned(self.read_integer(4)?),
-            Marker::U64 => Token::Unsigned(self.read_integer(8)?),
             Marker::FixNeg(value) => Token::Signed(value.into()),
             Marker::I8 => Token::Signed(i8::from_be_bytes(self.read_array()?).into()),
             Marker::I16 => Token::Signed(i16::from_be_bytes(self.read_array()?).into()),
@@ -163,7 +148,6 @@ impl Decoder {
             Marker::I64 => Token::Signed(i64::from_be_bytes(self.read_array()?)),
             Marker::F32 => Token::F32(f32::from_be_bytes(self.read_array()?)),
             Marker::F64 => Token::F64(f64::from_be_bytes(self.read_array()?)),
-            Marker::FixStr(length) => Token::Text(self.read_range(length.into())?),
             Marker::Str8 => Token::Text(self.read_prefixed(1)?),
             Marker::Str16 => Token::Text(self.read_prefixed(2)?),
             Marker::Str32 => Token::Text(self.read_prefixed(4)?),
@@ -173,10 +157,9 @@ impl Decoder {
             Marker::FixArray(count) => Token::Array(count.into()),
             Marker::Array16 => Token::Array(self.read_integer(2)? as usize),
             Marker::Array32 => Token::Array(self.read_integer(4)? as usize),
-            Marker::FixMap(count) => Token::Map(count.into()),
             Marker::Map16 => Token::Map(self.read_integer(2)? as usize),
             Marker::Map32 => Token::Map(self.read_integer(4)? as usize),
-            Marker::FixExt1 => self.read_short_extension(start)?,
+            Marker::FixExt1 => self.read_short_extension(self.offset - 1)?,
             Marker::FixExt2 => self.read_extension(2)?,
             Marker::FixExt4 => self.read_extension(4)?,
             Marker::FixExt8 => self.read_extension(8)?,
@@ -184,11 +167,10 @@ impl Decoder {
             Marker::Ext8 => self.read_integer(1).and_then(|length| self.read_extension(length))?,
             Marker::Ext16 => self.read_integer(2).and_then(|length| self.read_extension(length))?,
             Marker::Ext32 => self.read_integer(4).and_then(|length| self.read_extension(length))?,
-            Marker::Reserved => return Err(Error::new("the payload contains the reserved MessagePack marker 0xc1")),
+            _ => return Err(Error::new("the payload contains the reserved MessagePack marker 0xc1")),
         })
     }
 
-    #[inline]
     fn visit_token<'de, V: Visitor<'de>>(&mut self, token: Token, visitor: V) -> Result<V::Value> {
         match token {
             Token::Nil => visitor.visit_unit(),
@@ -220,7 +202,11 @@ impl Decoder {
     }
 
     #[inline]
-    fn visit_container<T>(&mut self, count: usize, visit: impl FnOnce(&mut Elements<'_>) -> Result<T>) -> Result<T> {
+    fn visit_container<T>(
+        &mut self,
+        count: usize,
+        visit: impl FnOnce(&mut Elements<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
         self.containers.enter()?;
         let mut elements = Elements { decoder: self, remaining_count: count };
         let result = visit(&mut elements);
@@ -247,26 +233,36 @@ impl Decoder {
 
     /// Returns the bytes that were just read. They keep the payload's buffer if they are most of a large one.
     fn extract_bytes(&mut self, range: Range<usize>) -> Bytes {
-        if range.len() < MIN_KEPT_BYTES || range.len() <= self.payload.len() / 2 {
-            return Bytes::copy_from_slice(&self.payload[range]);
+        match &mut self.payload {
+            Cow::Owned(payload) if range.len() >= MIN_KEPT_BYTES && range.len() > payload.len() / 2 => {
+                let rest = payload.split_off(range.end);
+                (self.offset, self.is_buffer_taken) = (0, true);
+                let mut bytes = Bytes::from(std::mem::replace(payload, rest));
+                bytes.advance(range.start);
+                bytes
+            }
+            payload => Bytes::copy_from_slice(&payload[range]),
         }
-        let rest = self.payload.split_off(range.end);
-        (self.offset, self.is_buffer_taken) = (0, true);
-        let mut bytes = Bytes::from(std::mem::replace(&mut self.payload, rest));
-        bytes.advance(range.start);
-        bytes
     }
 
+    /// `from_utf8` is slow for text as short as a field name (`journal/message-streams.md`).
     #[inline]
+    #[expect(unsafe_code)]
     fn parse_text(&self, range: Range<usize>) -> Result<&str> {
-        str::from_utf8(&self.payload[range]).map_err(Error::new)
+        match &self.payload[range] {
+            // SAFETY: ASCII is valid UTF-8.
+            bytes if bytes.is_ascii() => Ok(unsafe { str::from_utf8_unchecked(bytes) }),
+            bytes => str::from_utf8(bytes).map_err(Error::new),
+        }
     }
 }
 
 macro_rules! deserialize_integers {
     ($($method:ident)+) => {$(
+        #[inline]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
             match self.read_token()? {
+                Token::Unsigned(value) => visitor.visit_u64(value),
                 Token::Extension(I128_TYPE | U128_TYPE, _) => Err(Error::new("the integer does not fit in 64 bits")),
                 token => self.visit_token(token, visitor),
             }
@@ -274,12 +270,28 @@ macro_rules! deserialize_integers {
     )+};
 }
 
-impl<'de> Deserializer<'de> for &mut Decoder {
+macro_rules! forward_methods {
+    ($($method:ident($($parameter:ty),*) => $target:ident;)+) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, $(_: $parameter,)* visitor: V) -> Result<V::Value> {
+            self.$target(visitor)
+        }
+    )+};
+}
+
+impl<'de> Deserializer<'de> for &mut Decoder<'_> {
     type Error = Error;
 
-    serde::forward_to_deserialize_any! { bool i128 u128 f32 f64 char str string unit map struct }
+    serde::forward_to_deserialize_any! { bool i128 u128 f32 f64 char unit map }
     deserialize_integers! { deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 }
     deserialize_integers! { deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 }
+    forward_methods! {
+        deserialize_string() => deserialize_str;
+        deserialize_identifier() => deserialize_str;
+        deserialize_byte_buf() => deserialize_bytes;
+        deserialize_tuple(usize) => deserialize_seq;
+        deserialize_tuple_struct(&str, usize) => deserialize_seq;
+    }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let token = self.read_token()?;
@@ -316,23 +328,11 @@ impl<'de> Deserializer<'de> for &mut Decoder {
         }
     }
 
-    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.deserialize_bytes(visitor)
-    }
-
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.read_token()? {
             Token::Binary(range) => self.visit_byte_sequence(range, visitor),
             token => self.visit_token(token, visitor),
         }
-    }
-
-    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value> {
-        self.deserialize_seq(visitor)
-    }
-
-    fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &'static str, _: usize, visitor: V) -> Result<V::Value> {
-        self.deserialize_seq(visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
@@ -343,8 +343,20 @@ impl<'de> Deserializer<'de> for &mut Decoder {
         }
     }
 
-    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.deserialize_any(visitor)
+    #[inline(always)]
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        match self.read_token()? {
+            Token::Text(range) => visitor.visit_str(self.parse_text(range)?),
+            token => self.visit_token(token, visitor),
+        }
+    }
+
+    #[inline]
+    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value> {
+        match self.read_token()? {
+            Token::Map(count) => self.visit_container(count, |entries| visitor.visit_map(entries)),
+            token => self.visit_token(token, visitor),
+        }
     }
 
     /// Also skips extensions that a later version adds.
@@ -357,12 +369,12 @@ impl<'de> Deserializer<'de> for &mut Decoder {
 }
 
 /// The elements of an array, or the entries of a map.
-struct Elements<'a> {
-    decoder: &'a mut Decoder,
+struct Elements<'a, 'p> {
+    decoder: &'a mut Decoder<'p>,
     remaining_count: usize,
 }
 
-impl<'de> SeqAccess<'de> for Elements<'_> {
+impl<'de> SeqAccess<'de> for Elements<'_, '_> {
     type Error = Error;
 
     #[inline]
@@ -379,7 +391,7 @@ impl<'de> SeqAccess<'de> for Elements<'_> {
     }
 }
 
-impl<'de> MapAccess<'de> for Elements<'_> {
+impl<'de> MapAccess<'de> for Elements<'_, '_> {
     type Error = Error;
 
     #[inline]
@@ -387,7 +399,7 @@ impl<'de> MapAccess<'de> for Elements<'_> {
         self.next_element_seed(seed)
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
         seed.deserialize(&mut *self.decoder)
     }

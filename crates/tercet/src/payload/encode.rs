@@ -11,40 +11,37 @@ use super::format::{
 };
 
 /// Avoids reallocation for typical small calls.
-const INITIAL_CAPACITY: usize = 128;
+pub(super) const INITIAL_CAPACITY: usize = 128;
 const NIL: u8 = Marker::Null.to_u8();
 const FIX_EXT_1: u8 = Marker::FixExt1.to_u8();
 
 type Result<T = ()> = std::result::Result<T, Error>;
 
-#[inline]
-pub(super) fn encode_payload(value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut output = Vec::with_capacity(INITIAL_CAPACITY);
-    append_payload(&mut output, value).map(|()| output)
-}
-
-#[inline]
-pub(super) fn append_payload(output: &mut Vec<u8>, value: &impl Serialize) -> Result {
-    let mut encoder = Encoder { output: std::mem::take(output), ..Encoder::default() };
-    let result = value.serialize(&mut encoder);
-    *output = encoder.output;
-    result?;
-    // Each element takes a byte, so no length prefix was truncated if the total fits in one.
-    match u32::try_from(output.len()) {
-        Ok(_) => Ok(()),
-        Err(_) => Err(Error::new("the payload exceeds 4 GiB; use a `ByteStream`")),
-    }
-}
-
 /// Writing to `output` cannot fail, so the results of `rmp` are discarded.
 #[derive(Default)]
-struct Encoder {
-    output: Vec<u8>,
+pub(crate) struct Encoder {
+    pub output: Vec<u8>,
     containers: ContainerDepth,
     wrappers: WrapperDepth,
 }
 
 impl Encoder {
+    #[inline]
+    pub fn new(output: Vec<u8>) -> Self {
+        Self { output, ..Self::default() }
+    }
+
+    /// After an error, `output` ends with a part of `value`, and the encoder must not be used again.
+    #[inline]
+    pub fn append_payload(&mut self, value: &impl Serialize) -> Result {
+        value.serialize(&mut *self)?;
+        // Each element takes a byte, so no length prefix was truncated if the total fits in one.
+        match u32::try_from(self.output.len()) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(Error::new("the payload exceeds 4 GiB; use a `ByteStream`")),
+        }
+    }
+
     fn write_wide_integer(&mut self, extension_type: u8, bytes: [u8; 16]) -> Result {
         self.output.extend([Marker::FixExt16.to_u8(), extension_type].into_iter().chain(bytes));
         Ok(())
@@ -102,7 +99,17 @@ impl<'a> Serializer for &'a mut Encoder {
         write_uint: serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64);
         write_f32: serialize_f32(f32);
         write_f64: serialize_f64(f64);
-        write_str: serialize_str(&str);
+    }
+
+    /// A field's name compiles to a few constant stores.
+    #[inline(always)]
+    fn serialize_str(self, value: &str) -> Result {
+        match value.len() {
+            length @ ..32 => self.output.push(Marker::FixStr(length as u8).to_u8()),
+            length => _ = encode::write_str_len(&mut self.output, length as u32),
+        }
+        self.output.extend_from_slice(value.as_bytes());
+        Ok(())
     }
 
     fn serialize_bytes(self, value: &[u8]) -> Result {
@@ -251,7 +258,7 @@ impl Kind {
 }
 
 /// An array or map that is being written. Its header is corrected at the end if the count was not known.
-struct Container<'a> {
+pub(crate) struct Container<'a> {
     encoder: &'a mut Encoder,
     kind: Kind,
     header: std::ops::Range<usize>,
@@ -293,7 +300,7 @@ macro_rules! implement_container {
             type Ok = ();
             type Error = Error;
 
-            $(#[inline] $methods)+
+            $(#[inline(always)] $methods)+
 
             #[inline]
             fn end(self) -> Result {
@@ -317,7 +324,8 @@ implement_container!(SerializeTupleStruct, SerializeTupleVariant => {
 
 implement_container!(SerializeStruct, SerializeStructVariant => {
     fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, value: &T) -> Result {
-        ser::SerializeMap::serialize_entry(self, name, value)
+        self.encoder.serialize_str(name)?;
+        self.write_element(value)
     }
 });
 

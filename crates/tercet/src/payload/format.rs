@@ -47,7 +47,7 @@ impl<const MAXIMUM: u8> Depth<MAXIMUM> {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 #[expect(clippy::box_collection)]
-pub(super) struct Error(Box<String>);
+pub(crate) struct Error(Box<String>);
 
 impl Error {
     #[cold]

@@ -16,22 +16,14 @@ use serde::de::DeserializeOwned;
 use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 
 use self::attachment::IncomingTables;
-pub(crate) use self::decode::{decode_buffer, decode_payload};
+pub(crate) use self::decode::decode_payload;
+pub(crate) use self::encode::Encoder;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
 use crate::{Node, NodeId, Reference};
 
 /// The start of every `Result::Err`: a map of one entry, and its key.
 const ERR_PREFIX: &[u8] = b"\x81\xa3Err";
-
-/// Appends the payload of a message to `output`. After an error, `output` ends with a part of it.
-#[inline]
-pub(crate) fn append_data(output: &mut Vec<u8>, value: &impl Serialize) -> Result<(), String> {
-    match attachment::collect(|| encode::append_payload(output, value)) {
-        (result, None) => result.map_err(|error| error.to_string()),
-        _ => Err("a message cannot contain a reference or a stream; pass it in a call".into()),
-    }
-}
 
 /// An encoded value.
 pub struct Encoded {
@@ -43,8 +35,9 @@ pub struct Encoded {
 impl Encoded {
     #[inline]
     pub(crate) fn new(value: &impl Serialize) -> Result<Self, String> {
-        let (payload, attachments) = attachment::collect(|| encode::encode_payload(value));
-        Ok(Self { payload: payload.map_err(|error| error.to_string())?, attachments })
+        let mut encoder = Encoder::new(Vec::with_capacity(encode::INITIAL_CAPACITY));
+        let (result, attachments) = attachment::collect(|| encoder.append_payload(value));
+        result.map(|()| Self { payload: encoder.output, attachments }).map_err(|error| error.to_string())
     }
 
     pub(crate) fn is_err(&self) -> bool {
