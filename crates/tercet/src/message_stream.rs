@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncBufRead;
@@ -85,29 +85,45 @@ pub enum MessageError<E = String> {
     Stream(#[from] io::Error),
 }
 
-impl<T, E> MessageStream<T, E> {
+impl<T: Serialize + 'static, E: Serialize + 'static> MessageStream<T, E> {
     /// Creates a stream of the items of `source`, up to its first error. It is polled only as fast as the receiver reads.
-    pub fn from_stream(source: impl Stream<Item = Result<T, E>> + Send + 'static) -> Self
-    where
-        T: Serialize,
-        E: Serialize,
-    {
-        let mut source = Box::pin(source);
-        Self::from_frames(encode_frames(move |context| {
-            source.poll_next_unpin(context).map_err(MessageError::Application)
-        }))
+    pub fn from_stream(source: impl Stream<Item = Result<T, E>> + Send + 'static) -> Self {
+        Self::from_frames(Self::create_frames(source.map_err(MessageError::Application)))
     }
 
     /// Returns the byte stream for the key `$messages` of a [`Value`](crate::Value). `source` can also fail the stream.
-    pub fn create_frames(source: impl Stream<Item = Result<T, MessageError<E>>> + Send + 'static) -> ByteStream
-    where
-        T: Serialize,
-        E: Serialize,
-    {
-        let mut source = Box::pin(source);
-        encode_frames(move |context| source.poll_next_unpin(context))
+    pub fn create_frames(source: impl Stream<Item = Result<T, MessageError<E>>> + Send + 'static) -> ByteStream {
+        // A failure is reported after the messages that preceded it.
+        let (mut source, mut failure, mut capacity) = (Some(Box::pin(source)), None, 0);
+        ByteStream::from_stream(stream::poll_fn(move |context| {
+            let mut encoder = Encoder::new(Vec::with_capacity(capacity));
+            while encoder.output.len() < BATCH_BYTES
+                && let Some(items) = &mut source
+                && let Poll::Ready(item) = items.poll_next_unpin(context)
+            {
+                let result = match item {
+                    Some(Ok(message)) => match append_frame(&mut encoder, ITEM_KIND, &message) {
+                        Ok(()) => continue,
+                        error => error,
+                    },
+                    Some(Err(MessageError::Application(error))) => append_frame(&mut encoder, ERROR_KIND, &error),
+                    Some(Err(MessageError::Stream(error))) => Err(error),
+                    None => Ok(()),
+                };
+                (source, failure) = (None, result.err());
+            }
+            // The next chunk is usually about as long.
+            capacity = encoder.output.len().min(BATCH_BYTES) / 8 * 9;
+            match (encoder.output.is_empty(), &source) {
+                (false, _) => Poll::Ready(Some(Ok(encoder.output.into_boxed_slice().into()))),
+                (true, Some(_)) => Poll::Pending,
+                (true, None) => Poll::Ready(failure.take().map(Err)),
+            }
+        }))
     }
+}
 
+impl<T, E> MessageStream<T, E> {
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
     pub fn from_frames(bytes: ByteStream) -> Self {
         Self { bytes, partial_frame: Vec::new(), types: PhantomData }
@@ -162,38 +178,6 @@ impl<T, E> From<Fields<T, E>> for MessageStream<T, E> {
     fn from(fields: Fields<T, E>) -> Self {
         Self::from_frames(fields.bytes)
     }
-}
-
-fn encode_frames<T: Serialize, E: Serialize>(
-    poll_source: impl FnMut(&mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> + Send + Unpin + 'static,
-) -> ByteStream {
-    // A failure is reported after the messages that preceded it.
-    let (mut source, mut failure, mut capacity) = (Some(poll_source), None, 0);
-    ByteStream::from_stream(stream::poll_fn(move |context| {
-        let mut encoder = Encoder::new(Vec::with_capacity(capacity));
-        while encoder.output.len() < BATCH_BYTES
-            && let Some(poll_source) = &mut source
-            && let Poll::Ready(item) = poll_source(context)
-        {
-            let result = match item {
-                Some(Ok(message)) => match append_frame(&mut encoder, ITEM_KIND, &message) {
-                    Ok(()) => continue,
-                    error => error,
-                },
-                Some(Err(MessageError::Application(error))) => append_frame(&mut encoder, ERROR_KIND, &error),
-                Some(Err(MessageError::Stream(error))) => Err(error),
-                None => Ok(()),
-            };
-            (source, failure) = (None, result.err());
-        }
-        // The next chunk is usually about as long.
-        capacity = encoder.output.len().min(BATCH_BYTES) / 8 * 9;
-        match (encoder.output.is_empty(), &source) {
-            (false, _) => Poll::Ready(Some(Ok(encoder.output.into_boxed_slice().into()))),
-            (true, Some(_)) => Poll::Pending,
-            (true, None) => Poll::Ready(failure.take().map(Err)),
-        }
-    }))
 }
 
 #[inline]

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
-use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{CallError, Node, NodeId, Reconnecting, RejectReason, Remote, UnknownReason, Uri};
@@ -34,7 +35,7 @@ pub struct ReplicaSet<R> {
     members: watch::Sender<Members<R>>,
     /// Ends the task of `follow_uris` when the last clone is dropped.
     receiver: watch::Receiver<Members<R>>,
-    retry_tokens: Arc<Mutex<u32>>,
+    retry_tokens: Arc<AtomicU32>,
     node: Node,
 }
 
@@ -156,7 +157,7 @@ impl<R: Remote> ReplicaSet<R> {
         F: Future<Output = Result<T, CallError>>,
     {
         let is_unknown = |error: &CallError| matches!(error, CallError::OutcomeUnknown(_));
-        self.update_budget(|tokens| Some(MAX_RETRY_TOKENS.min(tokens + 1)));
+        self.retry_tokens.update(Relaxed, Relaxed, |tokens| MAX_RETRY_TOKENS.min(tokens + 1));
         let (mut replica, mut failed_ids, mut unknown_outcome) = (self.choose_by_load().await?, Vec::new(), None);
         loop {
             let error = match make_call(replica.reference.clone()).await {
@@ -171,7 +172,7 @@ impl<R: Remote> ReplicaSet<R> {
             if is_transient(&error)
                 && (is_idempotent || !is_unknown(&error))
                 && failed_ids.len() < MAX_ATTEMPTS
-                && self.update_budget(|tokens| tokens.checked_sub(TOKENS_PER_RETRY))
+                && self.retry_tokens.try_update(Relaxed, Relaxed, |tokens| tokens.checked_sub(TOKENS_PER_RETRY)).is_ok()
                 && let Ok(next_replica) = self.wait_for_choice(find_other).await
             {
                 replica = next_replica;
@@ -179,12 +180,6 @@ impl<R: Remote> ReplicaSet<R> {
                 return Err(unknown_outcome.unwrap_or(error).into());
             }
         }
-    }
-
-    /// Returns whether `update` returned a new number of tokens.
-    fn update_budget(&self, update: impl FnOnce(u32) -> Option<u32>) -> bool {
-        let mut tokens = self.retry_tokens.lock();
-        update(*tokens).map(|count| *tokens = count).is_some()
     }
 
     async fn wait_for_choice(

@@ -1,10 +1,9 @@
 //! Encodes serde's data model as MessagePack, with extensions for the values that MessagePack would lose.
 
 use std::any::TypeId;
-use std::fmt;
 
 use rmp::{Marker, encode};
-use serde::ser::{self, Impossible, Serialize, Serializer};
+use serde::ser::{self, Serialize, Serializer};
 
 use super::format::{
     ATTACHMENT_NAME, BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, SOME_NIL_TYPE, U128_TYPE, WrapperDepth,
@@ -23,6 +22,8 @@ pub(crate) struct Encoder {
     pub output: Vec<u8>,
     containers: ContainerDepth,
     wrappers: WrapperDepth,
+    /// If present, it receives a `u8` instead of `output`.
+    captured_byte: Option<u8>,
 }
 
 impl Encoder {
@@ -96,9 +97,16 @@ impl<'a> Serializer for &'a mut Encoder {
     serialize_scalars! {
         write_bool: serialize_bool(bool);
         write_sint: serialize_i8(i8), serialize_i16(i16), serialize_i32(i32), serialize_i64(i64);
-        write_uint: serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64);
+        write_uint: serialize_u16(u16), serialize_u32(u32), serialize_u64(u64);
         write_f32: serialize_f32(f32);
         write_f64: serialize_f64(f64);
+    }
+
+    #[inline]
+    fn serialize_u8(self, value: u8) -> Result {
+        let Some(byte) = &mut self.captured_byte else { return self.serialize_u64(value.into()) };
+        *byte = value;
+        Ok(())
     }
 
     /// A field's name compiles to a few constant stores.
@@ -228,7 +236,7 @@ impl<'a> Serializer for &'a mut Encoder {
         let mut sequence = self.start_container(Kind::ByteSequence, elements.size_hint().0)?;
         let output = &mut sequence.encoder.output;
         // For a slice, this compiles to a copy.
-        output.extend(elements.map(|element| element.serialize(ByteExtractor).expect("the element is a `&u8`")));
+        output.extend(elements.map(extract_byte));
         sequence.count = output.len() - sequence.header.end;
         sequence.finish()
     }
@@ -339,51 +347,9 @@ implement_container!(SerializeMap => {
     }
 });
 
-/// Returns the value of a `u8`, of which generic code knows only that it is `Serialize`.
-struct ByteExtractor;
-
-macro_rules! reject_values {
-    ($($method:ident$(<$generic:ident>)?($($parameter:ty),*))+) => {$(
-        fn $method$(<$generic: Serialize + ?Sized>)?(self, $(_: $parameter),*) -> std::result::Result<u8, fmt::Error> {
-            Err(fmt::Error)
-        }
-    )+};
-}
-
-macro_rules! reject_containers {
-    ($($method:ident($($parameter:ty),*) -> $container:ident)+) => {$(
-        type $container = Impossible<u8, fmt::Error>;
-
-        fn $method(self, $(_: $parameter),*) -> std::result::Result<Self::$container, fmt::Error> {
-            Err(fmt::Error)
-        }
-    )+};
-}
-
-impl Serializer for ByteExtractor {
-    type Ok = u8;
-    type Error = fmt::Error;
-
-    #[inline]
-    fn serialize_u8(self, value: u8) -> std::result::Result<u8, fmt::Error> {
-        Ok(value)
-    }
-
-    reject_values! {
-        serialize_bool(bool) serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64)
-        serialize_u16(u16) serialize_u32(u32) serialize_u64(u64) serialize_f32(f32) serialize_f64(f64)
-        serialize_char(char) serialize_str(&str) serialize_bytes(&[u8]) serialize_none() serialize_some<T>(&T)
-        serialize_unit() serialize_unit_struct(&str) serialize_unit_variant(&str, u32, &str)
-        serialize_newtype_struct<T>(&str, &T) serialize_newtype_variant<T>(&str, u32, &str, &T)
-    }
-
-    reject_containers! {
-        serialize_seq(Option<usize>) -> SerializeSeq
-        serialize_tuple(usize) -> SerializeTuple
-        serialize_tuple_struct(&str, usize) -> SerializeTupleStruct
-        serialize_tuple_variant(&str, u32, &str, usize) -> SerializeTupleVariant
-        serialize_map(Option<usize>) -> SerializeMap
-        serialize_struct(&str, usize) -> SerializeStruct
-        serialize_struct_variant(&str, u32, &str, usize) -> SerializeStructVariant
-    }
+/// Returns the value of a `&u8`, of which generic code knows only that it is `Serialize`.
+#[inline]
+fn extract_byte(element: impl Serialize) -> u8 {
+    let mut probe = Encoder { captured_byte: Some(0), ..Encoder::default() };
+    element.serialize(&mut probe).ok().and(probe.captured_byte).expect("`element` is a `&u8`")
 }

@@ -220,3 +220,14 @@ fn custom_visitor_of_a_byte_vector_is_not_bypassed() {
     assert_eq!(decode::<Single>(&encode(&vec![7_u8])).unwrap().0, [7]);
     assert!(decode::<Single>(&encode(&vec![7_u8; 100])).is_err());
 }
+
+#[test]
+fn text_is_accepted_only_if_it_is_valid_utf8() {
+    for prefix_length in 0..100 {
+        let text = "x".repeat(prefix_length) + "é";
+        let mut payload = encode(&text);
+        assert_eq!(decode(&payload), Ok(text));
+        *payload.last_mut().unwrap() = b'x';
+        assert!(decode::<String>(&payload).is_err(), "prefix_length = {prefix_length}");
+    }
+}

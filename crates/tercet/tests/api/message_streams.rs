@@ -141,3 +141,15 @@ async fn malformed_frames_are_errors() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn messages_are_independent_of_chunk_boundaries() {
+    let create_lines = || (0..30).map(create_line);
+    let mut frames = MessageStream::<Line>::create_frames(stream::iter(create_lines().map(Ok)));
+    let bytes = frames.chunk().await.unwrap().unwrap();
+    for chunk_length in 1..120 {
+        let chunks = Vec::from_iter(bytes.chunks(chunk_length).map(|chunk| Ok(bytes.slice_ref(chunk))));
+        let lines = MessageStream::<Line>::from_frames(ByteStream::from_stream(stream::iter(chunks)));
+        assert_eq!(lines.try_collect::<Vec<_>>().await.unwrap(), Vec::from_iter(create_lines()), "{chunk_length}");
+    }
+}
