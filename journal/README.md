@@ -99,6 +99,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [grid-launcher](grid-launcher.md) | One plan, and no coordinator. |
 | [grid-scoring](grid-scoring.md) | Start and end records in a mapped log are scored after the run. |
 | [grid-without-polling](grid-without-polling.md) | The grid uses default settings and the library's failure detection. |
+| [replicas-in-the-grid](replicas-in-the-grid.md) | The seed chooses every host, so the grid has no use for a `ReplicaSet`. |
 | [bottleneck-links](bottleneck-links.md) | The grid, the simulator and the benchmark emulate a tail-drop queue, which loopback lacks. |
 | [grpc-baseline](grpc-baseline.md) | All systems run under one harness. |
 | [job-roofline](job-roofline.md) | A job needs one and a half round trips and four wake-ups. |
