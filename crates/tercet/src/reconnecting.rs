@@ -1,14 +1,16 @@
 //! A handle that keeps a reference to a published object current.
 
+use std::collections::BTreeSet;
 use std::future::pending;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_proto::log_limited;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Node, PeerDescription, ReferenceError, ReferenceState, Remote, SessionError, Uri};
+use crate::{Address, Node, PeerDescription, ReferenceError, ReferenceState, Remote, SessionError, Uri};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Leaves time for a handshake within a second of a host's restart.
@@ -16,9 +18,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(600);
 
 /// Keeps a reference to the object behind a [`Uri`] current, across restarts and moves of its host.
 ///
-/// While the reference is not [healthy](ReferenceState::Healthy), the handle connects again, at least every 600 ms and
-/// with a new DNS lookup each time. It never repeats a call. A new reference can name another object, and its calls
-/// have no order with those on the old one, which stays usable for as long as it lasts.
+/// While the reference is not [healthy](ReferenceState::Healthy), the handle connects again, at most 600 ms after an
+/// attempt has failed or the host's addresses have changed. It never repeats a call. A new reference can name another
+/// object, and its calls have no order with those on the old one, which stays usable for as long as it lasts.
 ///
 /// Clones share one reference. The attempts end when the last clone is dropped.
 ///
@@ -91,7 +93,7 @@ impl<R: Remote> Reconnecting<R> {
         let wait = {
             // The caller may be outside any runtime.
             let _entered = self.node.shared().runtime.handle().enter();
-            tokio::time::timeout(self.node.config().handoff_timeout, wait)
+            timeout(self.node.config().handoff_timeout, wait)
         };
         wait.await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
     }
@@ -114,44 +116,62 @@ struct Connector {
 impl Connector {
     /// Never returns.
     async fn maintain_reference<R: Remote>(&self, sender: &watch::Sender<Option<R>>) {
-        let mut backoff = Backoff::new();
-        let mut reference: R = self.connect(&mut backoff).await;
+        let mut schedule = Schedule::new((self.find_uri)());
+        let mut reference: R = self.connect(&mut schedule).await;
         sender.send_replace(Some(reference.clone()));
         loop {
-            let error = match reference.wait_for_state(|state| !is_healthy(state)).await {
-                ReferenceState::Broken(error) => error,
+            let state = reference.wait_for_state(|state| !is_healthy(state)).await;
+            *self.last_error.lock() = match &state {
+                ReferenceState::Broken(error) => error.clone(),
                 ReferenceState::Draining => ReferenceError::Session(SessionError::Draining),
-                _ => describe_silence(&self.node, &(self.find_uri)()),
+                _ => describe_silence(&self.node, &schedule.uri),
             };
-            *self.last_error.lock() = error;
-            backoff.reset_if_idle();
-            tokio::select! {
-                biased;
-                () = wait_until_healthy(Some(&reference)) => {}
-                replacement = self.connect(&mut backoff) => {
-                    reference = replacement;
-                    sender.send_replace(Some(reference.clone()));
+            schedule.reset_if_idle();
+            let replacement = async {
+                // The session already pings a host's only address, and a restarted host answers that with a reset.
+                if let (ReferenceState::Suspect, [Address::Ip(_)]) = (&state, schedule.uri.addresses()) {
+                    tokio::select! {
+                        biased;
+                        _ = reference.wait_for_state(|next| *next != state && !is_healthy(next)) => {}
+                        () = self.wait_for_move(&mut schedule) => {}
+                    }
                 }
-            }
+                self.connect(&mut schedule).await
+            };
+            reference = tokio::select! {
+                biased;
+                () = wait_until_healthy(Some(&reference)) => continue,
+                replacement = replacement => replacement,
+            };
+            sender.send_replace(Some(reference.clone()));
         }
     }
 
-    /// A silent address must not delay the attempt that finds the new one, and a slow host must have all of
-    /// `handoff_timeout`. So the oldest attempt runs to its end, and each further one replaces the one before it.
-    async fn connect<R: Remote>(&self, backoff: &mut Backoff) -> R {
-        let (mut oldest, mut newest, mut logged_error) = (None, None, None);
+    /// A handshake repeats itself, so another attempt starts beside it only if the host may have moved. A slow host must
+    /// have all of `handoff_timeout`, so the oldest attempt runs to its end, and each further one replaces the one before it.
+    async fn connect<R: Remote>(&self, schedule: &mut Schedule) -> R {
+        let (mut oldest, mut newest, mut logged_error, mut is_unanswered) = (None, None, None, false);
         loop {
+            let next_attempt = async {
+                if is_unanswered {
+                    sleep_until(schedule.next_attempt).await;
+                    self.wait_for_move(schedule).await;
+                }
+                schedule.wait_for_attempt().await;
+            };
             let (uri, result) = tokio::select! {
                 biased;
                 result = finish_attempt(&mut oldest) => result,
                 result = finish_attempt(&mut newest) => result,
-                () = backoff.wait_for_attempt() => {
-                    let attempt = Box::pin(self.make_attempt::<R>((self.find_uri)()));
+                () = next_attempt => {
+                    (schedule.uri, is_unanswered) = ((self.find_uri)(), true);
+                    let attempt = Box::pin(self.make_attempt::<R>(schedule.uri.clone()));
                     *(if oldest.is_none() { &mut oldest } else { &mut newest }) = Some(attempt);
                     continue;
                 }
             };
-            backoff.record_answer();
+            is_unanswered = false;
+            schedule.record_answer();
             let (node, peer) = (self.node.name(), uri.node_id());
             let address = Vec::from_iter(uri.addresses().iter().map(ToString::to_string)).join(",");
             match result {
@@ -170,21 +190,44 @@ impl Connector {
         }
     }
 
+    /// Waits until the URI differs from that of the latest attempt, or its names may have other addresses.
+    async fn wait_for_move(&self, schedule: &mut Schedule) {
+        while (self.find_uri)() == schedule.uri
+            && let Ok(ips) = timeout(MAX_RETRY_DELAY, self.resolve_names(&schedule.uri)).await
+            && std::mem::replace(&mut schedule.ips, ips) == schedule.ips
+        {
+            sleep_until(add_jitter(MAX_RETRY_DELAY)).await;
+        }
+    }
+
+    async fn resolve_names(&self, uri: &Uri) -> BTreeSet<IpAddr> {
+        let mut ips = BTreeSet::new();
+        for address in uri.addresses() {
+            if let Address::Name { host, .. } = address {
+                ips.extend(self.node.shared().runtime.platform().resolve(host).await.unwrap_or_default());
+            }
+        }
+        ips
+    }
+
     async fn make_attempt<R: Remote>(&self, uri: Uri) -> (Uri, Result<R, ReferenceError>) {
         let result = self.node.connect(&uri).await;
         (uri, result)
     }
 }
 
-/// The times of connection attempts: exponential backoff with jitter.
-struct Backoff {
+/// The destination of the latest attempt, and the time of the next: exponential backoff with jitter.
+struct Schedule {
+    uri: Uri,
+    /// The result of the latest lookup of the names in `uri`.
+    ips: BTreeSet<IpAddr>,
     delay: Duration,
     next_attempt: Instant,
 }
 
-impl Backoff {
-    fn new() -> Self {
-        Self { delay: MIN_RETRY_DELAY, next_attempt: Instant::now() }
+impl Schedule {
+    fn new(uri: Uri) -> Self {
+        Self { uri, ips: BTreeSet::new(), delay: MIN_RETRY_DELAY, next_attempt: Instant::now() }
     }
 
     /// A host whose references break at once keeps its long delay.

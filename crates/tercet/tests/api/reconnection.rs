@@ -69,6 +69,21 @@ async fn silent_address_does_not_delay_the_next_attempt() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn silent_address_gets_one_handshake_at_a_time() -> Result<()> {
+    let client = start_node_with(Config { handoff_timeout: Duration::from_secs(25), ..create_config() }).await;
+    let silent_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await?;
+    let uri = Uri::new(&NodeKey::generate(), "object", [silent_socket.local_addr()?.into()]);
+    let _service = Reconnecting::<ServiceRef>::new(&client, uri);
+    // The fifth copy of a first message follows after 1.5 s.
+    let mut datagrams = [[0; 64]; 5];
+    for datagram in &mut datagrams {
+        silent_socket.recv(datagram).await?;
+    }
+    assert_eq!(datagrams, [datagrams[0]; 5]);
+    Ok(())
+}
+
 async fn handle_reports_the_latest_failure_and_keeps_trying() -> Result<()> {
     let client = start_node_with(Config { handoff_timeout: Duration::from_secs(2), ..create_config() }).await;
     let host = start_node().await;
@@ -120,6 +135,7 @@ async fn paused_host_is_suspect_and_revocation_ends_in_time() -> Result<()> {
         tokio::join!(revoker.revoke(), reference.wait_for_state(|state| *state != ReferenceState::Healthy));
     assert_contains(revocation.unwrap_err(), "handoff_timeout");
     assert_eq!((state, handle.current().is_some()), (ReferenceState::Suspect, false));
+    assert_eq!(client.statistics().session_count, 1, "the handle started a handshake beside the suspect session");
 
     barrier.wait();
     call.await?;
