@@ -29,6 +29,7 @@ mod statistics;
 mod stream;
 mod text;
 mod time;
+mod timers;
 mod transfer;
 mod transport;
 mod uri;

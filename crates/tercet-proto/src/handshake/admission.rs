@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use crate::timers::RateLimiter;
 use crate::{NodeId, Time};
 
 /// Distinct first messages that one node may have queued in one class.
 pub(super) const MAX_QUEUED_PER_INITIATOR: usize = 4;
-/// Invalid credentials get an authenticated refusal at most this often, about 5% of a core.
-const REFUSAL_INTERVAL: Duration = Duration::from_millis(2);
 const REFUSAL_BURST: u32 = 32;
-/// A conservative estimate of one handshake, for computing retry delays.
-const HANDSHAKE_COST: Duration = Duration::from_micros(200);
+/// A conservative estimate of one handshake.
+pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 
 /// Serves classes round-robin, and items with an invalid credential last.
 pub(super) struct Admission<T> {
@@ -21,8 +20,7 @@ pub(super) struct Admission<T> {
     queued_count: usize,
     counts_by_initiator: BTreeMap<(u64, NodeId), usize>,
     refusals: VecDeque<T>,
-    /// When the refusal budget is full again.
-    refusal_budget_full_at: Time,
+    refusal_budget: RateLimiter,
 }
 
 impl<T> Admission<T> {
@@ -34,7 +32,7 @@ impl<T> Admission<T> {
             queued_count: 0,
             counts_by_initiator: BTreeMap::new(),
             refusals: VecDeque::new(),
-            refusal_budget_full_at: Time::ZERO,
+            refusal_budget: RateLimiter::default(),
         }
     }
 
@@ -65,14 +63,12 @@ impl<T> Admission<T> {
         dropped
     }
 
-    /// Queues an item with an invalid credential, or returns it if the budget is used up.
+    /// Queues an item with an invalid credential, or returns it if refusals would take over a tenth of a core.
     pub fn push_refusal(&mut self, now: Time, item: T) -> Option<T> {
-        if self.refusal_budget_full_at - now >= REFUSAL_INTERVAL * REFUSAL_BURST
-            || self.refusals.len() >= REFUSAL_BURST as usize
-        {
+        let is_full = self.refusals.len() >= REFUSAL_BURST as usize;
+        if is_full || !self.refusal_budget.take_token(now, 10 * HANDSHAKE_COST, REFUSAL_BURST) {
             return Some(item);
         }
-        self.refusal_budget_full_at = self.refusal_budget_full_at.max(now) + REFUSAL_INTERVAL;
         self.refusals.push_back(item);
         None
     }

@@ -16,9 +16,8 @@ use crate::crypto::keys::KeySchedule;
 use crate::crypto::{self, Secret, Tag};
 use crate::identity::Incarnation;
 use crate::packet::Source;
+use crate::timers::INITIAL_TIMEOUT;
 use crate::{Address, NodeId, SessionId, Time};
-
-const MIN_LEASE: Duration = Duration::from_millis(100);
 
 /// What the link of a new session needs.
 pub(crate) struct Agreement {
@@ -77,7 +76,7 @@ pub(super) struct Completion {
 
 impl Completion {
     /// Stores the next ticket, and emits the session.
-    pub fn establish(self, now: Time, context: &mut Context) {
+    pub fn establish(self, context: &mut Context) {
         let Self { id, node_id, source, dial_address, fingerprint, role, remote, secrets, ticket_expiry } = self;
         let (side, send_secret, receive_secret, observation) = match role {
             Role::Initiator { .. } => {
@@ -90,6 +89,7 @@ impl Completion {
             }
         };
 
+        let now = context.now;
         let expiry = ticket_expiry.unwrap_or(now + remote.ticket_lifetime.min(context.config().ticket_lifetime));
         if now < expiry {
             let ticket = Ticket { secret: secrets.ticket, expiry };
@@ -103,7 +103,7 @@ impl Completion {
         context.counters.handshakes_completed += 1;
         context.counters.handshakes_resumed += u64::from(ticket_expiry.is_some());
 
-        let lease_duration = remote.lease_duration.min(context.config().lease_duration).max(MIN_LEASE);
+        let lease_duration = remote.lease_duration.min(context.config().lease_duration).max(INITIAL_TIMEOUT);
         let info = SessionInfo {
             incarnation: remote.incarnation,
             remote_session: remote.session,

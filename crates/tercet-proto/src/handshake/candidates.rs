@@ -11,12 +11,11 @@ use super::HandshakeAction;
 use super::context::Context;
 use crate::address::{self, MAX_ADDRESSES};
 use crate::packet::Source;
+use crate::timers::{INITIAL_TIMEOUT, Jitter, PROBE_INTERVAL};
 use crate::{Address, Paths, SessionId, Time};
 
 /// The silence after which the other addresses are tried too, and the first backoff of a failed dial.
-pub(super) const ALTERNATIVE_DELAY: Duration = Duration::from_millis(25);
-/// The time between the dials of consecutive addresses.
-pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const ALTERNATIVE_DELAY: Duration = INITIAL_TIMEOUT.checked_div(4).unwrap();
 const MAX_BLOCKED_ADDRESSES: usize = 4096;
 
 /// What a partition knows about the addresses that it dials.
@@ -26,14 +25,10 @@ pub(super) struct AddressTable {
     users: BTreeSet<(SocketAddr, SessionId)>,
     /// Addresses whose latest handshake needed a connection.
     blocked: BTreeSet<SocketAddr>,
-    has_received_datagram: bool,
+    pub has_received_datagram: bool,
 }
 
 impl AddressTable {
-    pub fn record_datagram(&mut self) {
-        self.has_received_datagram = true;
-    }
-
     pub fn record_response(&mut self, source: Source) {
         if source.connection.is_none() {
             self.blocked.remove(&source.address);
@@ -72,7 +67,7 @@ struct Candidate {
     address: SocketAddr,
     /// `None` while it is being dialled.
     dial_at: Option<Time>,
-    dial_failure_count: u32,
+    dial_failure_count: u8,
     /// The UDP port was reported closed, or is not expected to answer.
     is_udp_closed: bool,
     /// The latest dial was refused.
@@ -110,16 +105,17 @@ impl Candidates {
     }
 
     /// Starts further addresses when their time has come, or when all earlier ones have reported an error.
-    pub fn start_due_addresses(&mut self, now: Time, context: &mut Context, table: &mut AddressTable) {
+    pub fn start_due_addresses(&mut self, context: &mut Context) {
         while let Some(address) = self.addresses.get(self.started_count) {
             let has_failed = |candidate: &Candidate| candidate.is_udp_closed || candidate.dial_failure_count > 0;
-            if now < self.alternatives_start_at && (self.unresolved_count > 0 || !self.resolved.iter().all(has_failed))
+            if context.now < self.alternatives_start_at
+                && (self.unresolved_count > 0 || !self.resolved.iter().all(has_failed))
             {
                 return;
             }
             self.started_count += 1;
             match address.clone() {
-                Address::Ip(address) => self.add_candidate(now, context, table, address),
+                Address::Ip(address) => self.add_candidate(context, address),
                 Address::Name { host, port } => {
                     self.unresolved_count += 1;
                     context.emit(HandshakeAction::Resolve { session: self.id, host, port });
@@ -128,25 +124,19 @@ impl Candidates {
         }
     }
 
-    pub fn handle_resolved(
-        &mut self,
-        now: Time,
-        context: &Context,
-        table: &mut AddressTable,
-        addresses: &[SocketAddr],
-    ) {
+    pub fn handle_resolved(&mut self, context: &mut Context, addresses: &[SocketAddr]) {
         self.unresolved_count = self.unresolved_count.saturating_sub(1);
-        addresses.iter().for_each(|&address| self.add_candidate(now, context, table, address));
+        addresses.iter().for_each(|&address| self.add_candidate(context, address));
     }
 
-    fn add_candidate(&mut self, now: Time, context: &Context, table: &mut AddressTable, address: SocketAddr) {
-        let (address, config) = (address::canonicalize(address), context.config());
+    fn add_candidate(&mut self, context: &mut Context, address: SocketAddr) {
+        let (address, config, table) = (address::canonicalize(address), &context.node.config, &mut context.addresses);
         let is_usable = self.resolved.len() < MAX_ADDRESSES && config.allows_dialing(address);
         if !is_usable || !table.users.insert((address, self.id)) {
             return;
         }
         let (is_tcp_only, is_blocked) = (config.paths == Paths::TcpOnly, table.blocked.contains(&address));
-        let race_delay = DIAL_INTERVAL.min(self.fallback_delay) * self.resolved.len() as u32;
+        let race_delay = INITIAL_TIMEOUT.min(self.fallback_delay) * self.resolved.len() as u32;
         let dial_delay = match is_tcp_only || table.are_all_blocked() {
             _ if is_blocked => Duration::ZERO,
             true => race_delay,
@@ -154,7 +144,7 @@ impl Candidates {
         };
         self.resolved.push(Candidate {
             address,
-            dial_at: Some(now + dial_delay),
+            dial_at: Some(context.now + dial_delay),
             dial_failure_count: 0,
             is_udp_closed: is_tcp_only || is_blocked,
             is_tcp_closed: false,
@@ -172,9 +162,9 @@ impl Candidates {
         self.resolved[start..].iter().map(|candidate| candidate.address)
     }
 
-    pub fn start_due_dials(&mut self, now: Time, context: &mut Context) {
+    pub fn start_due_dials(&mut self, context: &mut Context) {
         for Candidate { address, dial_at, .. } in &mut self.resolved {
-            if dial_at.take_if(|dial_at| self.dials_start_at.max(*dial_at) <= now).is_some() {
+            if dial_at.take_if(|dial_at| self.dials_start_at.max(*dial_at) <= context.now).is_some() {
                 context.emit(HandshakeAction::Dial { session: self.id, address: *address });
             }
         }
@@ -194,16 +184,15 @@ impl Candidates {
 
     pub fn handle_dial_failure(
         &mut self,
-        now: Time,
         context: &mut Context,
         address: SocketAddr,
         is_refused: bool,
         earliest_redial: Time,
     ) {
         let Some(candidate) = self.find_candidate(address) else { return };
-        let backoff = context.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count);
-        (candidate.dial_at, candidate.is_tcp_closed) = (Some(earliest_redial.max(now + backoff)), is_refused);
-        candidate.dial_failure_count += 1;
+        let backoff = context.rng.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count, PROBE_INTERVAL);
+        (candidate.dial_at, candidate.is_tcp_closed) = (Some(earliest_redial.max(context.now + backoff)), is_refused);
+        candidate.dial_failure_count = candidate.dial_failure_count.saturating_add(1);
     }
 
     pub fn next_address_at(&self) -> Option<Time> {

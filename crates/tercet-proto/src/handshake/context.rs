@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 
+use super::candidates::AddressTable;
 use super::ephemeral::{EphemeralKey, SpareKeys};
 use super::parameters::{AddressList, HostLimits, Parameters, Versions};
 use super::tickets::{Ticket, TicketStore};
@@ -15,8 +15,6 @@ use super::{HandshakeAction, PeerFilter};
 use crate::crypto::{self, Entropy, Secret, Tag};
 use crate::identity::Incarnation;
 use crate::{Address, Config, Counters, NodeId, NodeKey, SessionId, Time};
-
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Side {
@@ -69,7 +67,9 @@ impl LocalNode {
 
 /// The resources and the output of one partition's handshakes.
 pub(super) struct Context {
+    pub now: Time,
     pub node: Arc<LocalNode>,
+    pub addresses: AddressTable,
     pub filter: Option<PeerFilter>,
     pub entropy: Entropy,
     pub spare_keys: SpareKeys,
@@ -79,14 +79,16 @@ pub(super) struct Context {
     pub actions: VecDeque<HandshakeAction>,
     partition_index: u8,
     /// Only for values that are public once they are used.
-    rng: StdRng,
-    ticket_purge_at: Option<Time>,
+    pub rng: StdRng,
+    pub ticket_purge_at: Option<Time>,
 }
 
 impl Context {
     pub fn new(node: Arc<LocalNode>, partition_index: u8, mut entropy: Entropy) -> Self {
         Self {
+            now: Time::ZERO,
             node,
+            addresses: AddressTable::default(),
             filter: None,
             rng: entropy.create_rng(),
             entropy,
@@ -124,26 +126,10 @@ impl Context {
         self.ticket_purge_at = Some(self.ticket_purge_at.unwrap_or(Time::MAX).min(purge_at));
     }
 
-    pub fn ticket_purge_at(&self) -> Option<Time> {
-        self.ticket_purge_at
-    }
-
     pub fn purge_tickets(&mut self, now: Time) {
         if self.ticket_purge_at.is_some_and(|deadline| deadline <= now) {
             let deadlines = [Side::Initiator, Side::Responder].map(|side| self.node.lock_tickets(side).purge(now));
             self.ticket_purge_at = deadlines.into_iter().flatten().min();
         }
-    }
-
-    /// Adds up to 25%.
-    pub fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration + duration / 1024 * u32::from(self.rng.random::<u8>())
-    }
-
-    pub fn compute_backoff(&mut self, base: Duration, attempt_count: u32) -> Duration {
-        if attempt_count == 0 {
-            return base;
-        }
-        self.add_jitter((base * (1 << attempt_count.min(8))).min(MAX_BACKOFF.max(base)))
     }
 }

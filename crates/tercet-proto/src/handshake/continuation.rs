@@ -3,18 +3,16 @@
 //! They are sent once. The host waits briefly for them, and its response says how many it has accepted; the session
 //! sends the rest.
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::collections::{BTreeSet, HashMap};
 
 use aws_lc_rs::aead::Aad;
 use bytes::Bytes;
 
 use super::noise::Noise;
 use super::packet::{Fingerprint, HANDSHAKE_VERSION, Header, MAX_FIRST_MESSAGE_BYTES};
-use super::responder::Authorization;
 use super::response::Attempt;
 use crate::crypto::{TAG_BYTES, create_nonce};
-use crate::time::{Timer, TimerSet};
+use crate::timers::TIMER_GRANULARITY;
 use crate::wire::Wire;
 use crate::{NodeId, SessionId, Time};
 
@@ -22,7 +20,6 @@ use crate::{NodeId, SessionId, Time};
 pub(super) const MAX_CONTINUATIONS: u8 = 10;
 /// The early bytes in each continuation but the last.
 pub(super) const CONTINUATION_DATA_BYTES: usize = MAX_FIRST_MESSAGE_BYTES - (10 + 32 + 2 + TAG_BYTES);
-pub(super) const REASSEMBLY_TIMEOUT: Duration = Duration::from_millis(3);
 /// Stands where a first message has its mode.
 const MARKER: u8 = 2;
 
@@ -84,47 +81,43 @@ pub(super) fn open_continuations(noise: &Noise, ciphertexts: &[Vec<u8>], output:
 }
 
 /// First messages with a valid credential that wait for their continuations.
+#[derive(Default)]
 pub(super) struct Reassembler {
-    entries: HashMap<Fingerprint, Box<(Attempt, Authorization, Timer)>>,
-    timers: TimerSet<Fingerprint>,
+    entries: HashMap<Fingerprint, (Time, Box<Attempt>)>,
+    deadlines: BTreeSet<(Time, Fingerprint)>,
 }
 
 impl Reassembler {
-    pub fn new() -> Self {
-        Self { entries: HashMap::new(), timers: TimerSet::new() }
-    }
-
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn insert(&mut self, now: Time, mut attempt: Attempt, authorization: Authorization) {
-        let (fingerprint, mut timer) = (attempt.fingerprint, Timer::default());
+    pub fn insert(&mut self, now: Time, mut attempt: Attempt) {
+        let (fingerprint, deadline) = (attempt.fingerprint, now + TIMER_GRANULARITY * 3 / 2);
         attempt.continuations = vec![Vec::new(); attempt.message.continuation_count.min(MAX_CONTINUATIONS).into()];
-        self.timers.arm(&mut timer, fingerprint, now + REASSEMBLY_TIMEOUT);
-        let replaced = self.entries.insert(fingerprint, Box::new((attempt, authorization, timer)));
+        self.deadlines.insert((deadline, fingerprint));
+        let replaced = self.entries.insert(fingerprint, (deadline, Box::new(attempt)));
         debug_assert!(replaced.is_none());
     }
 
     /// Returns the first message if it is now complete.
-    pub fn add_continuation(&mut self, continuation: &Continuation<'_>) -> Option<(Attempt, Authorization)> {
-        let ciphertexts = &mut self.entries.get_mut(&continuation.fingerprint)?.0.continuations;
+    pub fn add_continuation(&mut self, continuation: &Continuation<'_>) -> Option<Attempt> {
+        let ciphertexts = &mut self.entries.get_mut(&continuation.fingerprint)?.1.continuations;
         *ciphertexts.get_mut(usize::from(continuation.index))? = continuation.ciphertext.to_vec();
         if ciphertexts.iter().any(Vec::is_empty) { None } else { self.remove(continuation.fingerprint) }
     }
 
-    pub fn remove(&mut self, fingerprint: Fingerprint) -> Option<(Attempt, Authorization)> {
-        let (attempt, authorization, mut timer) = *self.entries.remove(&fingerprint)?;
-        self.timers.disarm(&mut timer, fingerprint);
-        Some((attempt, authorization))
+    pub fn remove(&mut self, fingerprint: Fingerprint) -> Option<Attempt> {
+        let (deadline, attempt) = self.entries.remove(&fingerprint)?;
+        self.deadlines.remove(&(deadline, fingerprint));
+        Some(*attempt)
     }
 
-    pub fn pop_expired(&mut self, now: Time) -> Option<(Attempt, Authorization)> {
-        let fingerprint = self.timers.pop_expired(now)?;
-        self.remove(fingerprint)
+    pub fn pop_expired(&mut self, now: Time) -> Option<Attempt> {
+        self.remove(self.deadlines.first().filter(|entry| entry.0 <= now)?.1)
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline()
+        self.deadlines.first().map(|entry| entry.0)
     }
 }

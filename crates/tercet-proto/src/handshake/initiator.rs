@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::HandshakeAction;
 use super::agreement::{Completion, Role};
-use super::candidates::{AddressTable, Candidates};
+use super::candidates::Candidates;
 use super::context::{Context, Side};
 use super::continuation::{CONTINUATION_DATA_BYTES, MAX_CONTINUATIONS};
 use super::initiation::{
@@ -21,11 +21,12 @@ use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST
 use super::parameters::{Answer, Refusal};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::packet::Source;
+use crate::timers::{Jitter, PROBE_INTERVAL};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time};
 
 /// The silence after which the handshake is also tried on a connection.
-pub(super) const FALLBACK_DELAY: Duration = Duration::from_millis(250);
+pub(super) const FALLBACK_DELAY: Duration = PROBE_INTERVAL.checked_div(4).unwrap();
 /// More than the amplification limit lets a host send in answer to one first message.
 const MAX_QUEUED_RESPONSES: usize = 32;
 const MAX_QUEUED_RESPONSE_BYTES: usize = 3 * MAX_DATAGRAM_BYTES;
@@ -34,12 +35,12 @@ pub(super) struct Initiator {
     id: SessionId,
     host: NodeId,
     credential: Arc<Credential>,
-    candidates: Candidates,
+    pub candidates: Candidates,
     stage: Stage,
     /// Fixed as late as possible, so that it carries the calls made until then.
     payload: Option<Payload>,
     /// The latest first message, which is retransmitted byte for byte.
-    packet: Option<Bytes>,
+    pub packet: Option<Bytes>,
     /// By `Mode`. A resumed exchange outlives its rejection, which may be false: the host accepts only one of the two
     /// first messages, and either response completes the handshake.
     exchanges: [Option<Arc<Exchange>>; 2],
@@ -50,8 +51,8 @@ pub(super) struct Initiator {
     last_retry: Option<Time>,
     /// The version in the latest `VersionMismatch`.
     reported_version: Option<u8>,
-    started_at: Time,
-    deadline: Time,
+    pub started_at: Time,
+    pub deadline: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,21 +71,23 @@ enum Stage {
 
 struct Retransmission {
     timeout: Duration,
-    count: u32,
+    count: u8,
     due_at: Time,
 }
 
 impl Initiator {
+    /// The response may wait for `queue_delay` behind this node's other handshakes. A dial allows for 32 times as much.
     pub fn new(
-        now: Time,
         context: &mut Context,
         id: SessionId,
         (host, addresses): (NodeId, &[Address]),
         credential: Credential,
         initial_timeout: Duration,
+        queue_delay: Duration,
     ) -> Self {
-        let (timeout, expected_delay) = (context.config().handoff_timeout, credential.expected_delay);
-        let fallback_delay = FALLBACK_DELAY.min(timeout / 4) + context.add_jitter(expected_delay.min(timeout / 3));
+        let (now, timeout, expected_delay) = (context.now, context.config().handoff_timeout, credential.expected_delay);
+        let fallback_delay = FALLBACK_DELAY.min(timeout / 4) + context.rng.add_jitter(expected_delay.min(timeout / 3));
+        let fallback_delay = fallback_delay.max((32 * queue_delay).min(timeout / 2));
         Self {
             id,
             host,
@@ -96,7 +99,7 @@ impl Initiator {
             exchanges: [None, None],
             responses: VecDeque::new(),
             retransmission: Retransmission {
-                timeout: initial_timeout + expected_delay.min(timeout) / 32,
+                timeout: initial_timeout.max(queue_delay.min(PROBE_INTERVAL)) + expected_delay.min(timeout) / 32,
                 count: 0,
                 due_at: now,
             },
@@ -105,22 +108,6 @@ impl Initiator {
             started_at: now,
             deadline: now + timeout,
         }
-    }
-
-    pub fn started_at(&self) -> Time {
-        self.started_at
-    }
-
-    pub fn set_deadline(&mut self, deadline: Time) {
-        self.deadline = deadline;
-    }
-
-    pub fn candidates_mut(&mut self) -> &mut Candidates {
-        &mut self.candidates
-    }
-
-    pub fn first_message(&self) -> Option<Bytes> {
-        self.packet.clone()
     }
 
     pub fn is_before_first_message(&self) -> bool {
@@ -132,12 +119,12 @@ impl Initiator {
     }
 
     /// Transmits, dials or gives up as the deadlines require. Returns the next one, or `None` once it has ended.
-    pub fn advance(&mut self, now: Time, context: &mut Context, table: &mut AddressTable) -> Option<Time> {
+    pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
         if self.stage == Stage::Ended {
             return None;
         }
-        self.candidates.start_due_addresses(now, context, table);
-        if let Some(error) = self.find_failure(now, context) {
+        self.candidates.start_due_addresses(context);
+        if let Some(error) = self.find_failure(context) {
             self.fail(context, error);
             return None;
         }
@@ -145,21 +132,21 @@ impl Initiator {
         if self.stage == Stage::AwaitingAddress && !self.candidates.is_empty() {
             self.stage = Stage::Unsealed;
         } else if let (Stage::Sent, Some(packet)) = (self.stage, self.packet.clone()) {
-            for destination in self.take_destinations(now, context) {
+            for destination in self.take_destinations(context) {
                 context.emit(HandshakeAction::Datagram { destination, packet: packet.clone() });
             }
-            self.candidates.start_due_dials(now, context);
+            self.candidates.start_due_dials(context);
             deadline =
                 self.candidates.next_dial_at().unwrap_or(Time::MAX).min(self.retransmission.due_at).min(deadline);
         }
         Some(deadline)
     }
 
-    fn find_failure(&self, now: Time, context: &Context) -> Option<SessionError> {
+    fn find_failure(&self, context: &Context) -> Option<SessionError> {
         let is_answered = matches!(self.stage, Stage::Answered | Stage::Opening);
         if is_answered || !self.candidates.are_exhausted() {
             let timeout = context.config().handoff_timeout;
-            (self.deadline <= now).then(|| SessionError::handshake_timeout(timeout, *self.describe_host()))
+            (self.deadline <= context.now).then(|| SessionError::handshake_timeout(timeout, *self.describe_host()))
         } else if self.candidates.addresses().is_empty() {
             Some(SessionError::NoUsableAddress)
         } else if self.candidates.is_empty() {
@@ -170,15 +157,15 @@ impl Initiator {
     }
 
     /// Returns the addresses that are due for the first message, and schedules its next transmission.
-    fn take_destinations(&mut self, now: Time, context: &mut Context) -> Vec<SocketAddr> {
+    fn take_destinations(&mut self, context: &mut Context) -> Vec<SocketAddr> {
         let Retransmission { timeout, count, due_at } = &mut self.retransmission;
         if context.config().paths == Paths::TcpOnly {
             *due_at = Time::MAX;
             return Vec::new();
         }
-        if *due_at <= now {
-            *due_at = now + context.compute_backoff(*timeout, *count);
-            *count += 1;
+        if *due_at <= context.now {
+            *due_at = context.now + context.rng.compute_backoff(*timeout, *count, PROBE_INTERVAL);
+            *count = count.saturating_add(1);
             self.candidates.repeat_datagrams();
         }
         self.candidates.take_destinations().collect()
@@ -187,12 +174,11 @@ impl Initiator {
     /// `write_early_bytes` appends at most the given number of bytes from the start of the message channel.
     pub fn poll_job(
         &mut self,
-        now: Time,
         context: &mut Context,
         write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
     ) -> Option<Job> {
         match self.stage {
-            Stage::Unsealed => Some(Job::Initiation(self.start_sealing(now, context, write_early_bytes))),
+            Stage::Unsealed => Some(Job::Initiation(self.start_sealing(context, write_early_bytes))),
             Stage::Answered => {
                 let (exchange, (source, datagram)) =
                     (self.exchanges[Mode::Full as usize].clone()?, self.responses.pop_front()?);
@@ -205,7 +191,6 @@ impl Initiator {
 
     fn start_sealing(
         &mut self,
-        now: Time,
         context: &mut Context,
         write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
     ) -> InitiationJob {
@@ -213,8 +198,8 @@ impl Initiator {
         let (payload, ticket, filter) = match &self.payload {
             Some(payload) => (payload.clone(), None, None),
             None => {
-                let payload = self.create_payload(now, context, write_early_bytes);
-                let ticket = context.node.lock_tickets(Side::Initiator).take(now, self.host);
+                let payload = self.create_payload(context, write_early_bytes);
+                let ticket = context.node.lock_tickets(Side::Initiator).take(context.now, self.host);
                 (self.payload.insert(payload).clone(), ticket, context.filter.clone())
             }
         };
@@ -236,13 +221,13 @@ impl Initiator {
 
     fn create_payload(
         &self,
-        now: Time,
         context: &Context,
         write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
     ) -> Payload {
         let capacity =
             MAX_FIRST_MESSAGE_BYTES.saturating_sub(FirstMessage::OVERHEAD_BYTES + self.credential.identifier.len());
-        let (mut parameters, mut bytes) = (context.node.create_parameters(now, self.id), Vec::with_capacity(capacity));
+        let (mut parameters, mut bytes) =
+            (context.node.create_parameters(context.now, self.id), Vec::with_capacity(capacity));
         // The largest credential leaves no room for the longest list of addresses.
         loop {
             parameters.encode(&mut bytes);
@@ -260,7 +245,7 @@ impl Initiator {
         Payload { early_start, continuation_start: capacity.min(bytes.len()), bytes: bytes.into() }
     }
 
-    pub fn finish_sealing(&mut self, now: Time, context: &mut Context, result: Result<SealedMessage, SealError>) {
+    pub fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
         let SealedMessage { packet, continuations, exchange } = match result {
             Ok(message) => message,
             Err(SealError::PeerNotAllowed) => {
@@ -272,8 +257,8 @@ impl Initiator {
                     .fail(context, SessionError::ProtocolViolation("the host's node ID is not a valid key".into()));
             }
         };
-        (self.retransmission.count, self.retransmission.due_at) = (0, now);
-        for destination in self.take_destinations(now, context) {
+        (self.retransmission.count, self.retransmission.due_at) = (0, context.now);
+        for destination in self.take_destinations(context) {
             for packet in [&packet].into_iter().chain(&continuations).cloned() {
                 context.emit(HandshakeAction::Datagram { destination, packet });
             }
@@ -286,9 +271,7 @@ impl Initiator {
     /// behind it need its keys.
     pub fn handle_response(
         &mut self,
-        now: Time,
         context: &mut Context,
-        table: &mut AddressTable,
         source: Source,
         mode: Mode,
         packet: &[u8],
@@ -296,7 +279,7 @@ impl Initiator {
         let exchange = self.exchanges[mode as usize].as_ref().ok_or(Malformed)?;
         if mode == Mode::Resumed || source.connection.is_some() {
             let response = exchange.open_response(packet).ok_or(Malformed)?;
-            self.complete(now, context, table, source, response);
+            self.complete(context, source, response);
             return Ok(false);
         }
         let queued_bytes: usize = self.responses.iter().map(|(_, datagram)| datagram.len()).sum();
@@ -310,31 +293,17 @@ impl Initiator {
         Ok(true)
     }
 
-    pub fn finish_opening(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        table: &mut AddressTable,
-        job: CompletionJob,
-        response: Option<Response>,
-    ) {
+    pub fn finish_opening(&mut self, context: &mut Context, job: CompletionJob, response: Option<Response>) {
         let Some(response) = response else {
             context.counters.packets_dropped += 1;
             self.stage = if self.responses.is_empty() { Stage::Sent } else { Stage::Answered };
             return;
         };
         self.responses.push_front((job.source, job.datagram));
-        self.complete(now, context, table, job.source, response);
+        self.complete(context, job.source, response);
     }
 
-    fn complete(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        table: &mut AddressTable,
-        source: Source,
-        response: Response,
-    ) {
+    fn complete(&mut self, context: &mut Context, source: Source, response: Response) {
         let versions = context.node.versions;
         let (continuation_count, remote) = match response.answer {
             Ok(Answer::Accepted { parameters, .. }) if versions.negotiate(parameters.versions).is_none() => {
@@ -347,7 +316,7 @@ impl Initiator {
             }
         };
         self.stage = Stage::Ended;
-        table.record_response(source);
+        context.addresses.record_response(source);
         let early_byte_count = self.payload.as_ref().map_or(0, |payload| payload.count_early_bytes(continuation_count));
         let completion = Completion {
             id: self.id,
@@ -360,7 +329,7 @@ impl Initiator {
             secrets: response.secrets,
             ticket_expiry: response.ticket_expiry,
         };
-        completion.establish(now, context);
+        completion.establish(context);
         // Each datagram can continue with a sealed packet, for which there is now a key.
         for (source, datagram) in self.responses.drain(..) {
             context.emit(HandshakeAction::Replay(source, datagram));
@@ -381,22 +350,22 @@ impl Initiator {
     }
 
     /// The host is busy, so neither a copy nor a dial would help.
-    pub fn handle_retry(&mut self, now: Time, context: &mut Context, retry: Retry) -> Result<(), Malformed> {
+    pub fn handle_retry(&mut self, context: &mut Context, retry: Retry) -> Result<(), Malformed> {
         if Some(retry.sent_at) <= self.last_retry || !retry.has_valid_tag(&self.credential.key) {
             return Err(Malformed);
         }
-        let due_at = now + context.add_jitter(retry.delay.min(context.config().handoff_timeout / 4));
+        let due_at = context.now + context.rng.add_jitter(retry.delay.min(context.config().handoff_timeout / 4));
         (self.last_retry, self.retransmission.count, self.retransmission.due_at) = (Some(retry.sent_at), 0, due_at);
         self.candidates.postpone_dials(due_at + FALLBACK_DELAY);
         Ok(())
     }
 
-    pub fn handle_dial_failure(&mut self, now: Time, context: &mut Context, address: SocketAddr, is_refused: bool) {
+    pub fn handle_dial_failure(&mut self, context: &mut Context, address: SocketAddr, is_refused: bool) {
         // A host that starts later should get a datagram before the next dial, or its session would begin on a connection.
         let awaits_datagram = is_refused && context.config().paths == Paths::Auto;
         let earliest_redial =
-            if awaits_datagram { self.retransmission.due_at + self.retransmission.timeout } else { now };
-        self.candidates.handle_dial_failure(now, context, address, is_refused, earliest_redial);
+            if awaits_datagram { self.retransmission.due_at + self.retransmission.timeout } else { context.now };
+        self.candidates.handle_dial_failure(context, address, is_refused, earliest_redial);
     }
 
     pub fn handle_rejected_ticket(&mut self) {

@@ -36,7 +36,7 @@ pub(crate) use self::packet::{Credential, Fingerprint};
 pub use self::peer_filter::PeerFilter;
 pub(crate) use self::responder::{Authorization, Initiation};
 
-use self::candidates::AddressTable;
+use self::admission::HANDSHAKE_COST;
 use self::context::{Context, LocalNode, Side};
 use self::continuation::Continuation;
 use self::initiator::Initiator;
@@ -101,7 +101,6 @@ pub(crate) struct Handshakes {
     initiators: FxHashMap<SessionId, (Box<Initiator>, Timer)>,
     /// Initiators that wait for a job.
     due_initiators: VecDeque<SessionId>,
-    address_table: AddressTable,
     timers: TimerSet<SessionId>,
 }
 
@@ -124,7 +123,6 @@ impl Handshakes {
             context,
             initiators: FxHashMap::default(),
             due_initiators: VecDeque::new(),
-            address_table: AddressTable::default(),
             timers: TimerSet::new(),
         }
     }
@@ -180,22 +178,25 @@ impl Handshakes {
         credential: Credential,
         initial_timeout: Duration,
     ) {
-        let initiator = Initiator::new(now, &mut self.context, id, (host, addresses), credential, initial_timeout);
+        self.context.now = now;
+        let queue_delay = HANDSHAKE_COST * self.initiators.len() as u32;
+        let initiator =
+            Initiator::new(&mut self.context, id, (host, addresses), credential, initial_timeout, queue_delay);
         self.initiators.insert(id, (Box::new(initiator), Timer::default()));
-        self.update_initiator(now, id, |_, _, _| ());
+        self.update_initiator(now, id, |_, _| ());
     }
 
     /// Whether another handoff may join the handshake. One that never ended would buffer every handoff's frames, and
     /// would never resolve its host names again.
     pub fn can_join(&self, now: Time, id: SessionId) -> bool {
         let timeout = self.context.config().handoff_timeout;
-        self.initiators.get(&id).is_some_and(|(initiator, _)| now < initiator.started_at() + timeout)
+        self.initiators.get(&id).is_some_and(|(initiator, _)| now < initiator.started_at + timeout)
     }
 
     /// Lets a handshake run for another `handoff_timeout`, for a handoff that has joined it.
     pub fn extend(&mut self, now: Time, id: SessionId) {
         if let Some((initiator, _)) = self.initiators.get_mut(&id) {
-            initiator.set_deadline(now + self.context.config().handoff_timeout);
+            initiator.deadline = now + self.context.config().handoff_timeout;
         }
     }
 
@@ -205,7 +206,7 @@ impl Handshakes {
     }
 
     pub fn first_message(&self, id: SessionId) -> Option<Bytes> {
-        self.initiators.get(&id)?.0.first_message()
+        self.initiators.get(&id)?.0.packet.clone()
     }
 
     /// Reports an authentic packet of session `id`, which proves that its first message was not a replay.
@@ -220,19 +221,20 @@ impl Handshakes {
         if let Some(fingerprint) = fingerprint {
             self.responder.forget(fingerprint);
             self.context.unconfirmed_tickets.remove(&id);
-        } else if let Some((mut initiator, mut timer)) = self.initiators.remove(&id) {
-            initiator.candidates_mut().unregister(&mut self.address_table);
+        } else if let Some((initiator, mut timer)) = self.initiators.remove(&id) {
+            initiator.candidates.unregister(&mut self.context.addresses);
             self.timers.disarm(&mut timer, id);
         }
     }
 
     /// Returns the number of bytes consumed. The rest is a sealed packet, to be handled after the actions.
     pub fn handle_packet(&mut self, now: Time, source: Source, packet: &[u8]) -> Result<usize, Malformed> {
+        self.context.now = now;
         let mut body = packet;
         let result = match Header::decode(&mut body)? {
             Header::Initiation { version: HANDSHAKE_VERSION, session } => {
                 if let Some(continuation) = Continuation::parse(session, body) {
-                    self.responder.handle_continuation(now, &mut self.context, &continuation);
+                    self.responder.handle_continuation(&mut self.context, &continuation);
                 } else {
                     let message = FirstMessage::parse(session, packet, body)?;
                     self.responder.handle_first_message(&mut self.context, source, message);
@@ -246,74 +248,76 @@ impl Handshakes {
                 None
             }
             Header::Response { session, mode, .. } => {
-                let is_queued = self.update_initiator(now, session, |initiator, context, table| {
-                    crypto::run_and_erase_stack(|| initiator.handle_response(now, context, table, source, mode, packet))
+                let is_queued = self.update_initiator(now, session, |initiator, context| {
+                    crypto::run_and_erase_stack(|| initiator.handle_response(context, source, mode, packet))
                 });
                 return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { packet.len() - body.len() });
             }
-            Header::Retry(retry) => self.update_initiator(now, retry.session, |initiator, context, _| {
-                initiator.handle_retry(now, context, retry)
-            }),
+            Header::Retry(retry) => {
+                self.update_initiator(now, retry.session, |initiator, context| initiator.handle_retry(context, retry))
+            }
             Header::VersionMismatch { version, session } => self
-                .update_initiator(now, session, |initiator, context, _| {
+                .update_initiator(now, session, |initiator, context| {
                     initiator.handle_version_mismatch(context, version)
                 })
                 .or(Some(Err(Malformed))),
             Header::TicketRejected { session } => {
-                self.update_initiator(now, session, |initiator, _, _| initiator.handle_rejected_ticket()).map(Ok)
+                self.update_initiator(now, session, |initiator, _| initiator.handle_rejected_ticket()).map(Ok)
             }
         };
         result.transpose().map(|_| packet.len())
     }
 
     pub fn admit_initiation(&mut self, now: Time, initiation: Initiation, authorization: Option<Authorization>) {
-        self.responder.admit(now, &mut self.context, initiation, authorization);
+        self.context.now = now;
+        self.responder.admit(&mut self.context, initiation, authorization);
     }
 
     /// Records that a valid datagram has arrived from any peer.
     #[inline]
     pub fn record_datagram(&mut self) {
-        self.address_table.record_datagram();
+        self.context.addresses.has_received_datagram = true;
     }
 
     pub fn handle_resolved(&mut self, now: Time, id: SessionId, addresses: Vec<SocketAddr>) {
-        self.update_initiator(now, id, |initiator, context, table| {
-            initiator.candidates_mut().handle_resolved(now, context, table, &addresses);
+        self.update_initiator(now, id, |initiator, context| {
+            initiator.candidates.handle_resolved(context, &addresses);
         });
     }
 
     /// Reports that a dial failed, or that its connection closed before the response.
     pub fn handle_dial_failure(&mut self, now: Time, id: SessionId, address: SocketAddr, is_refused: bool) {
-        self.update_initiator(now, id, |initiator, context, _| {
-            initiator.handle_dial_failure(now, context, address, is_refused);
+        self.update_initiator(now, id, |initiator, context| {
+            initiator.handle_dial_failure(context, address, is_refused);
         });
     }
 
     /// Reports that no process receives datagrams at `address`, or that a firewall rejects them.
     pub fn handle_closed_port(&mut self, now: Time, address: SocketAddr) {
-        for id in self.address_table.list_users(address) {
-            self.update_initiator(now, id, |initiator, _, _| {
-                initiator.candidates_mut().handle_closed_udp_port(now, address);
+        for id in self.context.addresses.list_users(address) {
+            self.update_initiator(now, id, |initiator, _| {
+                initiator.candidates.handle_closed_udp_port(now, address);
             });
         }
     }
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
-        [self.timers.next_deadline(), self.responder.next_deadline(), self.context.ticket_purge_at()]
+        [self.timers.next_deadline(), self.responder.next_deadline(), self.context.ticket_purge_at]
             .into_iter()
             .flatten()
             .min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.context.now = now;
         while let Some(id) = self.timers.pop_expired(now) {
             if let Some((_, timer)) = self.initiators.get_mut(&id) {
                 self.timers.disarm(timer, id);
             }
-            self.update_initiator(now, id, |_, _, _| ());
+            self.update_initiator(now, id, |_, _| ());
         }
-        self.responder.handle_timeout(now, &mut self.context);
+        self.responder.handle_timeout(&mut self.context);
         self.context.purge_tickets(now);
     }
 
@@ -327,10 +331,11 @@ impl Handshakes {
         now: Time,
         mut write_early_bytes: impl FnMut(SessionId, usize, &mut Vec<u8>) -> usize,
     ) -> Option<HandshakeJob> {
+        self.context.now = now;
         // This node's own handshakes come first, so that a stampede on it does not delay its calls.
         while let Some(id) = self.due_initiators.pop_front() {
             let Some((initiator, _)) = self.initiators.get_mut(&id) else { continue };
-            match initiator.poll_job(now, &mut self.context, |limit, output| write_early_bytes(id, limit, output)) {
+            match initiator.poll_job(&mut self.context, |limit, output| write_early_bytes(id, limit, output)) {
                 Some(Job::Initiation(job)) if job.can_run_inline() => {
                     self.handle_output(now, Job::Initiation(job).run());
                 }
@@ -338,22 +343,23 @@ impl Handshakes {
                 None => {}
             }
         }
-        self.responder.poll_job(now, &mut self.context).map(|job| HandshakeJob(Box::new(job)))
+        self.responder.poll_job(&mut self.context).map(|job| HandshakeJob(Box::new(job)))
     }
 
     pub fn finish_job(&mut self, now: Time, output: HandshakeOutput) {
+        self.context.now = now;
         crypto::run_and_erase_stack(|| self.handle_output(now, *output.0));
     }
 
     fn handle_output(&mut self, now: Time, output: Output) {
         match output {
             Output::Initiation(id, result) => {
-                self.update_initiator(now, id, |initiator, context, _| initiator.finish_sealing(now, context, result));
+                self.update_initiator(now, id, |initiator, context| initiator.finish_sealing(context, result));
             }
-            Output::Response((attempt, outcome)) => self.responder.finish_job(now, &mut self.context, attempt, outcome),
+            Output::Response((attempt, outcome)) => self.responder.finish_job(&mut self.context, attempt, outcome),
             Output::Completion(job, response) => {
-                self.update_initiator(now, job.id, |initiator, context, table| {
-                    initiator.finish_opening(now, context, table, job, response);
+                self.update_initiator(now, job.id, |initiator, context| {
+                    initiator.finish_opening(context, job, response);
                 });
             }
         }
@@ -389,12 +395,13 @@ impl Handshakes {
         &mut self,
         now: Time,
         id: SessionId,
-        change: impl FnOnce(&mut Initiator, &mut Context, &mut AddressTable) -> T,
+        change: impl FnOnce(&mut Initiator, &mut Context) -> T,
     ) -> Option<T> {
         let (initiator, timer) = self.initiators.get_mut(&id)?;
+        self.context.now = now;
         let was_due = initiator.needs_job();
-        let result = change(initiator, &mut self.context, &mut self.address_table);
-        let Some(deadline) = initiator.advance(now, &mut self.context, &mut self.address_table) else {
+        let result = change(initiator, &mut self.context);
+        let Some(deadline) = initiator.advance(&mut self.context) else {
             self.remove(id, None);
             return Some(result);
         };

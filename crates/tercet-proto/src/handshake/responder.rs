@@ -16,10 +16,10 @@ use super::parameters::Refusal;
 use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
 use crate::crypto::{self, Secret};
 use crate::packet::Source;
+use crate::timers::INITIAL_TIMEOUT;
 use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Behind this many waiting handshakes, continuations are dropped. That bounds their memory to 12 MiB.
 pub(super) const MAX_QUEUED_WITH_CONTINUATIONS: usize = 1024;
 const MAX_IMPERSONATED_NODES: usize = 4096;
@@ -39,6 +39,7 @@ impl Initiation {
 }
 
 /// What the RPC layer knows about a credential.
+#[derive(Clone, Copy)]
 pub(crate) struct Authorization {
     /// The key of the first message's tag.
     pub key: Secret,
@@ -70,7 +71,7 @@ enum Progress {
 impl Responder {
     pub fn new(config: &Config) -> Self {
         Self {
-            reassembler: Reassembler::new(),
+            reassembler: Reassembler::default(),
             admission: Admission::new(config.max_queued_handshakes),
             resumptions: VecDeque::new(),
             progress: HashMap::new(),
@@ -106,34 +107,33 @@ impl Responder {
     /// Checks the tag of a first message, and processes it once its continuations have arrived.
     pub fn admit(
         &mut self,
-        now: Time,
         context: &mut Context,
         Initiation(mut attempt): Initiation,
         authorization: Option<Authorization>,
     ) {
         attempt.credential = match &authorization {
-            Some(Authorization { key, .. }) if attempt.message.has_valid_tag(key) => CredentialStatus::Valid,
+            Some(valid) if attempt.message.has_valid_tag(&valid.key) => CredentialStatus::Valid(*valid),
             Some(Authorization { key, .. }) => CredentialStatus::WrongTag(packet::compute_credential_proof(key)),
             None => CredentialStatus::Unknown,
         };
-        let Some(authorization) = authorization.filter(|_| attempt.is_authorized()) else {
-            return self.process_attempt(now, context, attempt, None);
-        };
+        if !attempt.is_authorized() {
+            return self.process_attempt(context, attempt);
+        }
         let is_incomplete = attempt.message.continuation_count > 0 && attempt.source.connection.is_none();
-        if let Some((earlier, earlier_authorization)) = self.reassembler.remove(attempt.fingerprint) {
-            self.process_attempt(now, context, earlier, Some(earlier_authorization));
+        if let Some(earlier) = self.reassembler.remove(attempt.fingerprint) {
+            self.process_attempt(context, earlier);
         } else if is_incomplete
             && !self.progress.contains_key(&attempt.fingerprint)
             && self.queued_count() + self.reassembler.len() < MAX_QUEUED_WITH_CONTINUATIONS
         {
-            return self.reassembler.insert(now, attempt, authorization);
+            return self.reassembler.insert(context.now, attempt);
         }
-        self.process_attempt(now, context, attempt, Some(authorization));
+        self.process_attempt(context, attempt);
     }
 
-    pub fn handle_continuation(&mut self, now: Time, context: &mut Context, continuation: &Continuation<'_>) {
-        if let Some((attempt, authorization)) = self.reassembler.add_continuation(continuation) {
-            self.process_attempt(now, context, attempt, Some(authorization));
+    pub fn handle_continuation(&mut self, context: &mut Context, continuation: &Continuation<'_>) {
+        if let Some(attempt) = self.reassembler.add_continuation(continuation) {
+            self.process_attempt(context, attempt);
         }
     }
 
@@ -141,21 +141,15 @@ impl Responder {
         self.reassembler.next_deadline()
     }
 
-    pub fn handle_timeout(&mut self, now: Time, context: &mut Context) {
-        while let Some((attempt, authorization)) = self.reassembler.pop_expired(now) {
-            self.process_attempt(now, context, attempt, Some(authorization));
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        while let Some(attempt) = self.reassembler.pop_expired(context.now) {
+            self.process_attempt(context, attempt);
         }
     }
 
     /// Answers a first message, queues it or asks for a retry.
-    fn process_attempt(
-        &mut self,
-        now: Time,
-        context: &mut Context,
-        attempt: Attempt,
-        authorization: Option<Authorization>,
-    ) {
-        let (source, session) = (attempt.source, attempt.message.session);
+    fn process_attempt(&mut self, context: &mut Context, attempt: Attempt) {
+        let (source, session, authorization) = (attempt.source, attempt.message.session, attempt.authorization());
         if self.is_known_forgery(context, &attempt) {
             return discard_message(context, source);
         }
@@ -168,24 +162,24 @@ impl Responder {
                 true
             }
             None if attempt.message.mode == Mode::Resumed => {
-                return crypto::run_and_erase_stack(|| self.resume(now, context, attempt));
+                return crypto::run_and_erase_stack(|| self.resume(context, attempt));
             }
-            None => self.queue_attempt(now, attempt, authorization.as_ref()),
+            None => self.queue_attempt(context.now, attempt),
         };
         match authorization {
-            Some(authorization) => self.report_delay(now, context, (source, session), &authorization, is_queued),
+            Some(authorization) => self.report_delay(context, (source, session), &authorization, is_queued),
             None if is_queued => context.counters.packets_dropped += 1,
             None => discard_message(context, source),
         }
     }
 
     /// Only an authentic message consumes the ticket.
-    fn resume(&mut self, now: Time, context: &mut Context, attempt: Attempt) {
+    fn resume(&mut self, context: &mut Context, attempt: Attempt) {
         let FirstMessage { initiator, session, .. } = attempt.message;
         let mut tickets = context.node.lock_tickets(Side::Responder);
-        let opened = (tickets.get(now, initiator))
+        let opened = (tickets.get(context.now, initiator))
             .and_then(|ticket| attempt.open(context.node.key.id(), &ticket.secret))
-            .and_then(|message| Some((message, tickets.take(now, initiator)?.expiry)));
+            .and_then(|message| Some((message, tickets.take(context.now, initiator)?.expiry)));
         drop(tickets);
         let Some((message, ticket_expiry)) = opened else {
             context.counters.tickets_rejected += 1;
@@ -193,10 +187,10 @@ impl Responder {
         };
 
         let input = ResponseInput::Resumed { message, nonce: context.entropy.generate_bytes(), ticket_expiry };
-        let job = create_job(now, context, attempt);
+        let job = create_job(context, attempt);
         if context.filter.is_none() {
             let (attempt, outcome) = job.run(input);
-            return self.finish_job(now, context, attempt, outcome);
+            return self.finish_job(context, attempt, outcome);
         }
         if job.attempt.is_authorized() {
             self.progress.insert(job.attempt.fingerprint, Progress::Pending(None));
@@ -212,8 +206,10 @@ impl Responder {
     }
 
     /// Returns whether the attempt was queued.
-    fn queue_attempt(&mut self, now: Time, attempt: Attempt, authorization: Option<&Authorization>) -> bool {
-        let Some(authorization) = authorization else { return self.admission.push_refusal(now, attempt).is_none() };
+    fn queue_attempt(&mut self, now: Time, attempt: Attempt) -> bool {
+        let Some(authorization) = attempt.authorization() else {
+            return self.admission.push_refusal(now, attempt).is_none();
+        };
         let fingerprint = attempt.fingerprint;
         self.progress.insert(fingerprint, Progress::Pending(None));
         let dropped = self.admission.push(authorization.class, attempt.message.initiator, attempt);
@@ -226,7 +222,6 @@ impl Responder {
     /// Tells an initiator with a valid credential to wait, unless it would do so anyway.
     fn report_delay(
         &mut self,
-        now: Time,
         context: &mut Context,
         (source, session): (Source, SessionId),
         authorization: &Authorization,
@@ -237,24 +232,24 @@ impl Responder {
         match source.connection {
             Some(connection) if is_queued => return context.emit(HandshakeAction::Authorized(connection)),
             // A retry packet costs more than the copies that it prevents, so it is sent only to prevent a dial.
-            None if is_queued && queue_delay < MIN_RETRY_DELAY / 2 + expected_delay / 3 => return,
+            None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 + expected_delay / 3 => return,
             _ => context.counters.handshakes_deferred += 1,
         }
-        let retry = Retry::new(&authorization.key, session, now, queue_delay + MIN_RETRY_DELAY);
+        let retry = Retry::new(&authorization.key, session, context.now, queue_delay + INITIAL_TIMEOUT);
         send_header(context, source, &Header::Retry(retry));
     }
 
-    pub fn poll_job(&mut self, now: Time, context: &mut Context) -> Option<Job> {
+    pub fn poll_job(&mut self, context: &mut Context) -> Option<Job> {
         self.resumptions.pop_front().or_else(|| {
-            let job = create_job(now, context, self.admission.pop()?);
+            let job = create_job(context, self.admission.pop()?);
             Some(Job::Response(job, ResponseInput::Full(context.take_ephemeral_key())))
         })
     }
 
-    pub fn finish_job(&mut self, now: Time, context: &mut Context, attempt: Attempt, outcome: ResponseOutcome) {
+    pub fn finish_job(&mut self, context: &mut Context, attempt: Attempt, outcome: ResponseOutcome) {
         let (source, initiator) = (attempt.source, attempt.message.initiator);
         match outcome {
-            ResponseOutcome::Accepted(acceptance) => return self.establish_session(now, context, &attempt, acceptance),
+            ResponseOutcome::Accepted(acceptance) => return self.establish_session(context, &attempt, acceptance),
             ResponseOutcome::Refused(refusal, packet) => {
                 crate::log_limited!(INFO, peer = %initiator, address = %source.address, ?refusal, "handshake refused");
                 context.counters.peers_refused += u64::from(refusal == Refusal::PeerFilter);
@@ -275,7 +270,7 @@ impl Responder {
         }
     }
 
-    fn establish_session(&mut self, now: Time, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
+    fn establish_session(&mut self, context: &mut Context, attempt: &Attempt, acceptance: Acceptance) {
         let Acceptance { id, remote, early_bytes, response, secrets, ticket_expiry } = acceptance;
         let (source, length) = (attempt.source, attempt.message.len());
         let packet_length = length + attempt.continuations.iter().map(Vec::len).sum::<usize>();
@@ -293,7 +288,7 @@ impl Responder {
             secrets,
             ticket_expiry,
         };
-        completion.establish(now, context);
+        completion.establish(context);
         if let Some(Progress::Pending(Some(copy))) =
             self.progress.insert(attempt.fingerprint, Progress::Established(id))
             && copy.connection != source.connection
@@ -307,9 +302,9 @@ impl Responder {
     }
 }
 
-fn create_job(now: Time, context: &mut Context, attempt: Attempt) -> ResponseJob {
+fn create_job(context: &mut Context, attempt: Attempt) -> ResponseJob {
     let id = context.generate_session_id();
-    ResponseJob { node: context.node.clone(), filter: context.filter.clone(), now, id, attempt }
+    ResponseJob { node: context.node.clone(), filter: context.filter.clone(), now: context.now, id, attempt }
 }
 
 pub(super) fn send_header(context: &mut Context, destination: Source, header: &Header<'_>) {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
-use super::PeerFilter;
 use super::context::LocalNode;
 use super::continuation::open_continuations;
 use super::ephemeral::EphemeralKey;
 use super::noise::{self, Ephemeral, Noise, SessionSecrets};
 use super::packet::{Fingerprint, FirstMessage, Header};
 use super::parameters::{Answer, Parameters, Refusal};
+use super::{Authorization, PeerFilter};
 use crate::crypto::{self, Secret, Tag};
 use crate::packet::Source;
 use crate::wire::Wire;
@@ -26,9 +26,8 @@ pub(super) struct Attempt {
     pub credential: CredentialStatus,
 }
 
-#[derive(PartialEq, Eq)]
 pub(super) enum CredentialStatus {
-    Valid,
+    Valid(Authorization),
     /// The host knows the credential, but the packet's tag is wrong. A payload with this proof shows that only the tag
     /// was altered.
     WrongTag(Tag),
@@ -45,7 +44,11 @@ pub(super) struct OpenedMessage {
 
 impl Attempt {
     pub fn is_authorized(&self) -> bool {
-        self.credential == CredentialStatus::Valid
+        self.authorization().is_some()
+    }
+
+    pub fn authorization(&self) -> Option<Authorization> {
+        if let CredentialStatus::Valid(authorization) = self.credential { Some(authorization) } else { None }
     }
 
     /// Returns `None` for a message that is forged, altered or malformed.

@@ -7,11 +7,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Context;
-use super::timers::{CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, PROBE_INTERVAL, TIMER_GRANULARITY, compute_max_backoff};
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
 use crate::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
+use crate::timers::{
+    CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, Jitter, PROBE_INTERVAL, TIMER_GRANULARITY, compute_max_backoff,
+};
 use crate::{ConnectionId, Time};
 
 /// What a link requires of its connection.
@@ -301,7 +303,7 @@ impl ConnectionPath {
         if awaits_answer {
             let interval = CONTROL_RETRY_INTERVAL + 2 * round_trip;
             self.activity.signal_at =
-                Some(context.now + context.compute_backoff(interval, self.activity.signal_count, PROBE_INTERVAL));
+                Some(context.now + context.rng.compute_backoff(interval, self.activity.signal_count, PROBE_INTERVAL));
             self.activity.signal_count = self.activity.signal_count.saturating_add(1);
         }
         (self.activity.signal, awaits_answer && self.activity.signal_count > 1)
@@ -335,7 +337,7 @@ impl ConnectionPath {
         if !self.is_validated() {
             let limit = PROBE_INTERVAL.min(context.config.lease_duration / 16);
             self.activity.next_dial_at =
-                context.now + context.compute_backoff(DIAL_INTERVAL, self.activity.dial_failure_count, limit);
+                context.now + context.rng.compute_backoff(DIAL_INTERVAL, self.activity.dial_failure_count, limit);
             self.activity.dial_failure_count = self.activity.dial_failure_count.saturating_add(1);
             self.activity.has_dial_failed |= self.is_initiator && !self.activity.is_fallback;
         } else if !self.is_initiator {

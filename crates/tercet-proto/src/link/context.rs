@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::event::LinkEvent;
@@ -43,7 +42,7 @@ pub(crate) struct Context {
     /// The size of all out-of-order segments.
     pub(super) reassembly_bytes: usize,
     /// For jitter and ping tokens, never for keys.
-    rng: StdRng,
+    pub(super) rng: StdRng,
     /// Combines the samples of all links.
     round_trip: RoundTripEstimator,
     /// The network counts as lossy for a while after a datagram to this node was lost.
@@ -101,31 +100,9 @@ impl Context {
         round_trip.upper_bound().map_or_else(|| self.compute_initial_timeout(), |bound| self.add_ack_delay(bound))
     }
 
-    /// Doubles `base` for each earlier attempt, up to `limit`.
-    pub(super) fn compute_backoff(&mut self, base: Duration, attempt_count: u8, limit: Duration) -> Duration {
-        if attempt_count == 0 {
-            base
-        } else {
-            self.add_jitter((base * (1 << attempt_count.min(16))).min(limit).max(base))
-        }
-    }
-
-    /// Adds up to 25%.
-    pub(super) fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration + self.draw_delay(duration / 4)
-    }
-
-    pub(super) fn draw_delay(&mut self, limit: Duration) -> Duration {
-        limit / 256 * u32::from(self.rng.random::<u8>())
-    }
-
     /// Estimates the links of all partitions from those of this one.
     pub(super) fn count_node_links(&self) -> usize {
         self.link_count as usize * self.partition_count.load(Relaxed)
-    }
-
-    pub(super) fn generate_token(&mut self) -> u64 {
-        self.rng.random()
     }
 
     pub(super) fn add_round_trip(&mut self, sample: Duration) {

@@ -2,12 +2,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use rand::Rng;
+
 use super::Context;
 use super::mtu::MtuDiscovery;
 use super::recovery::INITIAL_WINDOW_BYTES;
-use super::timers::CONTROL_RETRY_INTERVAL;
 use crate::Time;
 use crate::packet::Source;
+use crate::timers::{CONTROL_RETRY_INTERVAL, Jitter};
 
 /// An unvalidated address receives at most this multiple of the bytes that came from it.
 const AMPLIFICATION_FACTOR: u32 = 3;
@@ -42,7 +44,7 @@ impl DatagramPath {
             allowance: None,
             is_allowance_extended: false,
             is_blocked,
-            challenge: context.generate_token(),
+            challenge: context.rng.random(),
             next_challenge_at: context.now,
             challenge_count: 0,
             is_ping_due: false,
@@ -154,7 +156,7 @@ impl DatagramPath {
     pub fn record_challenge(&mut self, context: &mut Context) {
         let limit = context.config.lease_duration / 2;
         self.next_challenge_at =
-            context.now + context.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
+            context.now + context.rng.compute_backoff(CONTROL_RETRY_INTERVAL, self.challenge_count, limit);
         self.challenge_count = self.challenge_count.saturating_add(1);
     }
 

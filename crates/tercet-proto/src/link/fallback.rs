@@ -4,36 +4,30 @@
 //! datagrams, and sends an occasional TCP probe. It moves to the connection only if that answers while a ping in a datagram
 //! still does not, and closes it again when datagrams work in both directions.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use super::Context;
 use super::path_set::PathSet;
-use super::timers::{DIAL_INTERVAL, PROBE_INTERVAL, SPREAD_PER_LINK, compute_max_backoff};
 use crate::Time;
+use crate::timers::{DIAL_INTERVAL, Jitter, PROBE_INTERVAL, RateLimiter, SPREAD_PER_LINK, compute_max_backoff};
 
 const MAX_PROBE_TOKENS: u32 = 8;
 /// The spread for a peer that has not reported its link count.
 pub(super) const DEFAULT_LINK_COUNT_LOG2: u8 = 7;
 
-/// Limits the TCP probes of all partitions of a node. It holds the time at which the budget is full, in nanoseconds.
+/// Limits the TCP probes of all partitions of a node.
 #[derive(Clone, Default)]
-pub(crate) struct ProbeBudget(Arc<AtomicU64>);
+pub(crate) struct ProbeBudget(Arc<Mutex<RateLimiter>>);
 
 impl ProbeBudget {
     fn take_token(&self, now: Time) -> bool {
-        let (now, interval) = ((now - Time::ZERO).as_nanos() as u64, DIAL_INTERVAL.as_nanos() as u64);
-        let take = |full_at: u64| {
-            Some(full_at.max(now) + interval).filter(|&full_at| full_at <= now + u64::from(MAX_PROBE_TOKENS) * interval)
-        };
-        self.0.fetch_update(Relaxed, Relaxed, take).is_ok()
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take_token(now, DIAL_INTERVAL, MAX_PROBE_TOKENS)
     }
 
     /// A probe that helped a node which receives no datagrams at all refills the budget.
     fn refill(&self) {
-        self.0.store(0, Relaxed);
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = RateLimiter::default();
     }
 }
 
@@ -75,7 +69,7 @@ impl PathSet {
 
     pub fn start_silence(&mut self, context: &mut Context) {
         let start = context.now;
-        let delay = context.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2));
+        let delay = context.rng.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2));
         self.silence = Some(Box::new(Silence { start, step: Step::Backoff, step_end: start + delay }));
         self.datagram.reduce_datagram_size();
         self.connection.set_peer_signal(None);
@@ -111,7 +105,7 @@ impl PathSet {
                     .min(compute_max_backoff(context.config.lease_duration));
                 (
                     Step::Backoff,
-                    interval + context.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2)),
+                    interval + context.rng.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2)),
                 )
             }
         };

@@ -4,11 +4,12 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use super::Context;
-use super::timers::{CLOSED_PORT_TIMEOUT, CONTROL_RETRY_INTERVAL, PROBE_INTERVAL, SUSPICION_TIMEOUT};
 use crate::Time;
+use crate::timers::{
+    CLOSED_PORT_TIMEOUT, CONTROL_RETRY_INTERVAL, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, SUSPICION_TIMEOUT,
+    compute_session_timeout,
+};
 
-/// Renewals in one lease. A session lasts one more interval, since a pause can begin just before a renewal.
-const RENEWAL_COUNT: u32 = 6;
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -64,7 +65,7 @@ impl Liveness {
         let interval = if is_initiator { lease_duration / RENEWAL_COUNT } else { lease_duration / 2 };
         Self {
             lease_nanos: lease_duration.as_nanos().try_into().unwrap_or(u64::MAX),
-            renewal_interval: context.add_jitter(interval * 3 / 4).into(),
+            renewal_interval: context.rng.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
             probe_interval: PROBE_INTERVAL.into(),
             renewal_phase: 0,
@@ -110,7 +111,7 @@ impl Liveness {
 
     pub fn lease_expiry(&self) -> Time {
         let since = self.unacknowledged_since.map_or(self.last_arrival, |since| since.min(self.last_arrival));
-        since + (self.lease_duration() + self.lease_duration() / RENEWAL_COUNT)
+        since + compute_session_timeout(self.lease_duration())
     }
 
     pub fn deadline(&self, round_trip: Duration) -> Time {
@@ -182,8 +183,14 @@ impl Liveness {
         // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
         let (elapsed, min_interval) =
             (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration()));
-        let interval = elapsed.min(PROBE_INTERVAL).max(elapsed / 16).max(min_interval + 2 * round_trip);
-        probe.next_ping_at = now + context.add_jitter(interval.min(max_interval).max(optional_interval));
+        // Pings to a closed port load no process, and find a restarted host.
+        let limit = if needs_peer && probe.port_closed_after_ms.is_some() {
+            CLOSED_PORT_TIMEOUT
+        } else {
+            PROBE_INTERVAL.max(elapsed / 16)
+        };
+        let interval = elapsed.min(limit).max(min_interval + 2 * round_trip);
+        probe.next_ping_at = now + context.rng.add_jitter(interval.min(max_interval).max(optional_interval));
         probe.ping_count = probe.ping_count.saturating_add(1);
         true
     }

@@ -25,7 +25,6 @@ mod recovery;
 mod round_trip;
 mod send_channel;
 mod sender;
-mod timers;
 mod token_bucket;
 
 use std::sync::Arc;
@@ -41,8 +40,8 @@ pub(crate) use self::path_controller::PathController;
 pub(crate) use self::record_writer::RecordWriter;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
-pub(crate) use self::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backoff};
 pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;
+pub(crate) use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backoff};
 
 use self::acks::AckScheduler;
 use self::cipher::{PacketCipher, UnsealedPacket};
@@ -55,16 +54,16 @@ use self::path_set::PathSet;
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
-use self::timers::{FALLBACK_TIMEOUT, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
 use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
+use crate::timers::{FALLBACK_TIMEOUT, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
     Address, ConnectionId, DatagramError, Limit, LimitError, NodeId, Paths, PeerDescription, PeerStatistics,
-    SessionError, Time, log_limited,
+    SessionError, Time, log_limited, timers,
 };
 
 pub(crate) struct Link {

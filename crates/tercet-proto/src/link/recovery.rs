@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use super::Context;
 use super::RoundTripEstimator;
-use super::timers::{PROBE_INTERVAL, compute_max_backoff};
 use crate::Time;
 use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::statistics::LossRate;
+use crate::timers::{Jitter, PROBE_INTERVAL, compute_max_backoff};
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
@@ -133,7 +133,7 @@ impl Recovery {
             }
             let (timeout, limit) =
                 (context.compute_probe_timeout(&self.round_trip), compute_max_backoff(context.config.lease_duration));
-            self.timeout_at = Some(start + context.compute_backoff(timeout, self.timeout_count, limit));
+            self.timeout_at = Some(start + context.rng.compute_backoff(timeout, self.timeout_count, limit));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Paths;
-use crate::handshake::candidates::{ALTERNATIVE_DELAY, DIAL_INTERVAL};
+use crate::handshake::candidates::ALTERNATIVE_DELAY;
 use crate::handshake::initiator::FALLBACK_DELAY;
 use crate::handshake::packet::MAX_FIRST_MESSAGE_BYTES;
 
@@ -31,7 +31,7 @@ fn try_the_first_address_alone_and_then_race_all() {
     assert!(initiator.packets.iter().map(|(address, _)| address).eq(&addresses));
     initiator.advance_time(FALLBACK_DELAY);
     assert_eq!(initiator.dials, addresses[..1]);
-    initiator.advance_time(3 * DIAL_INTERVAL);
+    initiator.advance_time(3 * INITIAL_TIMEOUT);
     assert_eq!(initiator.dials, addresses);
 }
 
@@ -117,6 +117,17 @@ fn retransmit_later_to_a_host_that_is_expected_to_be_busy() {
         initiator.packets.len()
     });
     assert_eq!(packet_counts, [0, 1]);
+}
+
+#[test]
+fn spread_the_dials_of_many_simultaneous_handshakes() {
+    let [host, mut initiator] = [1, 2].map(TestNode::new);
+    (0..600).for_each(|_| _ = initiator.connect(&host));
+    initiator.run_jobs();
+    initiator.advance_time(Duration::from_secs(1));
+    assert!((1..=160).contains(&initiator.dials.len()), "dial_count={}", initiator.dials.len());
+    initiator.advance_time(Duration::from_secs(4));
+    assert_eq!(initiator.dials.len(), 600);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Early bytes that exceed the first message.
 
 use super::*;
-use crate::handshake::continuation::{CONTINUATION_DATA_BYTES, MAX_CONTINUATIONS, REASSEMBLY_TIMEOUT};
+use crate::handshake::continuation::{CONTINUATION_DATA_BYTES, MAX_CONTINUATIONS};
 
 fn create_nodes(early_byte_count: usize) -> [TestNode; 2] {
     let [host, mut initiator] = [1, 2].map(TestNode::new);
@@ -42,7 +42,7 @@ fn deliver_the_bytes_before_a_lost_or_altered_continuation() {
         let mut packets = initiator.packets.drain(..).map(|(_, packet)| packet.to_vec()).collect();
         change(&mut packets);
         packets.iter().for_each(|packet| host.receive_packet(packet));
-        host.advance_time(REASSEMBLY_TIMEOUT);
+        host.advance_time(Duration::from_millis(3));
         exchange_packets(&mut host, &mut initiator);
         count_delivered_bytes(&initiator, &host)
     });

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
 use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
-use crate::link::{INITIAL_TIMEOUT, LinkEvent};
+use crate::link::LinkEvent;
 use crate::memory::{Category, RETRY_INTERVAL};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{ExportFrame, Frame, Violation};
@@ -19,6 +19,7 @@ use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{SessionMessage, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
+use crate::timers::INITIAL_TIMEOUT;
 use crate::transport::{ChannelId, Credential, SessionInfo};
 use crate::{
     CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, Transmit,
@@ -27,9 +28,7 @@ use crate::{
 
 /// A session that holds less in frames is never closed to free memory.
 const MIN_CLOSABLE_BYTES: usize = 256 * crate::config::KIB;
-/// A giver acts on one of a peer's reports of failed hosts in this time, on average.
-const FAILURE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// How many reports of a peer can take effect at once.
+/// How many of a peer's reports of failed hosts can take effect at once. One more can in each `INITIAL_TIMEOUT`.
 const FAILURE_REPORT_BURST: u32 = 32;
 /// A timer that is earlier than necessary by more than this is replaced, which saves an idle node a wake-up.
 const MAX_TIMER_LEAD: Duration = INITIAL_TIMEOUT;
@@ -391,12 +390,7 @@ impl ActiveSession<'_> {
 
     /// Each report makes every partition probe a host.
     fn admit_failure_report(&mut self) -> bool {
-        let (now, paid_until) = (self.context.now(), &mut self.control.failure_reports_paid_until);
-        let is_admitted = *paid_until < now + FAILURE_REPORT_BURST * FAILURE_REPORT_INTERVAL;
-        if is_admitted {
-            *paid_until = now.max(*paid_until) + FAILURE_REPORT_INTERVAL;
-        }
-        is_admitted
+        self.control.failure_reports.take_token(self.context.now(), INITIAL_TIMEOUT, FAILURE_REPORT_BURST)
     }
 
     fn count_frame_bytes(&self) -> usize {

@@ -63,8 +63,7 @@ struct Control {
     handshake_waiters: LazyBox<Vec<ReferenceId>>,
     /// The start of an incomplete frame.
     partial_frame: LazyBox<Vec<u8>>,
-    /// The state of the rate limit on the peer's `HostFailed` frames.
-    failure_reports_paid_until: Time,
+    failure_reports: crate::timers::RateLimiter,
     idle_since: Option<Time>,
     is_finished: bool,
     /// When the bookkeeping is next due. It only moves earlier until then.

@@ -80,6 +80,6 @@ impl Calls {
     /// Returns how long a call that must not be dropped may make no progress before it breaks its reference. That
     /// exceeds any pause which its session survives.
     pub fn compute_retention(config: &Config, timeout: Duration) -> Duration {
-        timeout.max(config.call_timeout).saturating_add(config.lease_duration + config.lease_duration / 6)
+        timeout.max(config.call_timeout).saturating_add(crate::timers::compute_session_timeout(config.lease_duration))
     }
 }

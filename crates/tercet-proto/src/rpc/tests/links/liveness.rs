@@ -103,6 +103,19 @@ fn report_a_killed_process_without_datagrams_within_two_seconds() {
 }
 
 #[test]
+fn ping_a_restarted_host_within_two_thirds_of_a_second() {
+    let mut network = Network::create_pair(0);
+    network.link(CLIENT, HOST).set_may_give(true);
+    network.link(CLIENT, HOST).probe();
+    network.kill_node(HOST);
+    network.run_for(20_000);
+    for _ in 0..10 {
+        network.datagram_count = 0;
+        assert!(network.run_until(|network| network.datagram_count > 0) < 667);
+    }
+}
+
+#[test]
 fn spend_little_on_idle_peers_that_were_killed() {
     let mut network = Network::create_star(&Config::default(), 100);
     (1..=100).for_each(|client| network.kill_node(client));
