@@ -203,13 +203,14 @@ impl Candidates {
         self.resolved.iter().filter_map(|candidate| Some(candidate.dial_at?.max(self.dials_start_at))).min()
     }
 
-    /// Returns the address of a session whose response came from `source`. A host with several interfaces may answer
-    /// from one that was not dialled. `source` is not authenticated, and one of `own_addresses` cannot be the host's.
-    pub fn select_address(&self, source: SocketAddr, own_addresses: &[Address]) -> Option<SocketAddr> {
+    /// Returns the address of a session whose response came from `source`, and the others that may have reached the host.
+    /// A host with several interfaces may answer from one that was not dialled.
+    pub fn select_address(&self, source: Source) -> (Option<SocketAddr>, Box<[SocketAddr]>) {
         let addresses = self.resolved.iter().map(|candidate| candidate.address);
-        addresses.min_by_key(|&address| {
-            (own_addresses.contains(&address.into()), address != source, address.is_ipv4() != source.is_ipv4())
-        })
+        let rank_address =
+            |&address: &SocketAddr| (address != source.address, address.is_ipv4() != source.address.is_ipv4());
+        let selected = addresses.clone().min_by_key(rank_address);
+        (selected, addresses.filter(|&address| source.connection.is_none() && Some(address) != selected).collect())
     }
 
     pub fn unregister(&self, table: &mut AddressTable) {

@@ -3,18 +3,14 @@
 //! They are sent once. The host waits briefly for them, and its response says how many it has accepted; the session
 //! sends the rest.
 
-use std::collections::{BTreeSet, HashMap};
-
 use aws_lc_rs::aead::Aad;
 use bytes::Bytes;
 
 use super::noise::Noise;
 use super::packet::{Fingerprint, HANDSHAKE_VERSION, Header, MAX_FIRST_MESSAGE_BYTES};
-use super::response::Attempt;
 use crate::crypto::{TAG_BYTES, create_nonce};
-use crate::timers::TIMER_GRANULARITY;
 use crate::wire::Wire;
-use crate::{NodeId, SessionId, Time};
+use crate::{NodeId, SessionId};
 
 /// With the first message, they stay within an initial congestion window.
 pub(super) const MAX_CONTINUATIONS: u8 = 10;
@@ -36,6 +32,14 @@ impl<'a> Continuation<'a> {
         let &[MARKER, index, ref ciphertext @ ..] = body else { return None };
         let fingerprint = Fingerprint::new(initiator, session);
         (ciphertext.len() <= CONTINUATION_DATA_BYTES + TAG_BYTES).then_some(Self { fingerprint, index, ciphertext })
+    }
+
+    /// Returns whether `ciphertexts` is now complete.
+    pub fn store_ciphertext(&self, ciphertexts: &mut [Vec<u8>]) -> bool {
+        if let Some(ciphertext) = ciphertexts.get_mut(usize::from(self.index)) {
+            *ciphertext = self.ciphertext.to_vec();
+        }
+        !ciphertexts.iter().any(Vec::is_empty)
     }
 }
 
@@ -78,46 +82,4 @@ pub(super) fn open_continuations(noise: &Noise, ciphertexts: &[Vec<u8>], output:
         count += 1;
     }
     count
-}
-
-/// First messages with a valid credential that wait for their continuations.
-#[derive(Default)]
-pub(super) struct Reassembler {
-    entries: HashMap<Fingerprint, (Time, Box<Attempt>)>,
-    deadlines: BTreeSet<(Time, Fingerprint)>,
-}
-
-impl Reassembler {
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
-    pub fn insert(&mut self, now: Time, mut attempt: Attempt) {
-        let (fingerprint, deadline) = (attempt.fingerprint, now + TIMER_GRANULARITY * 3 / 2);
-        attempt.continuations = vec![Vec::new(); attempt.message.continuation_count.min(MAX_CONTINUATIONS).into()];
-        self.deadlines.insert((deadline, fingerprint));
-        let replaced = self.entries.insert(fingerprint, (deadline, Box::new(attempt)));
-        debug_assert!(replaced.is_none());
-    }
-
-    /// Returns the first message if it is now complete.
-    pub fn add_continuation(&mut self, continuation: &Continuation<'_>) -> Option<Attempt> {
-        let ciphertexts = &mut self.entries.get_mut(&continuation.fingerprint)?.1.continuations;
-        *ciphertexts.get_mut(usize::from(continuation.index))? = continuation.ciphertext.to_vec();
-        if ciphertexts.iter().any(Vec::is_empty) { None } else { self.remove(continuation.fingerprint) }
-    }
-
-    pub fn remove(&mut self, fingerprint: Fingerprint) -> Option<Attempt> {
-        let (deadline, attempt) = self.entries.remove(&fingerprint)?;
-        self.deadlines.remove(&(deadline, fingerprint));
-        Some(*attempt)
-    }
-
-    pub fn pop_expired(&mut self, now: Time) -> Option<Attempt> {
-        self.remove(self.deadlines.first().filter(|entry| entry.0 <= now)?.1)
-    }
-
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.deadlines.first().map(|entry| entry.0)
-    }
 }

@@ -318,13 +318,14 @@ impl Initiator {
         self.stage = Stage::Ended;
         context.addresses.record_response(source);
         let early_byte_count = self.payload.as_ref().map_or(0, |payload| payload.count_early_bytes(continuation_count));
+        let (dial_address, alternatives) = self.candidates.select_address(source);
         let completion = Completion {
             id: self.id,
             node_id: self.host,
             source,
-            dial_address: self.candidates.select_address(source.address, &context.node.addresses),
+            dial_address,
             fingerprint: None,
-            role: Role::Initiator { early_byte_count },
+            role: Role::Initiator { early_byte_count, alternatives },
             remote,
             secrets: response.secrets,
             ticket_expiry: response.ticket_expiry,

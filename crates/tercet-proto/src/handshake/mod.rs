@@ -9,6 +9,7 @@ mod candidates;
 mod context;
 mod continuation;
 mod ephemeral;
+mod expiring_map;
 mod initiation;
 mod initiator;
 mod job;
@@ -87,8 +88,8 @@ pub(crate) enum HandshakeAction {
         source: Source,
         length: usize,
     },
-    /// Keep the connection open: its first message waits for a job.
-    Authorized(ConnectionId),
+    /// Keep the connection open while its handshake waits, and write the response if there is one.
+    Authorized(ConnectionId, Option<Bytes>),
     Abort(ConnectionId),
     /// Handle a datagram again, now that its session exists.
     Replay(Source, Vec<u8>),
@@ -214,6 +215,16 @@ impl Handshakes {
         if let Some((peer, ticket)) = self.context.unconfirmed_tickets.remove(&id) {
             self.context.store_ticket(Side::Responder, peer, ticket);
         }
+    }
+
+    /// Sends the response of an incoming handshake, and keeps its session and early bytes for `take_half_open`.
+    pub fn insert_half_open(&mut self, agreement: Agreement) {
+        self.responder.insert_half_open(&mut self.context, agreement);
+    }
+
+    /// Returns the half-open session that a packet names, as confirmed: only its encrypted response has revealed `id`.
+    pub fn take_half_open(&mut self, id: SessionId) -> Option<Agreement> {
+        self.responder.take_half_open(id).inspect(|_| self.confirm_session(id))
     }
 
     /// Forgets a handshake or a session that has ended.

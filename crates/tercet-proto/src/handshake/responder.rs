@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use super::HandshakeAction;
 use super::admission::Admission;
-use super::agreement::{Completion, Role};
+use super::agreement::{Agreement, Completion, Role};
 use super::context::{Context, Side};
-use super::continuation::{Continuation, Reassembler};
+use super::continuation::{Continuation, MAX_CONTINUATIONS};
+use super::expiring_map::ExpiringMap;
 use super::job::Job;
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
@@ -16,7 +17,7 @@ use super::parameters::Refusal;
 use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
 use crate::crypto::{self, Secret};
 use crate::packet::Source;
-use crate::timers::INITIAL_TIMEOUT;
+use crate::timers::{INITIAL_TIMEOUT, TIMER_GRANULARITY};
 use crate::wire::Wire;
 use crate::{Config, NodeId, SessionId, Time};
 
@@ -50,7 +51,10 @@ pub(crate) struct Authorization {
 }
 
 pub(super) struct Responder {
-    reassembler: Reassembler,
+    /// First messages with a valid credential that wait for their continuations.
+    incomplete: ExpiringMap<Fingerprint, Attempt>,
+    /// Handshakes that become sessions only when the initiator has answered the response.
+    half_open: ExpiringMap<SessionId, Agreement>,
     /// Full handshakes that wait for a job.
     admission: Admission<Attempt>,
     /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
@@ -71,7 +75,8 @@ enum Progress {
 impl Responder {
     pub fn new(config: &Config) -> Self {
         Self {
-            reassembler: Reassembler::default(),
+            incomplete: ExpiringMap::new(),
+            half_open: ExpiringMap::new(),
             admission: Admission::new(config.max_queued_handshakes),
             resumptions: VecDeque::new(),
             progress: HashMap::new(),
@@ -87,21 +92,12 @@ impl Responder {
         let fingerprint = Fingerprint::new(message.initiator, message.session);
         // Copies are recognized without the credential, which the host may have forgotten since. Whoever saw the
         // session ID can replay the whole packet, so other bytes gain nothing by passing as a copy.
-        context.emit(match self.progress.get(&fingerprint) {
-            Some(&Progress::Established(session)) => {
-                HandshakeAction::Duplicate { session, source, length: message.len() }
-            }
-            _ => {
-                let attempt = Attempt {
-                    message,
-                    continuations: Vec::new(),
-                    source,
-                    fingerprint,
-                    credential: CredentialStatus::Unknown,
-                };
-                HandshakeAction::Authorize(Box::new(Initiation(attempt)))
-            }
-        });
+        if let Some(&Progress::Established(session)) = self.progress.get(&fingerprint) {
+            return self.repeat_response(context, session, source, message.len());
+        }
+        let (continuations, credential) = (Vec::new(), CredentialStatus::Unknown);
+        let attempt = Attempt { message, continuations, source, fingerprint, credential };
+        context.emit(HandshakeAction::Authorize(Box::new(Initiation(attempt))));
     }
 
     /// Checks the tag of a first message, and processes it once its continuations have arrived.
@@ -120,30 +116,74 @@ impl Responder {
             return self.process_attempt(context, attempt);
         }
         let is_incomplete = attempt.message.continuation_count > 0 && attempt.source.connection.is_none();
-        if let Some(earlier) = self.reassembler.remove(attempt.fingerprint) {
+        if let Some(earlier) = self.incomplete.remove(attempt.fingerprint) {
             self.process_attempt(context, earlier);
         } else if is_incomplete
             && !self.progress.contains_key(&attempt.fingerprint)
-            && self.queued_count() + self.reassembler.len() < MAX_QUEUED_WITH_CONTINUATIONS
+            && self.queued_count() + self.incomplete.len() < MAX_QUEUED_WITH_CONTINUATIONS
         {
-            return self.reassembler.insert(context.now, attempt);
+            attempt.continuations = vec![Vec::new(); attempt.message.continuation_count.min(MAX_CONTINUATIONS).into()];
+            return self.incomplete.insert(attempt.fingerprint, attempt, context.now + TIMER_GRANULARITY * 3 / 2);
         }
         self.process_attempt(context, attempt);
     }
 
     pub fn handle_continuation(&mut self, context: &mut Context, continuation: &Continuation<'_>) {
-        if let Some(attempt) = self.reassembler.add_continuation(continuation) {
+        if let Some(attempt) = self.incomplete.get_mut(continuation.fingerprint)
+            && continuation.store_ciphertext(&mut attempt.continuations)
+            && let Some(attempt) = self.incomplete.remove(continuation.fingerprint)
+        {
             self.process_attempt(context, attempt);
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.reassembler.next_deadline()
+        self.incomplete.next_deadline().into_iter().chain(self.half_open.next_deadline()).min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some(attempt) = self.reassembler.pop_expired(context.now) {
+        while let Some(attempt) = self.incomplete.pop_expired(context.now) {
             self.process_attempt(context, attempt);
+        }
+        while self.expire_half_open(context, context.now).is_some() {}
+    }
+
+    pub fn insert_half_open(&mut self, context: &mut Context, agreement: Agreement) {
+        if self.half_open.len() >= context.config().max_queued_handshakes {
+            self.expire_half_open(context, Time::MAX);
+        }
+        let Agreement { id, source, .. } = agreement;
+        self.half_open.insert(id, agreement, context.now + context.config().handoff_timeout);
+        self.repeat_response(context, id, source, 0);
+    }
+
+    pub fn take_half_open(&mut self, id: SessionId) -> Option<Agreement> {
+        let mut agreement = self.half_open.remove(id)?;
+        if let Role::Responder { response, .. } = &mut agreement.role {
+            response.clear();
+        }
+        Some(agreement)
+    }
+
+    fn expire_half_open(&mut self, context: &mut Context, now: Time) -> Option<()> {
+        let Agreement { id, fingerprint, .. } = self.half_open.pop_expired(now)?;
+        context.unconfirmed_tickets.remove(&id);
+        self.progress.remove(&fingerprint?).map(drop)
+    }
+
+    /// A copy of a first message may be a replay, so a half-open session is answered only on its first path.
+    fn repeat_response(&mut self, context: &mut Context, session: SessionId, source: Source, length: usize) {
+        let Some(Agreement { source: first, role: Role::Responder { response, .. }, .. }) =
+            self.half_open.get_mut(session)
+        else {
+            return context.emit(HandshakeAction::Duplicate { session, source, length });
+        };
+        match source.connection {
+            _ if (first.address, first.connection) != (source.address, source.connection) => {
+                discard_message(context, source)
+            }
+            Some(id) => context.emit(HandshakeAction::Authorized(id, Some(response.clone()))),
+            None => context.emit(HandshakeAction::Send { destination: source, packet: response.clone() }),
         }
     }
 
@@ -155,7 +195,7 @@ impl Responder {
         }
         let is_queued = match self.progress.get_mut(&attempt.fingerprint) {
             Some(&mut Progress::Established(session)) => {
-                return context.emit(HandshakeAction::Duplicate { session, source, length: attempt.message.len() });
+                return self.repeat_response(context, session, source, attempt.message.len());
             }
             Some(Progress::Pending(connection)) => {
                 *connection = source.connection.map(|_| Box::new(source)).or(connection.take());
@@ -195,7 +235,7 @@ impl Responder {
         if job.attempt.is_authorized() {
             self.progress.insert(job.attempt.fingerprint, Progress::Pending(None));
         }
-        context.actions.extend(job.attempt.source.connection.map(HandshakeAction::Authorized));
+        context.actions.extend(job.attempt.source.connection.map(|id| HandshakeAction::Authorized(id, None)));
         self.resumptions.push_back(Job::Response(job, input));
     }
 
@@ -230,7 +270,7 @@ impl Responder {
         let queue_delay = self.admission.estimate_delay();
         let expected_delay = authorization.expected_delay.min(context.config().handoff_timeout / 3);
         match source.connection {
-            Some(connection) if is_queued => return context.emit(HandshakeAction::Authorized(connection)),
+            Some(connection) if is_queued => return context.emit(HandshakeAction::Authorized(connection, None)),
             // A retry packet costs more than the copies that it prevents, so it is sent only to prevent a dial.
             None if is_queued && queue_delay < INITIAL_TIMEOUT / 2 + expected_delay / 3 => return,
             _ => context.counters.handshakes_deferred += 1,

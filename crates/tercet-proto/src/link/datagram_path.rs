@@ -18,6 +18,9 @@ pub(super) struct DatagramPath {
     /// The peer's address, which is that of a connection unless `has_address` is set.
     peer_address: SocketAddr,
     has_address: bool,
+    /// The other addresses of an initiator's handshake, until one has answered. Each has a ping token of its own.
+    pub alternatives: Box<[SocketAddr]>,
+    due_alternative_count: u8,
     /// The address to which the peer sends, if this node listens on several.
     local_ip: Option<IpAddr>,
     /// The bytes that may still be sent, or `None` once the address is validated.
@@ -40,6 +43,8 @@ impl DatagramPath {
         Self {
             peer_address,
             has_address,
+            alternatives: Box::default(),
+            due_alternative_count: 0,
             local_ip: None,
             allowance: None,
             is_allowance_extended: false,
@@ -99,6 +104,24 @@ impl DatagramPath {
 
     pub fn poll_ping(&mut self) -> bool {
         std::mem::take(&mut self.is_ping_due)
+    }
+
+    pub fn request_alternative_pings(&mut self) {
+        self.due_alternative_count = self.alternatives.len() as u8;
+    }
+
+    /// Returns the destination and the token of a ping that is due.
+    pub fn poll_alternative_ping(&mut self) -> Option<(SocketAddr, u64)> {
+        let index = self.due_alternative_count.checked_sub(1)?;
+        self.due_alternative_count = index;
+        Some((*self.alternatives.get(usize::from(index))?, !self.challenge ^ u64::from(index)))
+    }
+
+    /// Moves the path to the alternative whose ping had `token`, if there is one.
+    pub fn select_alternative(&mut self, token: u64) -> Option<SocketAddr> {
+        self.peer_address = *self.alternatives.get(usize::try_from(!self.challenge ^ token).ok()?)?;
+        self.challenge = token;
+        Some(self.peer_address)
     }
 
     pub fn set_blocked(&mut self, is_blocked: bool) {
@@ -174,7 +197,7 @@ impl DatagramPath {
     /// Returns whether the pong answers a ping, and not a size probe.
     pub fn handle_pong(&mut self, context: &mut Context, token: u64) -> bool {
         if token == self.challenge {
-            (self.allowance, self.challenge_count) = (None, 0);
+            (self.allowance, self.challenge_count, self.alternatives) = (None, 0, Box::default());
         } else {
             self.mtu.confirm_probe(token ^ self.challenge);
             context.record_datagram_size(self.datagram_bytes());

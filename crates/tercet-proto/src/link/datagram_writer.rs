@@ -36,6 +36,12 @@ impl<'a> DatagramWriter<'a> {
             self.link.min_round_trip(),
         );
         let (destination, batch_start) = (self.link.paths.datagram.address()?, buffer.len());
+        if let Some((alternative, token)) = self.link.paths.datagram.poll_alternative_ping() {
+            let packet = self.begin_datagram(buffer);
+            Frame::Ping(token).encode(buffer);
+            self.link.cipher.seal_packet(packet, buffer);
+            return Some(Transmit::unanswered(alternative, buffer.len() - batch_start));
+        }
         let has_large_backlog =
             self.link.sender.backlog().unsent > self.link.paths.datagram.datagram_bytes() && self.has_datagram_data();
         let probe_size = has_large_backlog.then(|| self.write_size_probe(buffer)).flatten();

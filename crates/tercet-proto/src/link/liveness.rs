@@ -104,6 +104,11 @@ impl Liveness {
         self.probe.is_some()
     }
 
+    /// Whether the latest ping repeats an earlier one.
+    pub fn has_unanswered_ping(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| probe.ping_count > 1)
+    }
+
     /// Returns since when several pings in a row have had no answer.
     pub fn failing_since(&self) -> Option<Time> {
         self.probe.as_ref().filter(|probe| probe.ping_count > 2).map(|probe| probe.started_at)

@@ -41,7 +41,7 @@ pub(crate) use self::record_writer::RecordWriter;
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;
-pub(crate) use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL, compute_max_backoff};
+pub(crate) use crate::timers::{PROBE_INTERVAL, compute_max_backoff};
 
 use self::acks::AckScheduler;
 use self::cipher::{PacketCipher, UnsealedPacket};
@@ -159,7 +159,8 @@ impl Link {
 
     fn apply_role(&mut self, context: &mut Context, source: Source, role: Role) {
         match role {
-            Role::Initiator { early_byte_count } => {
+            Role::Initiator { early_byte_count, alternatives } => {
+                self.paths.datagram.alternatives = alternatives;
                 self.sender.acknowledge(&Ack { channel: ChannelId::MESSAGES, offset: early_byte_count as u64, gap: 0 });
                 // A responder at its amplification limit cannot retransmit, so only a ping recovers from a loss.
                 if self.paths.datagram.is_working() {
@@ -444,6 +445,9 @@ impl Link {
             log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
         }
         if self.liveness.poll_ping(context, round_trip, self.is_initiator || self.may_give) {
+            if self.liveness.has_unanswered_ping() {
+                self.paths.datagram.request_alternative_pings();
+            }
             if self.paths.uses_datagrams() {
                 self.paths.datagram.request_ping()
             } else {

@@ -193,6 +193,9 @@ impl<'a> PacketReader<'a> {
             Frame::Ping(_) if path == PathKind::Connection => self.link.paths.connection.request_packet(),
             Frame::Ping(token) => self.link.acks.record_ping(token),
             Frame::Pong(token) => {
+                if let Some(address) = self.link.paths.datagram.select_alternative(token) {
+                    self.link.paths.connection.set_address(address);
+                }
                 let was_proven = self.link.paths.datagram.is_proven() && self.link.paths.silence.is_none();
                 if self.link.paths.datagram.handle_pong(self.context, token) && !was_proven {
                     self.link.recovery.expire_backoff(self.context.now);

@@ -143,18 +143,6 @@ fn postpone_the_dial_while_the_host_asks_for_a_retry() {
 }
 
 #[test]
-fn keep_the_hosts_address_if_the_response_has_the_initiators_own_as_its_source() {
-    let (mut host, host_address) = (TestNode::new(1), SocketAddr::new(ADDRESS.ip(), 2));
-    let mut initiator = TestNode::with_settings(2, Config::default(), |node| node.addresses = vec![ADDRESS.into()]);
-    initiator.connect_to_addresses(&host, &[host_address.into(), ADDRESS.into()]);
-    let response = host.answer_packet(&initiator.take_packet());
-    initiator.advance_time(ALTERNATIVE_DELAY);
-    initiator.receive_packet(&response);
-    initiator.run_jobs();
-    assert_eq!(initiator.sessions[0].dial_address, Some(host_address));
-}
-
-#[test]
 fn resolve_a_name_only_when_the_address_before_it_is_silent() {
     let [host, mut initiator] = [1, 2].map(TestNode::new);
     let id = initiator.connect_to_addresses(&host, &[ADDRESS.into(), "shard.example:2".parse().unwrap()]);

@@ -11,7 +11,7 @@ fn create_nodes(early_byte_count: usize) -> [TestNode; 2] {
 
 fn count_delivered_bytes(initiator: &TestNode, host: &TestNode) -> usize {
     assert_same_session(initiator, host);
-    let Role::Initiator { early_byte_count } = initiator.sessions.last().unwrap().role else { unreachable!() };
+    let Role::Initiator { early_byte_count, .. } = initiator.sessions.last().unwrap().role else { unreachable!() };
     early_byte_count
 }
 

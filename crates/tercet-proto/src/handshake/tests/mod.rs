@@ -169,7 +169,7 @@ fn assert_same_session(initiator: &TestNode, host: &TestNode) {
         (local.info.issuing_key, local.info.verifying_key),
         (remote.info.verifying_key, remote.info.issuing_key)
     );
-    let (Role::Initiator { early_byte_count }, Role::Responder { early_bytes, .. }) = (&local.role, &remote.role)
+    let (Role::Initiator { early_byte_count, .. }, Role::Responder { early_bytes, .. }) = (&local.role, &remote.role)
     else {
         panic!("the roles are wrong");
     };

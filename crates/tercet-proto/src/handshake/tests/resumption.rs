@@ -57,7 +57,7 @@ fn deliver_the_early_bytes_in_a_full_handshake_after_the_host_restarts() {
     host.restart();
     assert_eq!((run_handshake(&mut initiator, &mut host), host.counters().tickets_rejected), (3, 1));
     assert_same_session(&initiator, &host);
-    assert!(matches!(initiator.sessions[1].role, Role::Initiator { early_byte_count: 4 }));
+    assert!(matches!(initiator.sessions[1].role, Role::Initiator { early_byte_count: 4, .. }));
 }
 
 #[test]

@@ -23,9 +23,14 @@ impl Partition {
         let (header, header_length) = (Header::decode(&mut body)?, packet.len() - body.len());
         match header {
             // A session in its handshake is found too, since its reset token must stay secret.
-            Header::Sealed(header) => self
-                .update_link_by_id(header.session, |link| link.handle_sealed(source, header, header_length, packet))
-                .unwrap_or_else(|| self.transport.send_reset(source, header.session, packet)),
+            Header::Sealed(header) => {
+                let id = header.session;
+                let key = self.transport.find_session(id).or_else(|| routing::accept_half_open_session(self, id));
+                key.and_then(|key| {
+                    self.update_link(key, |link| link.handle_sealed(source, header, header_length, packet))
+                })
+                .unwrap_or_else(|| self.transport.send_reset(source, id, packet))
+            }
             Header::Reset { token } => {
                 let key = self.transport.find_by_reset_token(&token).ok_or(Malformed)?;
                 self.update_link(key, |link| link.fail(SessionError::Reset)).ok_or(Malformed)
@@ -90,7 +95,10 @@ impl Partition {
                     link.control_paths(None).map(|mut paths| paths.repeat_response(source, length))
                 });
             }
-            HandshakeAction::Authorized(id) => transport.context.pool.mark_authorized(transport.now(), id),
+            HandshakeAction::Authorized(id, response) => {
+                transport.context.pool.mark_authorized(transport.now(), id);
+                transport.context.pool.push_packet(id, response?);
+            }
             HandshakeAction::Abort(id) => transport.context.pool.reject(id),
             HandshakeAction::Replay(source, mut datagram) => {
                 self.transport.context.counters.packets_dropped +=

@@ -9,7 +9,7 @@ use crate::link::Link;
 use crate::rpc::holder::{Capability, Dial, Origin};
 use crate::rpc::session::{Peer, Session};
 use crate::transport::{SessionInfo, SessionKey};
-use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
+use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
 
 /// A lookup does not wait for an older handshake, since its name may lead to another address by now.
 const MAX_JOINABLE_AGE: Duration = Duration::from_millis(250);
@@ -40,8 +40,25 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     partition.perform_handshake_actions();
 }
 
-/// Adds a session that a peer has started. One that is not admitted is closed before its first message is read.
+/// Adds a session that a peer has started. Its first message may be a replay, so it closes no other session of that peer.
+/// If the peer has `max_sessions_per_peer` unconfirmed ones, it stays half-open until the initiator answers.
 pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
+    let unconfirmed_count = find_accepted_sessions(partition, agreement.node_id, false).len();
+    if unconfirmed_count >= partition.tables.outbox.config().max_sessions_per_peer {
+        return partition.transport.handshakes.insert_half_open(agreement);
+    }
+    insert_accepted_session(partition, agreement);
+}
+
+pub(super) fn accept_half_open_session(partition: &mut Partition, id: SessionId) -> Option<SessionKey> {
+    let agreement = partition.transport.handshakes.take_half_open(id)?;
+    let key = insert_accepted_session(partition, agreement);
+    handle_confirmed_session(partition, key);
+    Some(key)
+}
+
+/// A session that is not admitted is closed before its first message is read.
+fn insert_accepted_session(partition: &mut Partition, agreement: Agreement) -> SessionKey {
     let admission = admit_session(partition, agreement.node_id, &agreement.info);
     let peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
     let key = partition.insert_session(Session::new(agreement.id, peer, None));
@@ -49,10 +66,10 @@ pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
         session.context.link.establish(agreement);
         admission.unwrap_or_else(|reason| session.close(reason));
     });
+    key
 }
 
-/// Makes room for a session that a peer has started. Its first message may be a replay, so `max_sessions_per_peer`
-/// counts unconfirmed sessions separately, and closes none that has run a call before [`handle_confirmed_session`].
+/// Applies the limits to a session that a peer has started.
 fn admit_session(partition: &mut Partition, node_id: NodeId, info: &SessionInfo) -> Result<(), SessionError> {
     if partition.tables.phase() == Phase::Closed {
         return Err(SessionError::Shutdown);
@@ -61,12 +78,6 @@ fn admit_session(partition: &mut Partition, node_id: NodeId, info: &SessionInfo)
     let confirmed = find_accepted_sessions(partition, node_id, true);
     let active_count = confirmed.into_iter().filter(|&key| !is_obsolete(partition, key, info.incarnation)).count();
     Limit::SessionsPerPeer.check(active_count + 1, max_sessions_per_peer)?;
-    let unconfirmed = find_accepted_sessions(partition, node_id, false);
-    if let Err(error) = Limit::SessionsPerPeer.check(unconfirmed.len() + 1, max_sessions_per_peer) {
-        let may_be_replay = |&key: &_| partition.sessions.get(key).is_some_and(|old| !old.peer().has_redeemed());
-        let oldest = unconfirmed.into_iter().find(may_be_replay).ok_or(error)?;
-        close_excess_session(partition, node_id, oldest, error);
-    }
     close_idle_session(partition, max_sessions - 1);
     Ok(Limit::Sessions.check(partition.sessions.count_live() + 1, max_sessions)?)
 }

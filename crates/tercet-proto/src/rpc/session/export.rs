@@ -182,7 +182,6 @@ impl Export {
         }
         if self.source == Source::Certificate {
             context.link.extend_allowance();
-            context.peer.record_redemption();
         }
         let is_exempt = matches!(self.source, Source::Promise | Source::LocalGift)
             || context.is_loopback()

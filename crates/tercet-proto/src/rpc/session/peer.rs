@@ -18,7 +18,6 @@ pub(in crate::rpc) struct Peer {
     pub(super) deferred_frames: LazyBox<Vec<u8>>,
     is_ended: bool,
     is_issuer: bool,
-    has_redeemed: bool,
     /// The latest time of issue among the certificates of an unconfirmed session. Its first message is no older.
     pub(super) first_message_bound: Option<Time>,
     /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
@@ -38,7 +37,6 @@ impl Peer {
             deferred_frames: LazyBox::default(),
             is_ended: false,
             is_issuer: false,
-            has_redeemed: false,
             first_message_bound: None,
             name: Box::default(),
             outgoing_latency: MeanLatency::default(),
@@ -64,15 +62,6 @@ impl Peer {
 
     pub fn is_ended(&self) -> bool {
         self.is_ended
-    }
-
-    /// Whether the session has consumed a certificate, which a replayed first message cannot.
-    pub fn has_redeemed(&self) -> bool {
-        self.has_redeemed
-    }
-
-    pub(super) fn record_redemption(&mut self) {
-        self.has_redeemed = true;
     }
 
     /// Charges the session, and from now on its memory, to `quota` unless it already has one.

@@ -45,6 +45,24 @@ fn keep_an_unconfirmed_session_that_has_started_a_call() {
 }
 
 #[test]
+fn complete_a_lookup_before_and_after_replays_exceed_the_session_limit() {
+    for (earlier_count, later_count) in [(0, 100), (100, 150)] {
+        let mut network = Network::new(&Config::default());
+        let uri = network.publish_object(HOST);
+        replay_lookups(&mut network, &uri, earlier_count);
+        let reference = network.endpoints[CALLEE].connect(&uri);
+        let first_message = take_first_message(&mut network.endpoints[CALLEE]);
+        deliver_to_host(&mut network, CALLEE, first_message);
+        replay_lookups(&mut network, &uri, later_count);
+        network.run_for(Duration::from_secs(2));
+        network.endpoints[CALLEE].reference(reference).start_call(OutgoingCall::default()).unwrap();
+        network.run_for(Duration::from_secs(20));
+        assert_eq!(network.requests[HOST].len(), 1);
+        assert!(network.endpoints[HOST].statistics().session_count <= 1 + Config::default().max_sessions_per_peer);
+    }
+}
+
+#[test]
 fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
     let mut network = Network::new(&Config { max_sessions: 16, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);

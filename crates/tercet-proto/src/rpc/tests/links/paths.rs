@@ -66,6 +66,29 @@ fn reply_from_the_address_that_the_peer_used() {
 }
 
 #[test]
+fn find_the_hosts_address_after_a_response_with_a_false_source() {
+    for (source_index, firewall) in [(CLIENT, Firewall::Accept), (2, Firewall::Drop), (2, Firewall::Reject)] {
+        let mut network = Network::create_star(&Config::default(), 0);
+        (0..2).for_each(|_| _ = network.add_node(&Config::default(), true));
+        network.set_firewall(2, Firewall::Drop, Firewall::Drop);
+        let addresses = [HOST, source_index].map(|index| network.nodes[index].address);
+        network.nodes[HOST].is_paused = true;
+        network.connect_at(CLIENT, HOST, &addresses.map(Into::into));
+        network.run_for(30);
+        network.set_firewall(source_index, firewall, firewall);
+        network.nodes[HOST].is_paused = false;
+        network.run_node(HOST);
+        network.nodes[CLIENT].inbox.iter_mut().for_each(|(source, _)| *source = addresses[1]);
+        network.call_and_run(5);
+        assert_eq!(network.peer_statistics(CLIENT, HOST).address, addresses[1].into());
+        network.run_for(1500);
+        assert_eq!((network.nodes[HOST].message_bytes, &network.nodes[CLIENT].errors[..]), (4, &[][..]));
+        network.start_stream(CLIENT, HOST, MIB);
+        network.run_until(|network| network.peer_statistics(HOST, CLIENT).has_connection);
+    }
+}
+
+#[test]
 fn call_back_within_about_a_second_after_a_nat_rebinding() {
     let mut network = Network::create_star(&Config::default(), 0);
     network.add_node(&Config::default(), false);
