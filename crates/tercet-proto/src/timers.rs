@@ -20,19 +20,9 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const CONTROL_RETRY_INTERVAL: Duration = scale(INITIAL_TIMEOUT, 2, 1);
 /// The first backoff after a failed dial, and the time in which a node's budget gains one TCP probe.
 pub(crate) const DIAL_INTERVAL: Duration = scale(INITIAL_TIMEOUT, 1, 2);
-/// An echo that was held longer would measure the difference of the clock rates.
-pub(crate) const MAX_ECHO_AGE: Duration = scale(INITIAL_TIMEOUT, 1, 2);
 
 /// The time without an answer after which a link starts to probe over TCP.
 pub(crate) const FALLBACK_TIMEOUT: Duration = scale(PROBE_INTERVAL, 3, 4);
-/// The time after which unanswered pings make the peer suspect. It leaves as much time again for the fallback.
-pub(crate) const SUSPICION_TIMEOUT: Duration = scale(FALLBACK_TIMEOUT, 2, 1);
-/// The time for which a port must be closed before waiting calls end, so that they end within two probe intervals.
-pub(crate) const CLOSED_PORT_TIMEOUT: Duration = scale(PROBE_INTERVAL, 1, 2);
-/// The longest that an acknowledgement waits after `DeferAck`.
-pub(crate) const MAX_ACK_DEFERRAL: Duration = scale(PROBE_INTERVAL, 3, 1);
-/// The peers of a node spread their TCP probes over this time for each of its links, which limits their total rate.
-pub(crate) const SPREAD_PER_LINK: Duration = scale(PROBE_INTERVAL, 1, 1000);
 
 /// Returns the longest wait between two attempts to reach a peer, so that several fit in a lease.
 pub(crate) fn compute_max_backoff(lease_duration: Duration) -> Duration {

@@ -17,6 +17,7 @@ pub(super) enum Job {
     Completion(CompletionJob),
 }
 
+#[expect(clippy::large_enum_variant, reason = "a whole output is boxed")]
 pub(super) enum Output {
     Initiation(SessionId, Result<SealedMessage, SealError>),
     Response((Attempt, ResponseOutcome)),

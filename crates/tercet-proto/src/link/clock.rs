@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::timers::MAX_ECHO_AGE;
 use crate::Time;
 use crate::packet::Timestamp;
+use crate::timers::INITIAL_TIMEOUT;
 
 /// The estimate tolerates clock rates that differ by one part in this many.
 const DRIFT_DIVISOR: u32 = 8;
@@ -41,9 +41,10 @@ impl PeerClock {
         self.estimate + (now - self.sampled_at)
     }
 
+    /// Omits an old echo, which would measure the difference of the clock rates.
     pub fn create_timestamp(&self, now: Time) -> Timestamp {
         let age = now - self.sampled_at;
-        Timestamp { sent_at: now, echo: (age <= MAX_ECHO_AGE).then(|| self.latest_sample + age) }
+        Timestamp { sent_at: now, echo: (age <= INITIAL_TIMEOUT / 2).then(|| self.latest_sample + age) }
     }
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub(super) link_count: u32,
     /// When any link last received a fresh datagram.
     pub(super) last_datagram_at: Time,
+    /// A link has moved to a connection since then, so the others probe at once.
+    pub(super) is_udp_blocked: bool,
     /// The size of all out-of-order segments.
     pub(super) reassembly_bytes: usize,
     /// For jitter and ping tokens, never for keys.
@@ -67,6 +69,7 @@ impl Context {
             mapped_addresses: MappedAddresses::default(),
             link_count: 0,
             last_datagram_at: now,
+            is_udp_blocked: false,
             reassembly_bytes: 0,
             rng,
             round_trip: RoundTripEstimator::default(),

@@ -10,9 +10,11 @@ use std::time::Duration;
 use super::Context;
 use super::path_set::PathSet;
 use crate::Time;
-use crate::timers::{DIAL_INTERVAL, Jitter, PROBE_INTERVAL, RateLimiter, SPREAD_PER_LINK, compute_max_backoff};
+use crate::timers::{DIAL_INTERVAL, Jitter, PROBE_INTERVAL, RateLimiter, compute_max_backoff};
 
 const MAX_PROBE_TOKENS: u32 = 8;
+/// All peers of a node together send it this many TCP probes in a `PROBE_INTERVAL`.
+const PEER_PROBES_PER_INTERVAL: u32 = 1000;
 /// The spread for a peer that has not reported its link count.
 pub(super) const DEFAULT_LINK_COUNT_LOG2: u8 = 7;
 
@@ -23,11 +25,6 @@ pub(crate) struct ProbeBudget(Arc<Mutex<RateLimiter>>);
 impl ProbeBudget {
     fn take_token(&self, now: Time) -> bool {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).take_token(now, DIAL_INTERVAL, MAX_PROBE_TOKENS)
-    }
-
-    /// A probe that helped a node which receives no datagrams at all refills the budget.
-    fn refill(&self) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = RateLimiter::default();
     }
 }
 
@@ -40,6 +37,8 @@ pub(super) struct Silence {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
+    /// No TCP probe was sent yet.
+    Spread,
     Backoff,
     /// A ping precedes each TCP probe, so that the end of an outage causes no connection.
     DatagramPing,
@@ -69,8 +68,10 @@ impl PathSet {
 
     pub fn start_silence(&mut self, context: &mut Context) {
         let start = context.now;
-        let delay = context.rng.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2));
-        self.silence = Some(Box::new(Silence { start, step: Step::Backoff, step_end: start + delay }));
+        // A probe on an open connection costs the peer no more than a ping.
+        let link_count_log2 = if self.connection.is_validated() { 0 } else { self.datagram.peer_link_count_log2 };
+        let delay = context.rng.draw_delay(compute_spread(context, link_count_log2));
+        self.silence = Some(Box::new(Silence { start, step: Step::Spread, step_end: start + delay }));
         self.datagram.reduce_datagram_size();
         self.connection.set_peer_signal(None);
     }
@@ -79,35 +80,30 @@ impl PathSet {
     pub fn advance_silence(&mut self, context: &mut Context, round_trip: Duration, is_urgent: bool) {
         let (now, ping_timeout) = (context.now, self.compute_ping_timeout(context, round_trip));
         let Some(silence) = &mut self.silence else { return };
-        if now < silence.step_end && !(is_urgent && matches!(silence.step, Step::Backoff | Step::DatagramPing)) {
+        let is_urgent = is_urgent || (context.is_udp_blocked && silence.step == Step::Spread);
+        if now < silence.step_end && (!is_urgent || matches!(silence.step, Step::TcpProbe | Step::Comparison)) {
             return;
         }
         // The kernel repeats a SYN after a second, with no ping before it.
         let probe_timeout = PROBE_INTERVAL / 2 + 2 * round_trip;
+        let backoff =
+            PROBE_INTERVAL.max((now - silence.start) / 2).min(compute_max_backoff(context.config.lease_duration))
+                + context.rng.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2));
         let (step, duration) = match silence.step {
             Step::Comparison => {
                 // An overloaded node loses datagrams too, and more connections would only add to its load.
-                if context.last_datagram_at < silence.start {
-                    context.probe_budget.refill();
-                }
+                context.is_udp_blocked |= context.last_datagram_at < silence.start;
                 self.silence = None;
                 return self.datagram.set_blocked(true);
             }
             _ if is_urgent => (Step::TcpProbe, probe_timeout),
-            Step::Backoff if self.connection.is_connected() || context.probe_budget.take_token(now) => {
+            Step::Spread | Step::Backoff if self.connection.is_connected() || context.probe_budget.take_token(now) => {
                 (Step::DatagramPing, ping_timeout)
             }
             Step::DatagramPing => (Step::TcpProbe, probe_timeout),
             Step::TcpProbe if self.connection.is_queued() => (Step::TcpProbe, probe_timeout),
-            Step::Backoff | Step::TcpProbe => {
-                let interval = PROBE_INTERVAL
-                    .max((now - silence.start) / 2)
-                    .min(compute_max_backoff(context.config.lease_duration));
-                (
-                    Step::Backoff,
-                    interval + context.rng.draw_delay(compute_spread(context, self.datagram.peer_link_count_log2)),
-                )
-            }
+            Step::TcpProbe => (Step::Backoff, backoff),
+            step @ (Step::Spread | Step::Backoff) => (step, backoff),
         };
         (silence.step, silence.step_end) = (step, now + duration);
         match step {
@@ -156,6 +152,6 @@ impl PathSet {
 
 /// Returns the time over which the peers of a node with that many links spread their packets.
 pub(super) fn compute_spread(context: &Context, link_count_log2: u8) -> Duration {
-    let spread = SPREAD_PER_LINK * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
+    let spread = PROBE_INTERVAL / PEER_PROBES_PER_INTERVAL * (1 << link_count_log2.clamp(DEFAULT_LINK_COUNT_LOG2, 31));
     spread.min(compute_max_backoff(context.config.lease_duration))
 }

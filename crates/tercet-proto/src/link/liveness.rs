@@ -1,19 +1,17 @@
 //! When a link pings its peer, when it suspects that the peer has failed, and when its lease expires.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use super::Context;
 use crate::Time;
 use crate::timers::{
-    CLOSED_PORT_TIMEOUT, CONTROL_RETRY_INTERVAL, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, SUSPICION_TIMEOUT,
-    compute_session_timeout,
+    CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, compute_session_timeout,
 };
 
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
-pub(super) struct Liveness {
+pub(crate) struct Liveness {
     lease_nanos: u64,
     /// The silence after which an idle link pings.
     renewal_interval: Millis,
@@ -28,8 +26,7 @@ pub(super) struct Liveness {
     unacknowledged_since: Option<Time>,
     /// Since when the RPC layer has waited for the peer.
     awaiting_since: Option<Time>,
-    probe: Option<Probe>,
-    is_suspect: bool,
+    probe: Option<Box<Probe>>,
     /// The session has no references, so a pause that ends it loses nothing.
     is_unused: bool,
 }
@@ -51,12 +48,14 @@ impl Millis {
 }
 
 /// A series of pings, which any fresh packet ends.
-struct Probe {
+#[derive(Default)]
+pub(crate) struct Probe {
     started_at: Time,
     next_ping_at: Time,
     ping_count: u8,
-    /// The time from `started_at` until the peer's port was first reported closed.
-    port_closed_after_ms: Option<NonZeroU32>,
+    is_suspect: bool,
+    /// When the peer's port was first reported closed.
+    port_closed_at: Option<Time>,
 }
 
 impl Liveness {
@@ -73,7 +72,6 @@ impl Liveness {
             unacknowledged_since: None,
             awaiting_since: None,
             probe: None,
-            is_suspect: false,
             is_unused: false,
         }
     }
@@ -87,7 +85,7 @@ impl Liveness {
     }
 
     pub fn is_suspect(&self) -> bool {
-        self.is_suspect
+        self.probe.as_ref().is_some_and(|probe| probe.is_suspect)
     }
 
     /// Whether the peer has been silent for so long that only renewals are likely to follow.
@@ -152,7 +150,7 @@ impl Liveness {
     }
 
     pub fn record_arrival(&mut self, now: Time) {
-        (self.last_arrival, self.probe, self.is_suspect) = (now, None, false);
+        (self.last_arrival, self.probe) = (now, None);
     }
 
     pub fn record_unacknowledged_message(&mut self, now: Time) {
@@ -163,15 +161,16 @@ impl Liveness {
         self.unacknowledged_since = None;
     }
 
-    pub fn start_probe(&mut self, now: Time) {
-        self.probe.get_or_insert(Probe::new(now));
+    pub fn start_probe(&mut self, now: Time) -> &mut Probe {
+        self.probe.get_or_insert_with(|| Box::new(Probe { started_at: now, next_ping_at: now, ..Probe::default() }))
     }
 
     /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {
         self.last_arrival = self.last_arrival + stall;
         self.unacknowledged_since = self.unacknowledged_since.map(|since| since + stall);
-        self.probe = Some(Probe::new(now));
+        let is_suspect = self.probe.take().is_some_and(|probe| probe.is_suspect);
+        self.start_probe(now).is_suspect = is_suspect;
     }
 
     /// Returns whether to send a ping now. Unless this node `needs_peer` or awaits it, the pings to a suspect peer only have
@@ -182,15 +181,15 @@ impl Liveness {
             return false;
         }
         let max_interval = self.lease_duration() / 32;
-        let is_optional = self.is_suspect && !needs_peer && !self.is_awaiting();
+        let is_optional = self.is_suspect() && !needs_peer && !self.is_awaiting();
         let optional_interval = if is_optional { (self.lease_expiry() - now) / 2 } else { Duration::ZERO };
-        let probe = self.probe.get_or_insert(Probe::new(now));
-        // The interval doubles up to `PROBE_INTERVAL`, and then stays small beside the duration of the outage.
-        let (elapsed, min_interval) =
-            (now - probe.started_at, CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration()));
+        let min_interval = CONTROL_RETRY_INTERVAL.min(self.probe_interval.to_duration());
+        let probe = self.start_probe(now);
+        let elapsed = now - probe.started_at;
+        // The interval doubles up to a limit that stays small beside the duration of the outage.
         // Pings to a closed port load no process, and find a restarted host.
-        let limit = if needs_peer && probe.port_closed_after_ms.is_some() {
-            CLOSED_PORT_TIMEOUT
+        let limit = if needs_peer && probe.port_closed_at.is_some() {
+            PROBE_INTERVAL / 2
         } else {
             PROBE_INTERVAL.max(elapsed / 16)
         };
@@ -202,23 +201,21 @@ impl Liveness {
 
     /// Returns whether the peer has just become suspect.
     pub fn poll_suspicion(&mut self, now: Time, round_trip: Duration) -> bool {
-        let is_due = self.suspect_at(round_trip) <= now;
-        self.is_suspect |= is_due;
-        is_due
+        self.suspect_at(round_trip) <= now && !std::mem::replace(&mut self.start_probe(now).is_suspect, true)
     }
 
-    /// Makes the peer suspect. Returns the time from which the closed port ends waiting calls.
+    /// Makes the peer suspect. Returns the time from which the closed port ends waiting calls, which is within two
+    /// probe intervals of the peer's death.
     pub fn record_closed_port(&mut self, now: Time) -> Time {
-        self.is_suspect = true;
-        let probe = self.probe.get_or_insert(Probe::new(now));
-        let elapsed_ms = NonZeroU32::new(Millis::from(now - probe.started_at).0).unwrap_or(NonZeroU32::MIN);
-        let closed_after = Millis(probe.port_closed_after_ms.get_or_insert(elapsed_ms).get());
-        probe.started_at + closed_after.to_duration() + CLOSED_PORT_TIMEOUT
+        let probe = self.start_probe(now);
+        probe.is_suspect = true;
+        *probe.port_closed_at.get_or_insert(now) + PROBE_INTERVAL / 2
     }
 
+    /// Leaves time for a fallback to TCP.
     fn suspect_at(&self, round_trip: Duration) -> Time {
         match &self.probe {
-            Some(probe) if !self.is_suspect => probe.started_at + SUSPICION_TIMEOUT.max(3 * round_trip),
+            Some(probe) if !probe.is_suspect => probe.started_at + (2 * FALLBACK_TIMEOUT).max(3 * round_trip),
             _ => Time::MAX,
         }
     }
@@ -232,12 +229,6 @@ impl Liveness {
         let renewal = align_deadline(self.last_arrival + interval, interval / 32, self.renewal_phase);
         self.awaiting_since
             .map_or(renewal, |since| renewal.min(since.max(self.last_arrival) + self.probe_interval.to_duration()))
-    }
-}
-
-impl Probe {
-    fn new(now: Time) -> Self {
-        Self { started_at: now, next_ping_at: now, ping_count: 0, port_closed_after_ms: None }
     }
 }
 

@@ -58,7 +58,7 @@ use crate::crypto::keys::PacketKey;
 use crate::handshake::{Agreement, Role};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
-use crate::timers::{FALLBACK_TIMEOUT, MAX_ACK_DEFERRAL, MAX_ACK_DELAY};
+use crate::timers::{FALLBACK_TIMEOUT, MAX_ACK_DELAY};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
@@ -547,7 +547,7 @@ impl Link {
 
     /// Returns the longest time for which either side defers an acknowledgement.
     fn compute_ack_deferral(&self) -> Duration {
-        MAX_ACK_DEFERRAL.min(self.liveness.lease_duration() / 16)
+        (3 * PROBE_INTERVAL).min(self.liveness.lease_duration() / 16)
     }
 
     fn find_datagram_error(&self, context: &Context) -> Option<DatagramError> {

@@ -77,7 +77,7 @@ impl<'a> PacketReader<'a> {
             self.link.recovery.expire_backoff(self.context.now);
         }
         if source.connection.is_none() {
-            self.context.last_datagram_at = self.context.now;
+            (self.context.last_datagram_at, self.context.is_udp_blocked) = (self.context.now, false);
             self.link.paths.connection.set_peer_signal(None);
             self.link.liveness.set_keep_alive_interval(None);
             (self.link.is_peer_congested, self.link.paths.datagram.peer_link_count_log2) = (false, 0);

@@ -200,6 +200,27 @@ fn wait_longer_for_the_datagrams_of_a_host_with_many_sessions() {
 }
 
 #[test]
+fn skip_the_spread_of_a_busy_host_with_an_open_connection_or_after_another_fallback() {
+    let mut network = Network::create_star(&Config::default(), 2048);
+    let quiet_host = network.add_node(&Config::default(), true);
+    for client in 1..=8 {
+        network.connect(client, quiet_host);
+        network.start_stream(client, HOST, if client <= 4 { 1 } else { 300 * KIB });
+        network.run_for(10);
+    }
+    network.nodes[9..quiet_host].iter_mut().for_each(|node| node.is_paused = true);
+    network.run_for(100);
+    for client in 1..=8 {
+        network.nodes[client].udp = Firewall::Drop;
+        network.send_message(client, HOST, 4);
+        (client <= 4).then(|| network.send_message(client, quiet_host, 4));
+    }
+    let elapsed_ms =
+        network.run_until(|network| (1..=8).all(|client| !network.peer_statistics(client, HOST).uses_datagrams));
+    assert!(elapsed_ms < 2000, "elapsed_ms={elapsed_ms}");
+}
+
+#[test]
 fn send_no_probe_if_an_outage_ends_just_before_it() {
     let start_outage = || {
         let mut network = Network::create_pair(100);
