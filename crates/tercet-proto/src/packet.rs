@@ -152,8 +152,8 @@ impl Frame {
 pub(crate) enum ConnectionSignal {
     /// The initiator has bulk data.
     SlotRequest,
-    /// The session waits for a slot of the sender, whose `max_connections` is `limit`.
-    SlotQueued { limit: u32 },
+    /// The sender has no free slot, so bulk data must use datagrams.
+    SlotRefusal,
     /// The responder has reserved a slot.
     SlotGrant,
     /// The responder's datagrams get no answer, and it cannot dial.
@@ -164,7 +164,7 @@ pub(crate) enum ConnectionSignal {
 
 wire_enum!(ConnectionSignal {
     0 => SlotRequest,
-    1 => SlotQueued { limit },
+    1 => SlotRefusal,
     2 => SlotGrant,
     3 => DialRequest,
     4 => DialFailed,

@@ -1,16 +1,18 @@
 //! A link's connection: the negotiation of a slot, the dial, and the detection of a stall.
 //!
-//! For bulk data the responder grants a slot, and then the initiator dials. Each datagram repeats its sender's
-//! [`ConnectionSignal`], so the negotiation needs no acknowledgements. If datagrams fail, either node dials without a grant.
+//! For bulk data the responder grants a slot, and then the initiator dials. If either has no slot, the data uses datagrams.
+//! Each datagram repeats its sender's [`ConnectionSignal`], so the negotiation needs no acknowledgements. If datagrams fail,
+//! either node dials without a grant.
 
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::Context;
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
-use crate::pool::{CONNECTION_TIMEOUT, Pool, Slot, SlotKind, Ticket};
+use crate::pool::{CONNECTION_TIMEOUT, SlotKind};
 use crate::timers::{
     CONTROL_RETRY_INTERVAL, DIAL_INTERVAL, Jitter, PROBE_INTERVAL, TIMER_GRANULARITY, compute_max_backoff,
 };
@@ -33,10 +35,10 @@ pub(super) enum Demand {
 enum State {
     #[default]
     Absent,
-    /// Waits for a slot of this node.
-    Queued(Ticket),
-    /// A responder keeps a slot for the initiator's dial until the given time.
-    Granted(Slot, Time),
+    /// This node had no slot for bulk data, and tries again at the given time.
+    Refused(Time),
+    /// A responder expects the initiator's dial until the given time.
+    Granted(Time),
     Dialing(ConnectionId, SlotKind),
     /// Connected, but possibly still in the peer's accept queue.
     Connected(ConnectionId, SlotKind),
@@ -78,15 +80,14 @@ struct Activity {
     /// This node has dialled or requested the connection because its datagrams got no answer.
     is_fallback: bool,
     dial_failure_count: u8,
-    /// The initiator's latest dial failed.
-    has_dial_failed: bool,
+    /// The latest attempt to get a connection for bulk data failed.
+    is_unavailable: bool,
 
     signal: Option<ConnectionSignal>,
     peer_signal: Option<ConnectionSignal>,
     /// When `signal` needs a datagram of its own, and how many it has had.
     signal_at: Option<Time>,
     signal_count: u8,
-    wait_start: Option<Time>,
 
     /// A packet must be written even if there is nothing to send.
     is_packet_due: bool,
@@ -106,12 +107,11 @@ impl Activity {
         next_dial_at: Time::ZERO,
         is_fallback: false,
         dial_failure_count: 0,
-        has_dial_failed: false,
+        is_unavailable: false,
         signal: None,
         peer_signal: None,
         signal_at: None,
         signal_count: 0,
-        wait_start: None,
         is_packet_due: false,
         ping: Ping::None,
         ack_request: AckRequest::Sent,
@@ -142,7 +142,7 @@ impl ConnectionPath {
 
     pub fn id(&self) -> Option<ConnectionId> {
         match self.activity.state {
-            State::Absent | State::Queued(_) | State::Granted(..) => None,
+            State::Absent | State::Refused(_) | State::Granted(_) => None,
             State::Dialing(id, _) | State::Connected(id, _) | State::Validated(id) => Some(id),
         }
     }
@@ -170,36 +170,16 @@ impl ConnectionPath {
     /// A granted dial does not wait to be accepted, so bulk data follows its first packet at once.
     pub fn carries_bulk(&self) -> bool {
         self.is_validated()
-            || (matches!(self.activity.state, State::Connected(_, SlotKind::BulkDial))
-                && !self.activity.has_dial_failed)
-    }
-
-    /// Returns how many consecutive dials of this node have failed.
-    pub fn dial_failure_count(&self) -> u8 {
-        self.activity.dial_failure_count
+            || (matches!(self.activity.state, State::Connected(_, SlotKind::BulkDial)) && !self.activity.is_unavailable)
     }
 
     /// Whether bulk data must use datagrams.
     pub fn is_unavailable(&self) -> bool {
-        self.activity.has_dial_failed && self.activity.wait_start.is_none()
+        self.activity.is_unavailable
     }
 
-    /// Returns since when the link has waited for a slot of either node.
-    pub fn wait_start(&self) -> Option<Time> {
-        self.activity.wait_start
-    }
-
-    /// Returns the peer's `max_connections` if the link waits for one of its slots.
-    pub fn peer_limit(&self) -> Option<usize> {
-        if let Some(ConnectionSignal::SlotQueued { limit }) = self.activity.peer_signal {
-            Some(limit as usize)
-        } else {
-            None
-        }
-    }
-
-    pub fn is_queued(&self) -> bool {
-        matches!(self.activity.state, State::Queued(_))
+    pub fn is_queued(&self, context: &Context) -> bool {
+        self.id().is_some_and(|id| context.pool.is_queued(id))
     }
 
     /// Returns the connection if it only replaces datagrams, and forgets the failures of the outage that has ended.
@@ -238,7 +218,7 @@ impl ConnectionPath {
             {
                 self.activity.next_dial_at
             }
-            State::Granted(_, expiry) => expiry,
+            State::Refused(expiry) | State::Granted(expiry) => expiry,
             _ => self.activity.stall_at.unwrap_or(Time::MAX),
         };
         self.activity
@@ -252,7 +232,7 @@ impl ConnectionPath {
     pub fn update(&mut self, context: &mut Context, key: SessionKey, demand: Demand, round_trip: Duration) {
         let is_quiet = matches!(
             *self.activity,
-            Activity { state: State::Absent, signal: None, peer_signal: None, signal_at: None, wait_start: None, .. }
+            Activity { state: State::Absent, signal: None, peer_signal: None, signal_at: None, .. }
         );
         if is_quiet && demand == Demand::None {
             if self.activity.next_dial_at <= context.now && !self.activity.is_fallback {
@@ -264,16 +244,6 @@ impl ConnectionPath {
         }
     }
 
-    /// Dials with a slot, or keeps it for the peer's dial.
-    pub fn use_slot(&mut self, context: &mut Context, key: SessionKey, slot: Slot, round_trip: Duration) {
-        let kind = slot.kind();
-        self.activity.state = match self.address.filter(|_| kind != SlotKind::Accept) {
-            Some(address) => State::Dialing(context.pool.dial(context.now, slot, key, address, round_trip), kind),
-            None => State::Granted(slot, context.now + CONNECTION_TIMEOUT + 2 * round_trip),
-        };
-        self.activity.peer_signal = None;
-    }
-
     /// Records the signal of the peer's latest datagram.
     pub fn set_peer_signal(&mut self, signal: Option<ConnectionSignal>) {
         if self.activity.peer_signal != signal {
@@ -283,7 +253,9 @@ impl ConnectionPath {
             (None, _) => {}
             // The peer may have lost a connection that still looks open here.
             (Some(_), State::Validated(_)) if self.activity.ping == Ping::None => self.activity.ping = Ping::Due,
-            (Some(ConnectionSignal::DialFailed), _) => self.activity.has_dial_failed = !self.is_validated(),
+            (Some(ConnectionSignal::DialFailed | ConnectionSignal::SlotRefusal), _) => {
+                self.activity.is_unavailable = !self.is_validated()
+            }
             (Some(_), _) => {}
         }
     }
@@ -317,16 +289,15 @@ impl ConnectionPath {
     }
 
     /// Records a fresh packet on connection `id`. Any other connection must have been detached.
-    pub fn validate(&mut self, pool: &mut Pool, id: ConnectionId) {
+    pub fn validate(&mut self, id: ConnectionId) {
         match self.activity.state {
             State::Validated(_) => {}
             State::Dialing(..) | State::Connected(..) => self.is_address_proven = true,
             _ => self.activity.is_packet_due = true,
         }
-        self.release_slot(pool);
         (self.activity.state, self.activity.dial_failure_count, self.activity.next_dial_at) =
             (State::Validated(id), 0, Time::ZERO);
-        (self.activity.peer_signal, self.activity.has_dial_failed, self.activity.partial_packet) = (None, false, None);
+        (self.activity.peer_signal, self.activity.is_unavailable, self.activity.partial_packet) = (None, false, None);
         if self.activity.ping == Ping::Unanswered {
             self.activity.ping = Ping::None;
         }
@@ -339,23 +310,14 @@ impl ConnectionPath {
             self.activity.next_dial_at =
                 context.now + context.rng.compute_backoff(DIAL_INTERVAL, self.activity.dial_failure_count, limit);
             self.activity.dial_failure_count = self.activity.dial_failure_count.saturating_add(1);
-            self.activity.has_dial_failed |= self.is_initiator && !self.activity.is_fallback;
+            self.activity.is_unavailable |= self.is_initiator && !self.activity.is_fallback;
         } else if !self.is_initiator {
             // The initiator redials first, so that the two dials do not cross.
             self.activity.next_dial_at = context.now + 3 * round_trip + TIMER_GRANULARITY;
         }
         (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
             (State::Absent, None, false, Ping::None);
-        self.activity.partial_packet = None;
-    }
-
-    /// Leaves the queue, or returns a granted slot.
-    pub fn release_slot(&mut self, pool: &mut Pool) {
-        match std::mem::take(&mut self.activity.state) {
-            State::Queued(ticket) => pool.cancel_request(ticket),
-            State::Granted(slot, _) => pool.release_slot(slot),
-            state => self.activity.state = state,
-        }
+        (self.activity.partial_packet, self.activity.peer_signal) = (None, None);
     }
 
     pub fn request_packet(&mut self) {
@@ -447,42 +409,41 @@ impl ConnectionPath {
     }
 
     fn update_slot(&mut self, context: &mut Context, key: SessionKey, demand: Demand, round_trip: Duration) {
-        let current_kind = match &self.activity.state {
-            State::Queued(ticket) => Some(ticket.kind()),
-            State::Granted(slot, expiry) if context.now < *expiry => Some(slot.kind()),
-            State::Absent | State::Granted(..) => None,
-            State::Dialing(..) | State::Connected(..) | State::Validated(_) => return,
-        };
+        let (now, kind) = (context.now, self.select_slot_kind(context.now, demand));
+        match self.activity.state {
+            State::Absent => {}
+            State::Granted(_) if kind == Some(SlotKind::BulkDial) => {}
+            State::Refused(expiry) | State::Granted(expiry) if now >= expiry || demand >= Demand::Fallback => {}
+            State::Dialing(id, _) if context.pool.is_queued(id) && kind != Some(SlotKind::FallbackDial) => {
+                context.pool.abort(id)
+            }
+            _ => return,
+        }
         self.activity.is_fallback |= demand >= Demand::Fallback;
-        let kind = self.select_slot_kind(context.now, demand, current_kind);
-        if kind.is_some() && kind == current_kind {
-            return;
-        }
-        self.release_slot(&mut context.pool);
-        match kind.map(|kind| context.pool.request_slot(context.now, kind, key)) {
-            Some(Ok(slot)) => self.use_slot(context, key, slot, round_trip),
-            Some(Err(ticket)) => self.activity.state = State::Queued(ticket),
-            None => {}
-        }
+        let partition_count = context.partition_count.load(Relaxed);
+        self.activity.state = match (kind, self.address) {
+            (Some(kind @ (SlotKind::Accept | SlotKind::BulkDial)), _)
+                if !context.pool.request_bulk_slot(now, kind, partition_count) =>
+            {
+                self.activity.is_unavailable = true;
+                State::Refused(now + DIAL_INTERVAL)
+            }
+            (Some(SlotKind::Accept), _) => State::Granted(now + CONNECTION_TIMEOUT + 2 * round_trip),
+            (Some(kind), Some(address)) => State::Dialing(context.pool.dial(now, kind, key, address, round_trip), kind),
+            _ => State::Absent,
+        };
     }
 
-    fn select_slot_kind(&self, now: Time, demand: Demand, current: Option<SlotKind>) -> Option<SlotKind> {
-        use ConnectionSignal::{DialFailed, DialRequest, SlotGrant, SlotQueued, SlotRequest};
+    fn select_slot_kind(&self, now: Time, demand: Demand) -> Option<SlotKind> {
+        use ConnectionSignal::{DialFailed, DialRequest, SlotGrant, SlotRequest};
 
         let can_dial = self.address.is_some() && now >= self.activity.next_dial_at;
         if can_dial && (demand == Demand::Fallback || self.activity.peer_signal == Some(DialRequest)) {
             return Some(SlotKind::FallbackDial);
         }
-        if self.is_initiator {
-            // A link that waits for this node has had its position in the peer's queue, so it needs no second grant.
-            let was_granted = current == Some(SlotKind::BulkDial) && demand > Demand::None;
-            return (was_granted || (can_dial && self.activity.peer_signal == Some(SlotGrant)))
-                .then_some(SlotKind::BulkDial);
-        }
         match self.activity.peer_signal {
+            signal if self.is_initiator => (can_dial && signal == Some(SlotGrant)).then_some(SlotKind::BulkDial),
             Some(SlotRequest) => Some(SlotKind::Accept),
-            Some(SlotQueued { .. }) => None,
-            None if current == Some(SlotKind::Accept) && matches!(self.activity.state, State::Granted(..)) => current,
             _ if demand != Demand::Bulk => None,
             Some(DialFailed) => can_dial.then_some(SlotKind::BulkDial),
             _ => Some(SlotKind::Accept),
@@ -491,10 +452,8 @@ impl ConnectionPath {
 
     fn update_signal(&mut self, context: &Context, demand: Demand) {
         let signal = match self.activity.state {
-            State::Queued(_) => {
-                Some(ConnectionSignal::SlotQueued { limit: context.pool.limit().try_into().unwrap_or(u32::MAX) })
-            }
-            State::Granted(..) => Some(ConnectionSignal::SlotGrant),
+            State::Refused(_) => Some(ConnectionSignal::SlotRefusal),
+            State::Granted(_) => Some(ConnectionSignal::SlotGrant),
             State::Absent | State::Dialing(..) if !self.is_initiator => {
                 let cannot_dial = self.address.is_none() || self.activity.dial_failure_count > 0;
                 (demand == Demand::PeerDial || (demand == Demand::Fallback && cannot_dial))
@@ -506,14 +465,7 @@ impl ConnectionPath {
             State::Absent => (demand == Demand::Bulk).then_some(ConnectionSignal::SlotRequest),
             State::Dialing(..) | State::Connected(..) | State::Validated(_) => None,
         };
-        let is_waiting =
-            matches!(self.activity.state, State::Queued(_)) || (self.peer_limit().is_some() && self.id().is_none());
-        let has_wait_ended = self.activity.wait_start.is_some() && !is_waiting;
-        self.activity.wait_start = is_waiting.then(|| self.activity.wait_start.unwrap_or(context.now));
-        let is_changed = std::mem::replace(&mut self.activity.signal, signal) != signal;
-        if is_waiting && signal == Some(ConnectionSignal::SlotRequest) {
-            self.activity.signal_at = None;
-        } else if is_changed || has_wait_ended {
+        if std::mem::replace(&mut self.activity.signal, signal) != signal {
             // A connection tells the peer by itself that the negotiation has ended.
             let is_due = signal.is_some() || self.id().is_none();
             (self.activity.signal_at, self.activity.signal_count) = (is_due.then_some(context.now), 0);

@@ -17,7 +17,7 @@ pub(crate) enum LinkEvent {
     Segment(Segment),
     /// Bytes were sent or acknowledged.
     BacklogReduced,
-    /// `is_suspect` or `slot_wait_start` changed.
+    /// `is_suspect` changed.
     StatusChanged,
     /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
     PortClosed(Box<PeerDescription>),

@@ -101,7 +101,7 @@ impl PathSet {
                 (Step::DatagramPing, ping_timeout)
             }
             Step::DatagramPing => (Step::TcpProbe, probe_timeout),
-            Step::TcpProbe if self.connection.is_queued() => (Step::TcpProbe, probe_timeout),
+            Step::TcpProbe if self.connection.is_queued(context) => (Step::TcpProbe, probe_timeout),
             Step::TcpProbe => (Step::Backoff, backoff),
             step @ (Step::Spread | Step::Backoff) => (step, backoff),
         };

@@ -90,17 +90,9 @@ pub(crate) struct Link {
     recent_message_count: u8,
     /// Why the session is closing, and when it stops waiting for acknowledgements.
     closing: Option<Box<(SessionError, Time)>>,
-    /// The flags of the `Status` that was last reported.
-    reported_status: [bool; 2],
+    is_reported_suspect: bool,
     bytes_sent: u64,
     bytes_received: u64,
-}
-
-/// The properties whose changes the RPC layer is told of.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Status {
-    pub is_suspect: bool,
-    pub slot_wait_start: Option<Time>,
 }
 
 impl Link {
@@ -145,7 +137,7 @@ impl Link {
             is_peer_congested: false,
             recent_message_count: 0,
             closing: None,
-            reported_status: [false; 2],
+            is_reported_suspect: false,
             bytes_sent: 0,
             bytes_received: 0,
         };
@@ -181,7 +173,6 @@ impl Link {
 
     /// Returns what the link holds of its partition's resources.
     pub fn release(&mut self, context: &mut Context) {
-        self.paths.connection.release_slot(&mut context.pool);
         self.paths.connection.id().inspect(|&id| context.pool.close(context.now, id));
         context.reassembly_bytes -= self.receiver.reassembly_bytes();
         context.link_count -= 1;
@@ -191,12 +182,8 @@ impl Link {
         context.transfers.remove_session(context.now, self.key);
     }
 
-    pub fn status(&self) -> Status {
-        let is_suspect = self.liveness.is_suspect();
-        // A slot would not help a link whose peer has failed, or is behind a one-way partition.
-        let slot_wait_start =
-            self.paths.connection.wait_start().filter(|_| !is_suspect && !self.paths.have_both_failed());
-        Status { is_suspect, slot_wait_start }
+    pub fn is_suspect(&self) -> bool {
+        self.liveness.is_suspect()
     }
 
     pub fn statistics(&self) -> PeerStatistics {
@@ -207,7 +194,6 @@ impl Link {
             has_connection: self.paths.connection.is_connected(),
             round_trip_us: self.round_trip().as_micros() as u64,
             loss_per_mille: self.recovery.loss_rate.compute_per_mille(),
-            has_queued_connection: self.status().slot_wait_start.is_some(),
             bytes_sent: self.bytes_sent,
             bytes_received: self.bytes_received,
             ..PeerStatistics::new(self.node_id, self.paths.datagram.peer_address().into())
@@ -241,11 +227,6 @@ impl Link {
 
     pub fn connection_id(&self) -> Option<ConnectionId> {
         self.paths.connection.id()
-    }
-
-    /// Returns the peer's `max_connections` if the link waits for one of its slots.
-    pub fn peer_connection_limit(&self) -> Option<usize> {
-        self.paths.connection.peer_limit()
     }
 
     pub fn receive_key(&self) -> Option<&Arc<PacketKey>> {
@@ -471,20 +452,15 @@ impl Link {
     pub fn finish_poll(&mut self, context: &mut Context) -> Time {
         let (now, backlog, round_trip) = (context.now, self.sender.backlog(), self.min_round_trip());
         if let Some(id) = self.paths.connection.id() {
-            context.pool.set_bulk_only(id, self.paths.datagram.is_proven() && self.paths.silence.is_none());
-            context.pool.record_session_state(
-                id,
-                self.is_idle() && backlog.unacknowledged == 0 && self.is_confirmed(),
-                round_trip,
-            );
+            let is_idle = self.is_idle() && backlog.unacknowledged == 0 && self.is_confirmed();
+            let has_datagrams = self.paths.datagram.is_proven() && self.paths.silence.is_none();
+            context.pool.record_session_state(id, is_idle, has_datagrams, round_trip);
             self.paths.connection.update_stall_timer(context, backlog.on_connection(), round_trip);
             if self.has_record(now) {
                 context.pool.signal_writable(id);
             }
         }
-        let Status { is_suspect, slot_wait_start } = self.status();
-        let flags = [is_suspect, slot_wait_start.is_some()];
-        if std::mem::replace(&mut self.reported_status, flags) != flags {
+        if std::mem::replace(&mut self.is_reported_suspect, self.liveness.is_suspect()) != self.is_suspect() {
             context.emit(LinkEvent::StatusChanged);
         }
         if backlog.unacknowledged == 0 {
@@ -561,7 +537,7 @@ impl Link {
     /// A link without datagrams that still waits for a slot has expired because of the limit.
     fn create_expiry_error(&self, context: &Context) -> SessionError {
         if self.paths.datagram.address().is_none()
-            && (self.paths.connection.wait_start().is_some() || context.pool.is_accept_waiting())
+            && (self.paths.connection.is_queued(context) || context.pool.is_accept_waiting())
         {
             return create_connection_limit_error(context.pool.limit()).into();
         }

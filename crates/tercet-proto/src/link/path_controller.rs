@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use super::recovery::Recovery;
 use super::{Context, Link, LinkEvent};
 use crate::packet::{PathKind, Source};
-use crate::pool::Slot;
 use crate::{ConnectionId, PeerDescription, log_limited};
 
 pub(crate) struct PathController<'a> {
@@ -16,10 +15,6 @@ pub(crate) struct PathController<'a> {
 impl<'a> PathController<'a> {
     pub fn new(link: &'a mut Link, context: &'a mut Context) -> Self {
         Self { link, context }
-    }
-
-    pub fn handle_slot(&mut self, slot: Slot) {
-        self.link.paths.connection.use_slot(self.context, self.link.key, slot, self.link.min_round_trip());
     }
 
     pub fn handle_connected(&mut self) {
@@ -138,7 +133,7 @@ impl<'a> PathController<'a> {
                 self.link.paths.datagram.set_blocked(true);
             }
         }
-        self.link.paths.connection.validate(&mut self.context.pool, id);
+        self.link.paths.connection.validate(id);
     }
 
     /// Records that datagrams reach the peer, and closes a connection that only replaced them. If `answer_path` is the

@@ -30,11 +30,6 @@ impl PathSet {
         self.datagram.is_proven() || (self.datagram.address().is_some() && !self.connection.is_validated())
     }
 
-    /// Whether datagrams get no answer, and the latest dial failed too.
-    pub fn have_both_failed(&self) -> bool {
-        self.is_datagram_path_failing() && self.connection.dial_failure_count() > 0
-    }
-
     /// Returns when the datagram path must next prove itself with a ping.
     pub fn next_challenge_at(&self) -> Option<Time> {
         let is_unproven = self.datagram.allowance().is_some() || !self.uses_datagrams();

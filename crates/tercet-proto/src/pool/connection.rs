@@ -1,4 +1,4 @@
-//! The pool's record of one connection: its stage, its timeout and its rank for eviction.
+//! The pool's record of one connection: its stage, its timeout and the cost of its eviction.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,6 +20,8 @@ pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
+    /// A dial that waits for a slot.
+    Queued,
     Dialing,
     /// Dialled, and possibly still in the peer's accept queue.
     Unanswered,
@@ -33,6 +35,14 @@ pub(super) enum Stage {
     Draining,
 }
 
+/// What a session loses with its connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EvictionCost {
+    None,
+    Throughput,
+    Reachability,
+}
+
 pub(super) struct Connection {
     pub address: SocketAddr,
     pub kind: SlotKind,
@@ -40,6 +50,8 @@ pub(super) struct Connection {
     pub session: Option<SessionKey>,
     /// The session has no open stream and nothing to send.
     pub is_session_idle: bool,
+    /// The session can do without the connection, because its datagrams work.
+    pub is_bulk_only: bool,
     pub round_trip: Duration,
     /// A packet that does not come from a session's channels.
     pub pending_packet: Option<Bytes>,
@@ -47,9 +59,7 @@ pub(super) struct Connection {
     pub timer: Timer,
     stage: Stage,
     stage_start: Time,
-    active_at: Time,
-    /// The bytes sent and received, halved for each second until `active_at`.
-    recent_bytes: u64,
+    pub active_at: Time,
 }
 
 impl Connection {
@@ -59,14 +69,14 @@ impl Connection {
             kind,
             session: None,
             is_session_idle: false,
+            is_bulk_only: false,
             round_trip: Duration::ZERO,
             pending_packet: None,
             is_writable_signaled: false,
             timer: Timer::default(),
-            stage: if kind == SlotKind::Accept { Stage::Anonymous } else { Stage::Dialing },
+            stage: Stage::Queued,
             stage_start: now,
             active_at: now,
-            recent_bytes: 0,
         }
     }
 
@@ -75,16 +85,13 @@ impl Connection {
     }
 
     pub fn enter_stage(&mut self, now: Time, stage: Stage) {
-        (self.stage, self.stage_start) = (stage, now);
-    }
-
-    pub fn record_traffic(&mut self, now: Time, byte_count: usize) {
-        (self.recent_bytes, self.active_at) = (self.compute_productivity(now) + byte_count as u64, now);
+        (self.stage, self.stage_start, self.active_at) = (stage, now, now);
     }
 
     /// Returns when the connection is closed even if no session waits.
     pub fn deadline(&self, config: &Config) -> Time {
         match self.stage {
+            Stage::Queued => Time::MAX,
             Stage::Dialing | Stage::Anonymous | Stage::Draining => self.step_deadline(),
             Stage::Authorized => self.stage_start + config.handoff_timeout,
             Stage::Unanswered | Stage::Validated => self.active_at + config.lease_duration / 4,
@@ -96,33 +103,24 @@ impl Connection {
         self.stage == Stage::Draining && now < self.stage_start + TIME_SLICE / 2 + 2 * self.round_trip
     }
 
-    /// Returns a key that sorts the least productive connection first, or `None` during the connection's time slice.
-    /// Connections share the node's bandwidth, so the slice and the tolerated silence grow with the pool's `scale`.
-    pub fn rank_for_eviction(&self, now: Time, scale: u32) -> Option<(u64, Time)> {
-        let is_idle = self.find_idle_start(now, scale).is_some();
-        let slice_end = match self.stage {
-            Stage::Validated if is_idle => return Some((0, self.active_at)),
-            Stage::Validated | Stage::Anonymous => self.stage_start + TIME_SLICE * scale.min(4) + 4 * self.round_trip,
-            Stage::Dialing | Stage::Unanswered | Stage::Authorized => self.step_deadline(),
-            Stage::Draining if is_idle && !self.is_closing_promptly(now) => return Some((0, Time::ZERO)),
-            Stage::Draining => Time::MAX,
-        };
-        (now >= slice_end).then(|| (self.compute_productivity(now), self.active_at))
-    }
-
-    /// Returns the time of the last traffic, if the connection counts as idle.
-    pub fn find_idle_start(&self, now: Time, scale: u32) -> Option<Time> {
+    /// Returns `None` during the connection's time slice. Connections share the node's bandwidth, so the slice and the
+    /// tolerated silence grow with the pool's `scale`.
+    pub fn find_eviction_cost(&self, now: Time, scale: u32) -> Option<EvictionCost> {
         let max_silence =
             if self.is_session_idle { EVICTION_INTERVAL } else { TIME_SLICE * scale / 4 + self.round_trip };
-        (now - self.active_at >= max_silence + self.round_trip).then_some(self.active_at)
+        let is_idle = now - self.active_at >= max_silence + self.round_trip;
+        let slice_end = match self.stage {
+            Stage::Validated if is_idle => return Some(EvictionCost::None),
+            Stage::Validated if self.is_bulk_only => return Some(EvictionCost::Throughput),
+            Stage::Validated | Stage::Anonymous => self.stage_start + TIME_SLICE * scale.min(4) + 4 * self.round_trip,
+            Stage::Dialing | Stage::Unanswered | Stage::Authorized => self.step_deadline(),
+            Stage::Draining if is_idle && !self.is_closing_promptly(now) => return Some(EvictionCost::None),
+            Stage::Queued | Stage::Draining => Time::MAX,
+        };
+        (now >= slice_end).then_some(EvictionCost::Reachability)
     }
 
     fn step_deadline(&self) -> Time {
         self.stage_start + CONNECTION_TIMEOUT + 2 * self.round_trip
-    }
-
-    fn compute_productivity(&self, now: Time) -> u64 {
-        let elapsed_seconds = (now - Time::ZERO).as_secs() - (self.active_at - Time::ZERO).as_secs();
-        self.recent_bytes >> elapsed_seconds.min(63)
     }
 }

@@ -1,8 +1,8 @@
 //! The bounded pool of connections.
 //!
-//! A session needs a slot for its connection, and waits in a queue if there is none. While any session waits, the pool
-//! closes the least productive connections that have had their time slice. Only a peer without UDP, which cannot ask for a
-//! slot, waits in the kernel's accept queue.
+//! A session with datagrams never waits for a slot: the transfer scheduler admits few transfers at once, and one that finds
+//! the pool full continues in datagrams. Without datagrams, a dial waits in a queue, and an incoming connection in the
+//! kernel's. The pool then closes idle connections, those for bulk data, and those that have had their time slice.
 
 mod connection;
 mod slots;
@@ -16,32 +16,28 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::connection::CONNECTION_TIMEOUT;
-pub(crate) use self::slots::{Slot, SlotKind, Ticket};
+pub(crate) use self::slots::SlotKind;
 
-use self::connection::{Connection, EVICTION_INTERVAL, Stage, TIME_SLICE};
-use self::slots::SlotAllocator;
+use self::connection::{Connection, EVICTION_INTERVAL, EvictionCost, Stage, TIME_SLICE};
+use self::slots::Slots;
 use crate::io::SessionKey;
 use crate::time::TimerSet;
 use crate::{Config, ConnectionId, IoEvent, Time};
 
 /// The unit of a pool's scale. A shortage of descriptors reduces the limit to no less.
 const SMALL_POOL_SIZE: usize = 64;
-/// A node that has accepted more connections for bulk data closes the idle ones.
-const RETAINED_BULK_CONNECTIONS: usize = 128;
-
-pub(crate) enum PoolEvent {
-    /// The request with this ticket has reached the front of its queue.
-    Granted(SessionKey, Ticket, Slot),
-    /// The pool has closed a connection of this session.
-    Closed(SessionKey, ConnectionId),
-}
+/// A node that has more connections of one kind closes the idle ones for bulk data. It also has at most this many unused
+/// grants, so that dials arrive no faster than it accepts them.
+const RETAINED_CONNECTIONS: usize = 128;
 
 pub(crate) struct Pool {
     config: Arc<Config>,
-    slots: SlotAllocator,
+    slots: Slots,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
-    /// Accepted connections whose sessions also have datagrams. It can name closed connections.
-    bulk_connections: BTreeSet<ConnectionId>,
+    /// IDs increase, so the first has waited longest.
+    queued_dials: BTreeSet<ConnectionId>,
+    /// When each unused grant stops reserving a slot, since its peer may have failed.
+    grants: VecDeque<Time>,
     next_id: u64,
     /// The driver holds an incoming connection for which there was no slot.
     is_accept_waiting: bool,
@@ -57,10 +53,11 @@ pub(crate) struct Pool {
 impl Pool {
     pub fn new(config: Arc<Config>) -> Self {
         Self {
-            slots: SlotAllocator::new(config.max_connections),
+            slots: Slots { limit: config.max_connections, used_counts: [0; 3] },
             config,
             connections: FxHashMap::default(),
-            bulk_connections: BTreeSet::new(),
+            queued_dials: BTreeSet::new(),
+            grants: VecDeque::new(),
             next_id: 0,
             is_accept_waiting: false,
             descriptor_shortage: None,
@@ -73,15 +70,19 @@ impl Pool {
     }
 
     pub fn limit(&self) -> usize {
-        self.slots.limit()
+        self.slots.limit
     }
 
     pub fn connection_count(&self) -> usize {
-        self.connections.len()
+        self.connections.len() - self.queued_count()
     }
 
     pub fn queued_count(&self) -> usize {
-        SlotKind::ALL.into_iter().map(|kind| self.slots.queue_length(kind)).sum()
+        self.queued_dials.len()
+    }
+
+    pub fn is_queued(&self, id: ConnectionId) -> bool {
+        self.queued_dials.contains(&id)
     }
 
     pub fn eviction_count(&self) -> u64 {
@@ -101,45 +102,64 @@ impl Pool {
         self.connections.get(&id)?.session
     }
 
-    /// Returns a slot at once, or a ticket for which [`PoolEvent::Granted`] follows.
-    pub fn request_slot(&mut self, now: Time, kind: SlotKind, session: SessionKey) -> Result<Slot, Ticket> {
-        self.slots.request(now, kind, session)
+    /// Returns whether a connection for bulk data has a slot. One of kind `Accept` stays reserved for the peer's dial.
+    pub fn request_bulk_slot(&mut self, now: Time, kind: SlotKind, partition_count: usize) -> bool {
+        self.grants.retain(|&expiry| expiry > now);
+        // Peers spread their dials over all partitions.
+        let (grant_count, divisor) =
+            if kind == SlotKind::Accept { (self.grants.len(), partition_count) } else { (0, 1) };
+        let retained_count = self.slots.compute_capacity(kind).min(RETAINED_CONNECTIONS / divisor);
+        if let surplus_count @ 1.. = (self.slots.used_counts[kind as usize] + 1).saturating_sub(retained_count)
+            && self.start_search(now)
+        {
+            self.evict_connections(now, kind, surplus_count, |connection| {
+                connection
+                    .find_eviction_cost(now, 1)
+                    .filter(|&cost| cost == EvictionCost::None && connection.is_bulk_only)
+            });
+        }
+        let has_slot = grant_count < self.slots.count_free(kind).min(RETAINED_CONNECTIONS);
+        self.grants.extend((has_slot && kind == SlotKind::Accept).then_some(now + TIME_SLICE));
+        has_slot
     }
 
-    pub fn cancel_request(&mut self, ticket: Ticket) {
-        self.slots.cancel(ticket);
-    }
-
-    pub fn release_slot(&mut self, slot: Slot) {
-        self.slots.release(slot);
-    }
-
+    /// A `BulkDial` must have a slot. A `FallbackDial` waits for one.
     pub fn dial(
         &mut self,
         now: Time,
-        slot: Slot,
+        kind: SlotKind,
         session: SessionKey,
         address: SocketAddr,
         round_trip: Duration,
     ) -> ConnectionId {
-        let mut connection = Connection::new(now, address, slot.kind());
+        let mut connection = Connection::new(now, address, kind);
         (connection.session, connection.round_trip) = (Some(session), round_trip);
-        self.slots.release(slot);
         let id = self.insert(connection);
-        self.io_events.push_back(IoEvent::Connect { connection: id, address });
+        if kind == SlotKind::BulkDial || (self.queued_dials.is_empty() && self.slots.count_free(kind) > 0) {
+            self.take_slot(now, id);
+        } else {
+            self.queued_dials.insert(id);
+        }
         id
     }
 
+    /// An incoming connection is anonymous, so it may use the slot of any grant.
     pub fn accept(&mut self, now: Time, address: SocketAddr) -> Option<ConnectionId> {
-        self.is_accept_waiting = !self.slots.can_accept();
-        (!self.is_accept_waiting).then(|| self.insert(Connection::new(now, address, SlotKind::Accept)))
+        self.is_accept_waiting = self.slots.count_free(SlotKind::Accept) == 0;
+        let id = (!self.is_accept_waiting).then(|| self.insert(Connection::new(now, address, SlotKind::Accept)))?;
+        self.grants.pop_front();
+        self.take_slot(now, id);
+        Some(id)
     }
 
     /// Lowers the limit below the current number of connections, which leaves descriptors for the application.
     pub fn handle_descriptor_shortage(&mut self, now: Time) {
-        let limit = (self.connections.len() * 7 / 8).max(SMALL_POOL_SIZE).min(self.limit());
+        let limit = (self.connection_count() * 7 / 8).max(SMALL_POOL_SIZE).min(self.limit());
         self.descriptor_shortage = Some((now, limit));
-        self.slots.set_limit(limit);
+        self.slots.limit = limit;
+        let kind = SlotKind::Accept;
+        let surplus_count = self.slots.used_counts[kind as usize].saturating_sub(self.slots.compute_capacity(kind));
+        self.evict_connections(now, kind, surplus_count, |connection| connection.find_eviction_cost(now, 1));
     }
 
     pub fn mark_connected(&mut self, now: Time, id: ConnectionId) {
@@ -167,15 +187,16 @@ impl Pool {
     }
 
     /// Returns the address of the connection's peer.
-    pub fn record_traffic(&mut self, now: Time, id: ConnectionId, byte_count: usize) -> Option<SocketAddr> {
+    pub fn record_traffic(&mut self, now: Time, id: ConnectionId) -> Option<SocketAddr> {
         let connection = self.connections.get_mut(&id)?;
-        connection.record_traffic(now, byte_count);
+        connection.active_at = now;
         Some(connection.address)
     }
 
-    pub fn record_session_state(&mut self, id: ConnectionId, is_idle: bool, round_trip: Duration) {
+    pub fn record_session_state(&mut self, id: ConnectionId, is_idle: bool, has_datagrams: bool, round_trip: Duration) {
         if let Some(connection) = self.connections.get_mut(&id) {
-            (connection.is_session_idle, connection.round_trip) = (is_idle, round_trip);
+            (connection.is_session_idle, connection.is_bulk_only) = (is_idle, has_datagrams);
+            connection.round_trip = round_trip;
         }
     }
 
@@ -211,12 +232,10 @@ impl Pool {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         match connection.stage() {
             Stage::Draining => {}
-            Stage::Dialing | Stage::Unanswered => self.abort(id),
+            Stage::Queued | Stage::Dialing | Stage::Unanswered => self.abort(id),
             Stage::Anonymous | Stage::Authorized if connection.pending_packet.is_none() => self.abort(id),
-            _ => {
-                connection.enter_stage(now, Stage::Draining);
-                let deadline = connection.deadline(&self.config);
-                self.timers.arm(&mut connection.timer, id, deadline);
+            stage => {
+                self.advance_stage(now, id, stage, Stage::Draining);
                 self.io_events.push_back(IoEvent::Shutdown(id));
             }
         }
@@ -229,13 +248,13 @@ impl Pool {
         }
     }
 
-    /// Like `close`, followed by [`PoolEvent::Closed`].
+    /// Like `close`, and reported by [`Self::poll_closed`].
     pub fn reclaim(&mut self, now: Time, id: ConnectionId) {
         self.closed.extend(self.find_session(id).zip(Some(id)));
         self.close(now, id);
     }
 
-    /// Like `abort`, followed by [`PoolEvent::Closed`].
+    /// Like `abort`, and reported by [`Self::poll_closed`].
     pub fn reject(&mut self, id: ConnectionId) {
         self.closed.extend(self.find_session(id).zip(Some(id)));
         self.abort(id);
@@ -245,7 +264,9 @@ impl Pool {
     pub fn remove(&mut self, id: ConnectionId) -> Option<SessionKey> {
         let mut connection = self.connections.remove(&id)?;
         self.timers.disarm(&mut connection.timer, id);
-        self.slots.remove_connection(connection.kind);
+        if !self.queued_dials.remove(&id) {
+            self.slots.used_counts[connection.kind as usize] -= 1;
+        }
         connection.session
     }
 
@@ -255,34 +276,6 @@ impl Pool {
 
     pub fn next_deadline(&self) -> Option<Time> {
         self.timers.next_deadline().into_iter().chain(self.has_waiters().then_some(self.next_eviction_at)).min()
-    }
-
-    /// Records whether the connection's session can do without it, because its datagrams work.
-    pub fn set_bulk_only(&mut self, id: ConnectionId, is_bulk_only: bool) {
-        if is_bulk_only && self.connections.get(&id).is_some_and(|connection| connection.kind == SlotKind::Accept) {
-            self.bulk_connections.insert(id);
-        } else {
-            self.bulk_connections.remove(&id);
-        }
-    }
-
-    /// Closes idle connections beyond this partition's part of `RETAINED_BULK_CONNECTIONS`. The transfer scheduler keeps
-    /// the number of active ones small.
-    pub fn close_surplus_connections(&mut self, now: Time, partition_count: usize) {
-        self.bulk_connections
-            .retain(|id| self.connections.get(id).is_some_and(|connection| connection.stage() == Stage::Validated));
-        let surplus_count @ 1.. =
-            self.bulk_connections.len().saturating_sub(RETAINED_BULK_CONNECTIONS / partition_count)
-        else {
-            return;
-        };
-        let mut idle_connections: Vec<_> = self
-            .bulk_connections
-            .iter()
-            .filter_map(|&id| Some((self.connections[&id].find_idle_start(now, 1)?, id)))
-            .collect();
-        idle_connections.sort_unstable();
-        idle_connections.into_iter().take(surplus_count).for_each(|(_, id)| self.reclaim(now, id));
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -297,21 +290,24 @@ impl Pool {
         }
     }
 
+    /// Serves the waiters, and returns a connection that the pool has closed.
     #[inline]
-    pub fn poll_event(&mut self, now: Time) -> Option<PoolEvent> {
+    pub fn poll_closed(&mut self, now: Time) -> Option<(SessionKey, ConnectionId)> {
         if self.closed.is_empty() && self.has_waiters() {
-            if self.next_eviction_at <= now {
+            if self.start_search(now) {
                 self.make_room(now);
             }
-            if let Some((session, ticket, slot)) = self.slots.poll_grant(now) {
-                return Some(PoolEvent::Granted(session, ticket, slot));
+            while self.slots.count_free(SlotKind::FallbackDial) > 0
+                && let Some(id) = self.queued_dials.pop_first()
+            {
+                self.take_slot(now, id);
             }
-            if self.is_accept_waiting && self.slots.can_accept() {
+            if self.is_accept_waiting && self.slots.count_free(SlotKind::Accept) > 0 {
                 self.is_accept_waiting = false;
                 self.io_events.push_back(IoEvent::AcceptReady);
             }
         }
-        self.closed.pop_front().map(|(session, id)| PoolEvent::Closed(session, id))
+        self.closed.pop_front()
     }
 
     pub fn poll_io_event(&mut self) -> Option<IoEvent> {
@@ -322,53 +318,74 @@ impl Pool {
         self.is_accept_waiting || self.queued_count() > 0
     }
 
-    fn make_room(&mut self, now: Time) {
+    /// Returns whether a search for connections to close is due. It visits all of them, so a large pool searches less often.
+    fn start_search(&mut self, now: Time) -> bool {
         // A reduced limit recovers by one slot a second.
         if let Some((time, limit)) = self.descriptor_shortage {
-            self.slots.set_limit(self.config.max_connections.min(limit + (now - time).as_secs() as usize));
+            self.slots.limit = self.config.max_connections.min(limit + (now - time).as_secs() as usize);
         }
-        // A search visits every connection, so a large pool searches less often.
-        let scale = (self.connections.len() / SMALL_POOL_SIZE).max(1) as u32;
-        self.next_eviction_at = now + EVICTION_INTERVAL * scale;
-        for kind in SlotKind::ALL {
-            self.evict_connections(now, kind, scale);
+        let is_due = self.next_eviction_at <= now;
+        if is_due {
+            self.next_eviction_at = now + EVICTION_INTERVAL * (self.connections.len() / SMALL_POOL_SIZE).max(1) as u32;
+        }
+        is_due
+    }
+
+    fn make_room(&mut self, now: Time) {
+        // The length of the kernel's queue is unknown.
+        let accept_count =
+            usize::from(self.is_accept_waiting) * self.slots.compute_capacity(SlotKind::Accept).div_ceil(8);
+        let scale = (self.connection_count() / SMALL_POOL_SIZE).max(1) as u32;
+        for (kind, waiter_count) in [(SlotKind::Accept, accept_count), (SlotKind::FallbackDial, self.queued_count())] {
+            let connections = self.connections.values().filter(|connection| connection.kind == kind);
+            let closing_count = connections.filter(|connection| connection.is_closing_promptly(now)).count();
+            let count = waiter_count.saturating_sub(closing_count).saturating_sub(self.slots.count_free(kind));
+            self.evict_connections(now, kind, count, |connection| connection.find_eviction_cost(now, scale));
         }
     }
 
-    fn evict_connections(&mut self, now: Time, kind: SlotKind, scale: u32) {
-        let mut waiter_count = self.slots.queue_length(kind);
-        if kind == SlotKind::Accept && self.is_accept_waiting {
-            // The length of the kernel's queue is unknown.
-            waiter_count += self.slots.capacity(kind).div_ceil(8);
-        }
-        waiter_count = waiter_count.saturating_sub(self.slots.count_free(kind));
-        if waiter_count == 0 {
-            return;
-        }
+    /// Closes up to `count` connections, in the order of their cost and then of their last use.
+    fn evict_connections(
+        &mut self,
+        now: Time,
+        kind: SlotKind,
+        count: usize,
+        find_cost: impl Fn(&Connection) -> Option<EvictionCost>,
+    ) {
         let connections = self.connections.iter().filter(|(_, connection)| connection.kind == kind);
-        let closing_count = connections.clone().filter(|(_, connection)| connection.is_closing_promptly(now)).count();
         let mut candidates: Vec<_> = connections
-            .filter_map(|(&id, connection)| Some((connection.rank_for_eviction(now, scale)?, id, connection.address)))
+            .filter_map(|(&id, connection)| {
+                Some((find_cost(connection)?, connection.active_at, id, connection.address))
+            })
             .collect();
         candidates.sort_unstable();
-        for (_, id, address) in candidates.into_iter().take(waiter_count.saturating_sub(closing_count)) {
+        let is_full = self.slots.count_free(kind) == 0 || self.has_waiters();
+        for (_, _, id, address) in candidates.into_iter().take(count) {
             if self.connections[&id].stage() == Stage::Draining {
                 self.abort(id);
                 continue;
             }
-            crate::log_limited!(INFO, %address, max_connections = self.limit(), "connection evicted to free a slot");
-            self.eviction_count += 1;
+            if is_full {
+                crate::log_limited!(INFO, %address, max_connections = self.limit(), "connection evicted to free a slot");
+                self.eviction_count += 1;
+            }
             self.reclaim(now, id);
         }
     }
 
-    fn insert(&mut self, mut connection: Connection) -> ConnectionId {
-        let (id, deadline) = (ConnectionId(self.next_id), connection.deadline(&self.config));
+    fn insert(&mut self, connection: Connection) -> ConnectionId {
+        let id = ConnectionId(self.next_id);
         self.next_id += 1;
-        self.slots.add_connection(connection.kind);
-        self.timers.arm(&mut connection.timer, id, deadline);
         self.connections.insert(id, Box::new(connection));
         id
+    }
+
+    fn take_slot(&mut self, now: Time, id: ConnectionId) {
+        let Connection { kind, address, .. } = *self.connections[&id];
+        self.slots.used_counts[kind as usize] += 1;
+        let is_dial = kind != SlotKind::Accept;
+        self.advance_stage(now, id, Stage::Queued, if is_dial { Stage::Dialing } else { Stage::Anonymous });
+        self.io_events.extend(is_dial.then_some(IoEvent::Connect { connection: id, address }));
     }
 
     fn advance_stage(&mut self, now: Time, id: ConnectionId, current: Stage, next: Stage) {

@@ -10,7 +10,7 @@ use crate::link::MAX_SHORT_STREAM_BYTES;
 use crate::memory::MemoryAccount;
 use crate::transfer::{Direction, TransferScheduler, Transfers, Usage};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
-use crate::{Config, LimitError, Time};
+use crate::{Config, Time};
 
 /// Credit that stays unused for this long, plus two round trips, is taken back.
 const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
@@ -126,8 +126,6 @@ pub(crate) trait StreamLink {
     fn round_trip(&self) -> Duration;
     fn min_round_trip(&self) -> Duration;
     fn is_suspect(&self) -> bool;
-    /// Present while the link waits for a connection slot.
-    fn slot_limit(&self) -> Option<LimitError>;
     fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes;
     fn count_stream_bytes(&self) -> HeldBytes;
     fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
@@ -170,10 +168,6 @@ impl StreamLink for LinkHandle<'_> {
 
     fn is_suspect(&self) -> bool {
         (**self).is_suspect()
-    }
-
-    fn slot_limit(&self) -> Option<LimitError> {
-        self.slot_wait_start().map(|_| self.slot_limit_error())
     }
 
     fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes {

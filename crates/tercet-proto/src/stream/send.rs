@@ -277,11 +277,7 @@ impl SendStream {
 }
 
 fn compute_read_ahead(context: &StreamContext) -> usize {
-    match context.link.slot_limit() {
-        _ if context.link.is_suspect() => 0,
-        Some(_) => MIN_WINDOW_BYTES,
-        None => READ_AHEAD_BYTES,
-    }
+    if context.link.is_suspect() { 0 } else { READ_AHEAD_BYTES }
 }
 
 /// Returns how much one write may add to the `byte_count` bytes that the session's streams hold.

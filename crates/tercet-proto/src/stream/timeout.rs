@@ -114,7 +114,7 @@ impl ProgressTimeouts {
 
     /// `is_queued` tells whether the session waits for a transfer scheduler, which counts as a wait for a slot.
     pub fn observe_link(&mut self, link: &dyn StreamLink, is_queued: bool) {
-        let is_waiting = (is_queued || link.slot_limit().is_some()) && !link.is_suspect();
+        let is_waiting = is_queued && !link.is_suspect();
         self.slot_wait_total = self.create_progress(link.now()).slot_wait;
         self.slot_wait_start = is_waiting.then(|| link.now());
     }
@@ -133,7 +133,7 @@ impl ProgressTimeouts {
         loop {
             let key = self.timers.pop_expired(now)?;
             let memory_limit = find_memory_limit(key).filter(|_| !link.is_suspect());
-            let limit = memory_limit.or_else(|| self.slot_wait_start.and(link.slot_limit()));
+            let limit = memory_limit;
             let progress = if memory_limit.is_some() { self.create_progress(now) } else { self.find_progress(key)? };
             let resumed_at = progress.time + (self.create_progress(now).slot_wait - progress.slot_wait);
             let channel = self.channels.get_mut(&key)?;

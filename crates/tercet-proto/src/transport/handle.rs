@@ -8,9 +8,9 @@ use super::pending::PendingLink;
 use super::{ChannelId, SessionKey, Transport};
 use crate::crypto::Tag;
 use crate::handshake::Fingerprint;
-use crate::link::{Backlog, Context, Link, LinkEvent, Sender, create_connection_limit_error};
+use crate::link::{Backlog, Context, Link, LinkEvent, Sender};
 use crate::transfer::{Direction, Transfers};
-use crate::{Config, Counters, LimitError, SessionError, SessionId, Time};
+use crate::{Config, Counters, SessionError, SessionId, Time};
 
 /// The unacknowledged bytes of a session.
 #[derive(Clone, Copy, Default)]
@@ -65,7 +65,7 @@ impl SessionLink {
 
     /// Whether the peer has stopped answering pings. Any fresh packet clears it.
     pub fn is_suspect(&self) -> bool {
-        self.get().is_some_and(|link| link.status().is_suspect)
+        self.get().is_some_and(Link::is_suspect)
     }
 
     #[inline]
@@ -274,18 +274,6 @@ impl LinkHandle<'_> {
     /// or from an initiator that has given up.
     pub fn is_confirmed(&self) -> bool {
         self.key == SessionKey::LOOPBACK || self.get().is_some_and(Link::is_confirmed)
-    }
-
-    /// Returns since when the link has waited for a connection slot of either node, unless the peer is suspect.
-    pub fn slot_wait_start(&self) -> Option<Time> {
-        self.get()?.status().slot_wait_start
-    }
-
-    /// Names the limit of the node for whose slot the link waits.
-    pub fn slot_limit_error(&self) -> LimitError {
-        create_connection_limit_error(
-            self.get().and_then(Link::peer_connection_limit).unwrap_or(self.transport.context.pool.limit()),
-        )
     }
 
     /// Returns when the latest fresh packet arrived.

@@ -12,7 +12,6 @@ use crate::link::{
     DatagramWriter, Link, LinkEvent, PacketReader, PathController, RecordWriter, Sender, create_connection_limit_error,
 };
 use crate::packet::{SealedHeader, Segment, Source};
-use crate::pool::{Slot, Ticket};
 use crate::wire::Malformed;
 use crate::{Address, ConnectionId, NodeId, Paths, Record, SessionError, Time, Transmit};
 
@@ -51,7 +50,7 @@ impl LinkHandle<'_> {
 
     pub fn fail_handshake(&mut self, error: SessionError) {
         let lacks_slot = self.config().paths == Paths::TcpOnly
-            && matches!(&self.link.state, State::Connecting(pending) if pending.is_queued());
+            && matches!(&self.link.state, State::Connecting(pending) if pending.is_queued(&self.transport.context.pool));
         self.fail(if lacks_slot {
             create_connection_limit_error(self.transport.context.pool.limit()).into()
         } else {
@@ -173,13 +172,6 @@ impl LinkHandle<'_> {
     pub fn add_dial(&mut self, address: SocketAddr) {
         if let State::Connecting(pending) = &mut self.link.state {
             pending.add_dial(&mut self.transport.context, self.key, address);
-        }
-    }
-
-    pub fn handle_slot(&mut self, ticket: Ticket, slot: Slot) {
-        match &mut self.link.state {
-            State::Connecting(pending) => pending.handle_slot(&mut self.transport.context, self.key, ticket, slot),
-            _ => self.control_paths(None).expect("a session cancels its requests when it ends").handle_slot(slot),
         }
     }
 

@@ -45,7 +45,7 @@ impl ConnectionHandle<'_> {
         match &record {
             Some(record) => {
                 context.counters.bytes_sent += record.len() as u64;
-                context.pool.record_traffic(context.now, self.id, record.len());
+                context.pool.record_traffic(context.now, self.id);
             }
             None => context.pool.clear_writable(self.id),
         }
@@ -64,7 +64,7 @@ impl ConnectionHandle<'_> {
             return false;
         };
         let length = packet.as_ref().map_or(0, ReceivedPacket::len);
-        let Some(address) = context.pool.record_traffic(context.now, self.id, length) else { return false };
+        let Some(address) = context.pool.record_traffic(context.now, self.id) else { return false };
         let source = Source::connection(address, self.id);
         context.counters.bytes_received += length as u64;
         let result = packet.and_then(|packet| match packet {

@@ -338,6 +338,11 @@ impl Endpoint {
                     stream_count: session.stream_count(),
                     buffered_bytes: session.peer().account().total(),
                     has_queued_transfer: self.0.transport.context.transfers.is_queued(key),
+                    has_queued_connection: session
+                        .link()
+                        .get()?
+                        .connection_id()
+                        .is_some_and(|id| self.0.transport.context.pool.is_queued(id)),
                     ..session.link().get()?.statistics()
                 })
             })

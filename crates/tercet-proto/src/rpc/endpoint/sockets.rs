@@ -1,7 +1,6 @@
 //! The driver's operations on datagrams, handshakes and the listener.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::Ordering::Relaxed;
 
 use crate::address::canonicalize;
 use crate::packet::Source;
@@ -115,7 +114,6 @@ impl Endpoint {
     /// no other, and call again after [`IoEvent::AcceptReady`].
     pub fn accept_connection(&mut self, source: SocketAddr) -> Option<ConnectionId> {
         let context = &mut self.0.transport.context;
-        context.pool.close_surplus_connections(context.now, context.partition_count.load(Relaxed));
         context.pool.accept(context.now, canonicalize(source))
     }
 

@@ -3,7 +3,6 @@
 use super::{Partition, routing};
 use crate::handshake::HandshakeAction;
 use crate::packet::{Header, Source};
-use crate::pool::PoolEvent;
 use crate::transport::LinkHandle;
 use crate::wire::{Malformed, Wire};
 use crate::{IoEvent, SessionError, SessionId, Transmit};
@@ -39,11 +38,8 @@ impl Partition {
     }
 
     pub fn handle_pool_events(&mut self) {
-        while let Some(event) = self.transport.context.pool.poll_event(self.transport.now()) {
-            match event {
-                PoolEvent::Closed(key, id) => self.update_link(key, |link| link.detach_connection(id, false)),
-                PoolEvent::Granted(key, ticket, slot) => self.update_link(key, |link| link.handle_slot(ticket, slot)),
-            };
+        while let Some((key, id)) = self.transport.context.pool.poll_closed(self.transport.context.now) {
+            self.update_link(key, |link| link.detach_connection(id, false));
             self.perform_handshake_actions();
         }
     }

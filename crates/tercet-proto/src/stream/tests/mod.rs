@@ -150,11 +150,11 @@ fn suspend_the_timeout_behind_a_progressing_stream_up_to_the_bound() {
 }
 
 #[test]
-fn suspend_the_timeout_during_a_wait_for_a_slot_and_then_name_the_limit() {
-    let (timeout, limit) = (200 * SECOND, Limit::Connections.check(2, 1).err());
+fn suspend_the_timeout_during_a_wait_at_the_peer_and_then_name_the_limit() {
+    let (timeout, limit) = (200 * SECOND, None);
     let mut pair = Pair::new(&Config { stream_queue_timeout: timeout, ..Config::default() });
-    (pair.sender.link.slot_limit, pair.receiver.link.slot_limit) = (limit, limit);
     pair.open_stream(TIMEOUT);
+    pair.report_wait(true);
     pair.advance_time(timeout - SECOND);
     assert_eq!(pair.sender.errors, []);
     pair.advance_time(SECOND);
@@ -162,12 +162,12 @@ fn suspend_the_timeout_during_a_wait_for_a_slot_and_then_name_the_limit() {
 }
 
 #[test]
-fn extend_the_timeout_only_by_the_length_of_a_wait_for_a_slot() {
+fn extend_the_timeout_only_by_the_length_of_a_wait_at_the_peer() {
     let mut pair = Pair::new(&Config::default());
     pair.open_stream(TIMEOUT);
     for (limit, seconds) in [(None, 20), (Limit::Connections.check(2, 1).err(), 50), (None, 9), (None, 1)] {
         assert_eq!(pair.sender.errors, []);
-        (pair.sender.link.slot_limit, pair.receiver.link.slot_limit) = (limit, limit);
+        pair.report_wait(limit.is_some());
         pair.advance_time(seconds * SECOND);
     }
     assert_eq!(pair.sender.errors, [StreamError::Timeout { timeout: TIMEOUT }]);

@@ -14,7 +14,7 @@ use crate::stream::{
 use crate::transfer::Transfers;
 use crate::transport::{ChannelId, SessionKey};
 use crate::wire::Wire;
-use crate::{Config, LimitError, StreamError, Time};
+use crate::{Config, StreamError, Time};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
@@ -23,7 +23,6 @@ static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 pub struct MockLink {
     pub now: Time,
     pub is_suspect: bool,
-    pub slot_limit: Option<LimitError>,
     pub transfers: Option<Transfers>,
     pub is_peer_congested: bool,
     config: Config,
@@ -62,10 +61,6 @@ impl StreamLink for MockLink {
 
     fn is_suspect(&self) -> bool {
         self.is_suspect
-    }
-
-    fn slot_limit(&self) -> Option<LimitError> {
-        self.slot_limit
     }
 
     fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes {
@@ -203,6 +198,14 @@ impl Pair {
         let (payload, terms) = (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue: 0 });
         self.sender.apply(|streams, context| streams.send_payload(context, payload, PayloadKind::Result, terms, ()));
         self.receiver.apply(|streams, context| streams.receive_payload(context, length, terms, ()));
+    }
+
+    /// Tells each end whether the session waits at the other.
+    pub fn report_wait(&mut self, is_queued: bool) {
+        for side in [&mut self.sender, &mut self.receiver] {
+            side.apply(|streams, context| streams.handle_frame(context, StreamFrame::TransfersQueued(is_queued)))
+                .unwrap();
+        }
     }
 
     pub fn exchange_frames(&mut self) {

@@ -12,40 +12,36 @@ fn create_small_host(client_count: usize) -> Network {
 }
 
 #[test]
-fn grant_slots_in_order_and_tell_both_ends_of_the_wait() {
-    for is_upload in [true, false] {
-        let mut network = create_small_host(6);
-        let order = [1, 2, 6, 3, 5, 4];
-        for client in order {
+fn send_bulk_data_in_datagrams_at_once_if_the_host_has_no_slot() {
+    for (is_upload, client_count) in [(true, 6), (false, 6), (true, 300), (false, 300)] {
+        let mut network = create_small_host(client_count);
+        for client in 1..=client_count {
             let (sender, receiver) = if is_upload { (client, HOST) } else { (HOST, client) };
             network.start_stream(sender, receiver, STREAM_BYTES);
-            network.run_for(10);
-        }
-        assert_eq!((network.statistics(HOST).queued_connection_count, network.dial_count), (4, 2));
-        for (index, peer) in [(HOST, 4), (4, HOST)] {
-            let link = network.link(index, peer);
-            assert_eq!((link.slot_wait_start().is_some(), link.slot_limit_error().maximum), (true, 4));
-        }
-        for client in &order[2..] {
-            assert!(network.run_until(|network| network.peer_statistics(*client, HOST).has_connection) > 0);
-            assert!(network.statistics(HOST).connection_count <= 2);
         }
         network.run_for(10);
-        assert_eq!(network.nodes.iter().map(|node| node.stream_bytes).sum::<usize>(), 6 * STREAM_BYTES);
-        assert_eq!((network.link(4, HOST).slot_wait_start(), network.dial_count), (None, 6));
+        assert_eq!(network.nodes.iter().map(|node| node.stream_bytes).sum::<usize>(), client_count * STREAM_BYTES);
+        assert_eq!((network.statistics(HOST).queued_connection_count, network.dial_count), (0, 2));
     }
 }
 
 #[test]
-fn send_no_datagram_while_waiting_with_any_number_of_sessions() {
-    for client_count in [60, 300] {
-        let mut network = create_small_host(client_count);
-        (1..=client_count).rev().for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
+fn send_bulk_data_in_datagrams_at_once_if_the_initiator_has_no_slot() {
+    for is_upload in [true, false] {
+        let mut network = Network::create_star(&Config::default(), 0);
+        network.add_node(&Config { max_connections: 1, ..Config::default() }, true);
+        let hosts = [HOST, network.add_node(&Config::default(), true)];
+        hosts.into_iter().for_each(|host| network.connect(CLIENT, host));
+        network.run_for(100);
+        hosts.into_iter().for_each(|host| network.link(CLIENT, host).probe());
+        network.run_for(100);
+        for host in hosts {
+            let (sender, receiver) = if is_upload { (CLIENT, host) } else { (host, CLIENT) };
+            network.start_stream(sender, receiver, STREAM_BYTES);
+        }
         network.run_for(10);
-        let bytes_sent = network.statistics(CLIENT).counters.bytes_sent;
-        network.run_for(1500);
-        assert!(network.link(CLIENT, HOST).slot_wait_start().is_some());
-        assert_eq!(network.statistics(CLIENT).counters.bytes_sent, bytes_sent);
+        assert_eq!(network.nodes.iter().map(|node| node.stream_bytes).sum::<usize>(), 2 * STREAM_BYTES);
+        assert_eq!(network.dial_count, 1);
     }
 }
 
@@ -62,22 +58,23 @@ fn negotiate_a_slot_despite_any_two_lost_datagrams() {
 }
 
 #[test]
-fn evict_the_least_productive_connection() {
+fn evict_a_busy_connection_only_for_a_peer_without_udp() {
     for (slow_client, fast_client) in [(1, 2), (2, 1)] {
         let mut network = create_small_host(3);
-        let streams = [(slow_client, 10), (fast_client, 10 * KIB)]
-            .map(|(client, length)| (client, network.start_stream(client, HOST, STREAM_BYTES), length));
-        for _ in 0..50 {
-            for (client, channel, length) in streams {
-                network.link(client, HOST).write_channel(channel, vec![0; length].into());
-            }
-            network.run_for(10);
+        let streams =
+            [slow_client, fast_client].map(|client| (client, network.start_stream(client, HOST, STREAM_BYTES)));
+        for (client, channel) in streams.repeat(25) {
+            network.link(client, HOST).write_channel(channel, vec![0; 10 * KIB].into());
+            network.run_for(20);
         }
-        assert_eq!(network.statistics(HOST).counters.connections_evicted, 0);
         network.start_stream(3, HOST, STREAM_BYTES);
+        network.run_for(5);
+        assert_eq!(network.statistics(HOST).counters.connections_evicted, 0);
+        let tcp_client = network.add_node(&Config { paths: Paths::TcpOnly, ..Config::default() }, false);
+        network.connect(tcp_client, HOST);
         network.run_for(10);
         assert_eq!(
-            [slow_client, fast_client, 3].map(|client| network.peer_statistics(client, HOST).has_connection),
+            [slow_client, fast_client, tcp_client].map(|client| network.peer_statistics(client, HOST).has_connection),
             [false, true, true]
         );
     }
@@ -132,7 +129,7 @@ fn name_the_limit_if_a_node_without_udp_gets_no_slot() {
 }
 
 #[test]
-fn queue_sessions_after_the_process_runs_out_of_descriptors() {
+fn close_connections_after_the_process_runs_out_of_descriptors() {
     let mut network = Network::create_star(&Config::default(), 100);
     (2..=81).for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
     network.run_for(10);
@@ -148,18 +145,11 @@ fn pace_grants_without_waiting_for_failed_peers() {
     network.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
     (1..=200).rev().for_each(|client| _ = network.start_stream(HOST, client, STREAM_BYTES));
     network.run_for(200);
-    assert_eq!(network.statistics(HOST).queued_connection_count, 200 - 128);
-    assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES) < 60);
-}
-
-#[test]
-fn report_no_wait_for_a_slot_of_a_suspect_peer() {
-    let mut network = create_small_host(3);
-    (1..=3).rev().for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
-    network.link(CLIENT, HOST).set_awaiting(true);
-    network.run_until(|network| network.link(CLIENT, HOST).slot_wait_start().is_some());
-    network.nodes[HOST].is_paused = true;
-    assert!(network.run_until(|network| network.link(CLIENT, HOST).slot_wait_start().is_none()) < 2600);
+    assert_eq!((network.nodes[CLIENT].stream_bytes, network.dial_count), (STREAM_BYTES, 0));
+    network.run_for(55);
+    network.start_stream(HOST, CLIENT, STREAM_BYTES);
+    network.run_for(5);
+    assert_eq!((network.nodes[CLIENT].stream_bytes, network.dial_count), (2 * STREAM_BYTES, 1));
 }
 
 #[test]
@@ -168,35 +158,10 @@ fn free_the_slot_of_a_paused_peer_before_it_is_suspect() {
     (2..=3).for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
     network.run_for(10);
     network.nodes[2..].iter_mut().for_each(|node| node.is_paused = true);
-    network.start_stream(HOST, CLIENT, STREAM_BYTES);
-    assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == STREAM_BYTES) < 250);
-}
-
-#[test]
-fn report_no_slot_wait_behind_a_one_way_partition() {
-    let mut network = Network::create_star(&Config::default(), 0);
-    network.add_node(&Config { max_connections: 1, ..Config::default() }, false);
-    let hosts = [0, 1, 2, 3].map(|index| if index == 0 { HOST } else { network.add_node(&Config::default(), true) });
-    hosts.into_iter().for_each(|host| network.connect(CLIENT, host));
-    network.run_for(100);
-    hosts.into_iter().for_each(|host| network.link(CLIENT, host).probe());
-    network.run_for(100);
-    for host in hosts {
-        network.set_firewall(host, Firewall::Drop, Firewall::Drop);
-        network.start_stream(CLIENT, host, 1000);
+    for _ in 0..5 {
+        network.start_stream(HOST, CLIENT, STREAM_BYTES);
+        network.run_for(65);
     }
-    let mut queued_sample_count = 0;
-    for sample_index in 0..100 {
-        hosts.into_iter().for_each(|host| _ = network.send_message(host, CLIENT, 4));
-        network.run_for(200);
-        // By then, a dial to each host has timed out.
-        if sample_index >= 40 {
-            queued_sample_count += network.statistics(CLIENT).queued_connection_count;
-            for host in hosts {
-                let link = network.link(CLIENT, host);
-                assert_eq!((link.is_suspect(), link.slot_wait_start()), (false, None), "sample_index={sample_index}");
-            }
-        }
-    }
-    assert!(queued_sample_count > 0);
+    assert_eq!(network.nodes[CLIENT].stream_bytes, 5 * STREAM_BYTES);
+    assert!(network.peer_statistics(CLIENT, HOST).has_connection);
 }
