@@ -15,7 +15,6 @@ pub(crate) const MIB: usize = 1 << 20;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 8952;
 pub(crate) const MAX_WORMHOLE_BYTES: usize = 64 * KIB;
 const MAX_SIZE: usize = usize::MAX / 1024;
-const MILLISECOND: Duration = Duration::from_millis(1);
 const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// Defines [`Config`] from the default and the valid range of each setting.
@@ -59,17 +58,17 @@ macro_rules! define_config {
 define_config! {
     durations {
         /// Time within which a handoff or a URI lookup succeeds or fails. Default: 10 s.
-        handoff_timeout = Duration::from_secs(10), in MILLISECOND..=YEAR;
+        handoff_timeout = Duration::from_secs(10), in Duration::from_millis(1)..=YEAR;
         /// Time for which a certificate can be redeemed. The lower of the giver's and the host's value
         /// applies. An abandoned gift keeps its object alive this long. Default: 30 s.
-        certificate_ttl = Duration::from_secs(30), in MILLISECOND..=YEAR;
+        certificate_ttl = Duration::from_secs(30), in Duration::from_millis(1)..=YEAR;
         /// Longest pause or partition that a session survives. The lower of the two peers' values
         /// applies. A dead peer is detected within 7/6 of it. Default: 60 s.
         lease_duration = Duration::from_secs(60), in Duration::from_millis(100)..=YEAR;
         /// Time without progress after which a call or stream fails. Default: 30 s.
-        call_timeout = Duration::from_secs(30), in MILLISECOND..=YEAR;
+        call_timeout = Duration::from_secs(30), in Duration::from_millis(1)..=YEAR;
         /// Lifetime of a certificate's reference if its grant names none. Default: 24 h.
-        gift_lifetime = Duration::from_hours(24), in MILLISECOND..=100 * YEAR;
+        gift_lifetime = Duration::from_hours(24), in Duration::from_millis(1)..=100 * YEAR;
         /// Time for which a session without references or calls is kept for reuse; at most half of
         /// the lease. Default: 10 s.
         session_linger = Duration::from_secs(10), in Duration::ZERO..=YEAR;
@@ -83,7 +82,7 @@ define_config! {
         ticket_lifetime = Duration::from_hours(24), in Duration::ZERO..=Duration::from_hours(7 * 24);
         /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
         /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
-        stream_queue_timeout = Duration::from_hours(1), in MILLISECOND..=YEAR;
+        stream_queue_timeout = Duration::from_hours(1), in Duration::from_millis(1)..=YEAR;
     }
     /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Sessions wait
     /// for a slot beyond it. Default: 16,384.

@@ -2,6 +2,7 @@
 //!
 //! A frame is a kind byte, a 32-bit big-endian length, and a payload of that length.
 
+use std::borrow::Cow;
 use std::io;
 use std::marker::PhantomData;
 use std::pin::Pin;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncBufRead;
 
 use crate::ByteStream;
-use crate::payload::{Encoder, decode_payload};
+use crate::payload::{Encoder, decode_buffer};
 
 const ITEM_KIND: u8 = 0;
 const ERROR_KIND: u8 = 1;
@@ -149,15 +150,14 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
             };
             let length = available.len().min(frame_length - partial_frame.len());
             if length == frame_length {
-                let message = decode_message(available[0], &available[HEADER_BYTES..length]);
+                let message = decode_message(available[..length].into());
                 Pin::new(bytes).consume(length);
                 return Poll::Ready(Some(message));
             }
             partial_frame.extend_from_slice(&available[..length]);
             Pin::new(&mut *bytes).consume(length);
         }
-        let frame = std::mem::take(partial_frame);
-        Poll::Ready(Some(decode_message(frame[0], &frame[HEADER_BYTES..])))
+        Poll::Ready(Some(decode_message(std::mem::take(partial_frame).into())))
     }
 }
 
@@ -192,12 +192,12 @@ fn append_frame(encoder: &mut Encoder, kind: u8, message: &impl Serialize) -> io
 }
 
 #[inline(always)]
-fn decode_message<T: DeserializeOwned, E: DeserializeOwned>(kind: u8, payload: &[u8]) -> Result<T, MessageError<E>> {
+fn decode_message<T: DeserializeOwned, E: DeserializeOwned>(frame: Cow<'_, [u8]>) -> Result<T, MessageError<E>> {
     let explain = |cause| create_data_error(format_args!("cannot decode a message: {cause}"));
-    match kind {
-        ITEM_KIND => Ok(decode_payload(payload).map_err(explain)?),
-        ERROR_KIND => Err(MessageError::Application(decode_payload(payload).map_err(explain)?)),
-        _ => Err(create_data_error(format_args!("a message has the unknown kind {kind}")).into()),
+    match frame[0] {
+        ITEM_KIND => Ok(decode_buffer(frame, HEADER_BYTES).map_err(explain)?),
+        ERROR_KIND => Err(MessageError::Application(decode_buffer(frame, HEADER_BYTES).map_err(explain)?)),
+        kind => Err(create_data_error(format_args!("a message has the unknown kind {kind}")).into()),
     }
 }
 

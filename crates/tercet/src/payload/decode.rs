@@ -24,15 +24,20 @@ const MIN_KEPT_BYTES: usize = 4096;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// A large value of bytes can keep the buffer of an owned `payload`.
-#[inline(always)]
+#[inline]
 pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a, [u8]>>) -> Result<T, String> {
-    let mut decoder = Decoder { payload: payload.into(), ..Decoder::default() };
+    decode_buffer(payload.into(), 0)
+}
+
+/// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
+#[inline(always)]
+pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: usize) -> Result<T, String> {
+    let mut decoder = Decoder { payload: buffer, offset, ..Decoder::default() };
     match T::deserialize(&mut decoder) {
         Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
         Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
-        Err(error) => Err(explain_error::<T>(decoder.payload, error)),
+        Err(error) => Err(explain_error::<T>(decoder.payload[offset..].into(), error)),
     }
 }
 
