@@ -63,8 +63,6 @@ pub struct MessageStream<T, E = String> {
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "refuse_partial_frame")]
     partial_frame: Vec<u8>,
     #[serde(skip)]
-    names: Vec<String>,
-    #[serde(skip)]
     types: PhantomData<fn() -> (T, E)>,
 }
 
@@ -100,28 +98,13 @@ impl<T: Serialize + 'static, E: Serialize + 'static> MessageStream<T, E> {
         let (mut source, mut failure, mut capacity) = (Some(Box::pin(source)), None, 0);
         ByteStream::from_stream(stream::poll_fn(move |context| {
             let mut encoder = Encoder::new(Vec::with_capacity(capacity));
-            encoder.names = Some(vec![]);
-            let mut previous: Vec<&'static str> = vec![];
             while encoder.output.len() < BATCH_BYTES
                 && let Some(items) = &mut source
                 && let Poll::Ready(item) = items.poll_next_unpin(context)
             {
-                let start = encoder.output.len();
                 let result = match item {
                     Some(Ok(message)) => match append_frame(&mut encoder, ITEM_KIND, &message) {
-                        Ok(()) => {
-                            let names = encoder.names.as_mut().unwrap();
-                            if names.len() != previous.len()
-                                || !names.iter().zip(&previous).all(|(a, b)| std::ptr::eq(*a, *b))
-                            {
-                                previous = names.clone();
-                                let mut e = Encoder::default();
-                                _ = append_frame(&mut e, 2, names);
-                                encoder.output.splice(start..start, e.output);
-                            }
-                            names.clear();
-                            continue;
-                        }
+                        Ok(()) => continue,
                         error => error,
                     },
                     Some(Err(MessageError::Application(error))) => append_frame(&mut encoder, ERROR_KIND, &error),
@@ -144,7 +127,7 @@ impl<T: Serialize + 'static, E: Serialize + 'static> MessageStream<T, E> {
 impl<T, E> MessageStream<T, E> {
     /// Interprets the byte stream under the key `$messages`, which is how a [`Value`](crate::Value) holds a message stream.
     pub fn from_frames(bytes: ByteStream) -> Self {
-        Self { bytes, names: vec![], partial_frame: Vec::new(), types: PhantomData }
+        Self { bytes, partial_frame: Vec::new(), types: PhantomData }
     }
 }
 
@@ -157,7 +140,7 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
     /// Decodes a frame inside a chunk in place, and collects any other in `partial_frame`.
     #[inline]
     fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<T, MessageError<E>>>> {
-        let Self { bytes, names, partial_frame, .. } = self;
+        let Self { bytes, partial_frame, .. } = self;
         while partial_frame.len() < compute_frame_length(partial_frame)? {
             let available = ready!(Pin::new(&mut *bytes).poll_fill_buf(context))?;
             let frame_length = match (available, &partial_frame[..]) {
@@ -167,19 +150,14 @@ impl<T: DeserializeOwned, E: DeserializeOwned> MessageStream<T, E> {
             };
             let length = available.len().min(frame_length - partial_frame.len());
             if length == frame_length {
-                if available[0] == 2 {
-                    *names = decode_buffer(available[..length].into(), 5, &[]).unwrap();
-                    Pin::new(&mut *bytes).consume(length);
-                    continue;
-                }
-                let message = decode_message(available[..length].into(), names);
+                let message = decode_message(available[..length].into());
                 Pin::new(bytes).consume(length);
                 return Poll::Ready(Some(message));
             }
             partial_frame.extend_from_slice(&available[..length]);
             Pin::new(&mut *bytes).consume(length);
         }
-        Poll::Ready(Some(decode_message(std::mem::take(partial_frame).into(), names)))
+        Poll::Ready(Some(decode_message(std::mem::take(partial_frame).into())))
     }
 }
 
@@ -214,14 +192,11 @@ fn append_frame(encoder: &mut Encoder, kind: u8, message: &impl Serialize) -> io
 }
 
 #[inline(always)]
-fn decode_message<T: DeserializeOwned, E: DeserializeOwned>(
-    frame: Cow<'_, [u8]>,
-    names: &[String],
-) -> Result<T, MessageError<E>> {
+fn decode_message<T: DeserializeOwned, E: DeserializeOwned>(frame: Cow<'_, [u8]>) -> Result<T, MessageError<E>> {
     let explain = |cause| create_data_error(format_args!("cannot decode a message: {cause}"));
     match frame[0] {
-        ITEM_KIND => Ok(decode_buffer(frame, HEADER_BYTES, names).map_err(explain)?),
-        ERROR_KIND => Err(MessageError::Application(decode_buffer(frame, HEADER_BYTES, names).map_err(explain)?)),
+        ITEM_KIND => Ok(decode_buffer(frame, HEADER_BYTES).map_err(explain)?),
+        ERROR_KIND => Err(MessageError::Application(decode_buffer(frame, HEADER_BYTES).map_err(explain)?)),
         kind => Err(create_data_error(format_args!("a message has the unknown kind {kind}")).into()),
     }
 }

@@ -26,17 +26,13 @@ type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[inline]
 pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a, [u8]>>) -> Result<T, String> {
-    decode_buffer(payload.into(), 0, &[])
+    decode_buffer(payload.into(), 0)
 }
 
 /// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
 #[inline(always)]
-pub(crate) fn decode_buffer<T: DeserializeOwned>(
-    buffer: Cow<'_, [u8]>,
-    offset: usize,
-    names: &[String],
-) -> Result<T, String> {
-    let mut decoder = Decoder { payload: buffer, offset, names, ..Decoder::default() };
+pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: usize) -> Result<T, String> {
+    let mut decoder = Decoder { payload: buffer, offset, ..Decoder::default() };
     match T::deserialize(&mut decoder) {
         Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
@@ -73,7 +69,6 @@ enum Token {
 struct Decoder<'a> {
     payload: Cow<'a, [u8]>,
     offset: usize,
-    names: &'a [String],
     /// Whether `payload` is only what followed the value that took its buffer.
     is_buffer_taken: bool,
     containers: ContainerDepth,
@@ -404,15 +399,8 @@ impl<'de> SeqAccess<'de> for Elements<'_, '_> {
 impl<'de> MapAccess<'de> for Elements<'_, '_> {
     type Error = Error;
 
-    #[inline(always)]
+    #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
-        if self.decoder.containers.0 == 1
-            && self.remaining_count > 0
-            && let Some(name) = self.decoder.names.split_off_first()
-        {
-            self.remaining_count -= 1;
-            return seed.deserialize(name.as_str().into_deserializer()).map(Some);
-        }
         self.next_element_seed(seed)
     }
 

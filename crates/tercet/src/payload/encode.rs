@@ -24,7 +24,6 @@ pub(crate) struct Encoder {
     wrappers: WrapperDepth,
     /// If present, it receives a `u8` instead of `output`.
     captured_byte: Option<u8>,
-    pub names: Option<Vec<&'static str>>,
 }
 
 impl Encoder {
@@ -333,7 +332,7 @@ implement_container!(SerializeTupleStruct, SerializeTupleVariant => {
 
 implement_container!(SerializeStruct, SerializeStructVariant => {
     fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, value: &T) -> Result {
-match &mut self.encoder.names { Some(names) if self.encoder.containers.0 == 1 => names.push(name), _ => self.encoder.serialize_str(name)? }
+        self.encoder.serialize_str(name)?;
         self.write_element(value)
     }
 });

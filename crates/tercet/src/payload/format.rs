@@ -20,7 +20,7 @@ pub(super) const ATTACHMENT_NAME: &str = "$tercet::Attachment";
 
 /// Limits the recursion of the encoder and the decoder alike.
 #[derive(Default)]
-pub(super) struct Depth<const MAXIMUM: u8>(pub u8);
+pub(super) struct Depth<const MAXIMUM: u8>(u8);
 
 /// The number of enclosing arrays and maps.
 pub(super) type ContainerDepth = Depth<64>;
