@@ -82,7 +82,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [python-bindings](python-bindings.md) | A call takes its position when it is made, so it is no coroutine. |
 | [python-threads](python-threads.md) | The package's runtime has one thread. |
 | [python-start-check](python-start-check.md) | A Python call is checked when it gets its thread or event loop, and holds its queue until then. |
-| [message-streams](message-streams.md) | Messages are frames on a byte stream. They are about as fast as in tonic. |
+| [message-streams](message-streams.md) | Messages are frames on a byte stream. They move about 1.3 times as fast as in tonic, and 1.7 times without field names. |
 | [slow-peers](slow-peers.md) | Sessions keep moving averages, and a fleet view takes the median of the observers. |
 | [real-build](real-build.md) | Bazel drives the main job, as a check on generated load. |
 | [blob-placement](blob-placement.md) | Blobs are placed by digest, and clients index those that are elsewhere. |

@@ -22,8 +22,28 @@ inside a chunk, so that a slow one does not time out. Reading the clock for ever
 slows down abruptly, and a coarse clock does not follow paused time. So a reader that has read the clock 256 times in 10 ms
 starts a timer, and then only tests whether that has finished.
 
-The rest of the reader's profile is serde: field names and their UTF-8 check, and the allocation of the string. A further gain
-needs an encoding without names in each message, which would give up the compatibility rules of calls.
+## A second attempt
+
+The machine had more runnable threads than cores, and both systems' rates varied twofold. So the figures are Tercet's rate divided
+by tonic's in the same process: the median and range of three processes, each with five alternating runs. Steps are cumulative.
+
+| Step | Ratio | Kept |
+|---|---|---|
+| Before | 0.95 (0.93–0.99) | |
+| A frame inside a chunk is decoded in place | 0.90 (0.80–0.97) | Yes; it needs no reused buffer |
+| One encoder for each chunk, sized like the previous one | 0.96 (0.85–1.21) | Yes; it is less code |
+| Inlined paths for structs, short text and unsigned integers | 1.16 (0.99–1.18) | Yes |
+| ASCII text skips `from_utf8`, with one `unsafe` conversion | 1.44 (1.10–1.48) | Yes |
+| Forced inlining of the frame's decoder; the final code, in two batches | 1.38 (1.31–1.42), 1.32 (1.20–1.33) | Yes |
+| Field names in a frame of their own, sent when they change (2f73ab6, removed in 1a44333) | 1.57 (1.32–1.65) | No |
+| Instead, no names at all: the benchmark's struct as an array (not committed) | 1.74 (1.56–2.20) | No |
+
+The wrong guess was the copy of each frame: removing it gained nothing measurable. The largest item of the profile was `from_utf8`,
+mostly on field names. Its samples fell from 10,300 to 3,200, which are tonic's.
+
+The target is still missed. The reader's profile is now flat, and about a third of it is the cipher and copies. The last row bounds what any
+encoding gains, and gives up the compatibility rules of calls. The row before it keeps them, but adds a second form of a struct to the
+codec of every call.
 
 ## Python
 

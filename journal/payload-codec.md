@@ -39,3 +39,6 @@ for `Vec<u8>` and 7.7 ms (6.3 to 8.7) for `Bytes`, against 63 and 10.1 ms before
 
 The bypass needs one `unsafe` cast from `T` to the visitor's value type. `castaway` does that safely for `Vec<u8>`, but
 needs an `unsafe impl` for `Bytes`. 20,000 small structs take the same time as before: 9.6 against 9.7 ms.
+
+The encoder reads the elements of a `Vec<u8>` through a probe of itself, which replaced a serializer of 48 lines. It still compiles to a
+copy: 1 GB in vectors of 100 kB took 80 ms (77 to 82), against 71 ms for `Bytes`.

@@ -1,6 +1,6 @@
 # Fairness and memory of a full pool
 
-**Replaced** by [connection-slots](connection-slots.md): the responder grants connections, so bulk sessions no longer wait in the kernel's accept queue.
+**Replaced** by [connection-slots](connection-slots.md): bulk sessions no longer wait in the kernel's accept queue.
 
 Method: `tercet-bench pressure --variants clients_5000 --runs 1`, in which 5,000 clients repeat 1 MiB downloads through 256
 connections for 10 s. The first row is from a quiet machine; the others shared eight cores with the simulator.
