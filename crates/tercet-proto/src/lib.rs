@@ -25,6 +25,7 @@ mod packet;
 mod pool;
 mod record;
 mod rpc;
+mod small_map;
 mod statistics;
 mod stream;
 mod text;

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::Context;
+use super::record_writer::RecordSizer;
 use crate::io::SessionKey;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{BASE_DATAGRAM_BYTES, ConnectionSignal};
@@ -91,6 +92,7 @@ struct Activity {
 
     /// A packet must be written even if there is nothing to send.
     is_packet_due: bool,
+    record_sizer: RecordSizer,
     ping: Ping,
     ack_request: AckRequest,
     /// When the connection is abandoned unless it makes progress.
@@ -113,6 +115,7 @@ impl Activity {
         signal_at: None,
         signal_count: 0,
         is_packet_due: false,
+        record_sizer: RecordSizer::INITIAL,
         ping: Ping::None,
         ack_request: AckRequest::Sent,
         stall_at: None,
@@ -318,6 +321,10 @@ impl ConnectionPath {
         (self.activity.state, self.activity.stall_at, self.activity.is_packet_due, self.activity.ping) =
             (State::Absent, None, false, Ping::None);
         (self.activity.partial_packet, self.activity.peer_signal) = (None, None);
+    }
+
+    pub fn record_sizer(&mut self) -> &mut RecordSizer {
+        &mut self.activity.record_sizer
     }
 
     pub fn request_packet(&mut self) {

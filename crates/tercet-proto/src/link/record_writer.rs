@@ -1,7 +1,10 @@
 //! Chooses the frames of the packets on a link's connection.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
+use super::send_channel::MIN_SHARED_BYTES;
 use super::{Context, Link, LinkEvent};
 use crate::Time;
 use crate::config::KIB;
@@ -11,6 +14,31 @@ use crate::wire::Wire;
 
 /// A smaller segment is copied into its record packet; a larger one is encrypted from its buffer.
 const MIN_BODY_BYTES: usize = 4 * KIB;
+
+/// The longest that a record should occupy its connection.
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(50);
+
+/// The size of a connection's records. Nothing overtakes a record, and its bytes count only once all have arrived, so a
+/// slow connection gets small ones.
+pub(super) struct RecordSizer {
+    max_bytes: usize,
+    /// When the driver took the record that it is writing, and that record's length.
+    write: Option<(Time, usize)>,
+}
+
+impl RecordSizer {
+    pub const INITIAL: Self = Self { max_bytes: MAX_RECORD_DATA_BYTES / 4, write: None };
+
+    /// Returns the most bytes of the next record. The driver polls for it as soon as the socket has accepted the last one.
+    fn finish_write(&mut self, now: Time) -> usize {
+        self.max_bytes = match self.write.take() {
+            Some((start, _)) if now - start > MAX_WRITE_DURATION => MIN_SHARED_BYTES,
+            Some((_, length)) => MAX_RECORD_DATA_BYTES.min(self.max_bytes + length / 2),
+            None => self.max_bytes,
+        };
+        self.max_bytes
+    }
+}
 
 pub(crate) struct RecordWriter<'a> {
     link: &'a mut Link,
@@ -24,7 +52,8 @@ impl<'a> RecordWriter<'a> {
 
     pub fn poll_record(&mut self) -> Option<Record> {
         let mut record = Record::default();
-        while self.link.has_record(self.context.now) && record.len() + MIN_BODY_BYTES < MAX_RECORD_DATA_BYTES {
+        let max_bytes = self.link.paths.connection.record_sizer().finish_write(self.context.now);
+        while self.link.has_record(self.context.now) && record.len() + MIN_BODY_BYTES < max_bytes {
             // The first packet of a connection must be small enough to pass unauthenticated.
             let is_control_packet = self.link.paths.connection.poll_packet();
             if is_control_packet {
@@ -35,9 +64,7 @@ impl<'a> RecordWriter<'a> {
                     record.push(RecordPacket::Encoded(self.link.response.clone().into()));
                 }
             }
-            record.push(
-                self.create_record_packet(self.context.now, if is_control_packet { 0 } else { MAX_RECORD_DATA_BYTES }),
-            );
+            record.push(self.create_record_packet(self.context.now, if is_control_packet { 0 } else { max_bytes }));
         }
         if record.len() == 0 {
             return None;
@@ -45,6 +72,7 @@ impl<'a> RecordWriter<'a> {
         if self.link.sender.has_streams() {
             self.context.emit(LinkEvent::BacklogReduced);
         }
+        self.link.paths.connection.record_sizer().write = Some((self.context.now, record.len()));
         self.link.bytes_sent += record.len() as u64;
         Some(record)
     }
@@ -74,5 +102,37 @@ impl<'a> RecordWriter<'a> {
             capacity = capacity.saturating_sub(segment.length + MAX_FRAME_HEADER_BYTES);
         }
         self.link.cipher.attach_key(packet, head, body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::Sender;
+    use crate::packet::ChannelId;
+
+    #[test]
+    fn size_records_by_the_rate_of_their_connection() {
+        for (bytes_per_millisecond, expected) in
+            [(100, 16 * KIB..=16 * KIB), (1000, 16 * KIB..=75_000), (10_000, 256 * KIB..=256 * KIB)]
+        {
+            let (mut sizer, mut now) = (RecordSizer::INITIAL, Time::ZERO);
+            for index in 0..20 {
+                let length = sizer.finish_write(now);
+                assert!(index < 4 || expected.contains(&length), "index={index}, length={length}");
+                sizer.write = Some((now, length));
+                now = now + Duration::from_millis(length as u64 / bytes_per_millisecond);
+            }
+        }
+    }
+
+    #[test]
+    fn alternate_between_a_payload_and_all_streams() {
+        let mut sender = Sender::default();
+        (1..=5).for_each(|index| sender.open(ChannelId(index)));
+        sender.mark_payload(ChannelId(5));
+        (1..=5).for_each(|index| sender.write(ChannelId(index), vec![0; 3000].into()));
+        let segments = std::iter::from_fn(|| sender.take_stream_segment(PathKind::Connection, 1000));
+        assert_eq!(Vec::from_iter(segments.take(8).map(|segment| segment.channel.0)), [1, 5, 2, 5, 3, 5, 4, 1]);
     }
 }

@@ -32,7 +32,7 @@ impl Backlog {
     }
 
     /// Updates a total after one of its parts changed from `before` to `after`.
-    pub(super) fn replace(&mut self, before: Self, after: Self) {
+    pub fn replace(&mut self, before: Self, after: Self) {
         self.unacknowledged = self.unacknowledged + after.unacknowledged - before.unacknowledged;
         self.unsent = self.unsent + after.unsent - before.unsent;
         self.in_datagrams = self.in_datagrams + after.in_datagrams - before.in_datagrams;

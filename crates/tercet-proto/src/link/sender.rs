@@ -1,4 +1,4 @@
-//! The outgoing channels of a session: messages first, then streams in round-robin order.
+//! The outgoing channels of a session: messages first, then streams in round-robin order, with the payloads between any two.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -51,6 +51,7 @@ impl Empty for Streams {
 struct Stream {
     channel: SendChannel,
     is_scheduled: bool,
+    is_payload: bool,
     stall: StallDetector,
 }
 
@@ -96,6 +97,10 @@ impl Sender {
 
     pub fn write(&mut self, channel: ChannelId, bytes: Bytes) {
         self.update_stream(channel, |stream| stream.channel.write(bytes));
+    }
+
+    pub fn mark_payload(&mut self, channel: ChannelId) {
+        self.update_stream(channel, |stream| stream.is_payload = true);
     }
 
     pub fn close(&mut self, channel: ChannelId) {
@@ -255,11 +260,22 @@ impl Streams {
         stream.channel.free_empty_tail();
         self.backlog.replace(before, stream.channel.backlog());
         if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
-            // Lost bytes may fill the window, so the streams behind a repair could not send.
-            self.schedule.insert(if stream.channel.has_repair() { 0 } else { self.schedule.len() }, channel);
+            let index = match stream.is_payload {
+                // Lost bytes may fill the window, so the streams behind a repair could not send.
+                _ if stream.channel.has_repair() => Some(0),
+                true => self.find_second_stream(),
+                false => None,
+            };
+            self.schedule.insert(index.unwrap_or(self.schedule.len()), channel);
         }
         self.trim_schedule();
         Some(output)
+    }
+
+    /// Returns the index in the schedule at which a payload neither waits for many streams nor starves them.
+    fn find_second_stream(&self) -> Option<usize> {
+        let is_stream = |id| self.channels.get(id).is_some_and(|stream| !stream.is_payload);
+        (0..self.schedule.len()).filter(|&index| is_stream(&self.schedule[index])).nth(1)
     }
 
     /// Restores the invariant that the first scheduled stream has data.

@@ -28,7 +28,6 @@ mod node;
 mod partition;
 pub(crate) mod public;
 mod session;
-mod small_map;
 mod spare;
 #[cfg(test)]
 mod tests;

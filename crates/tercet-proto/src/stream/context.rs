@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
 use crate::config::KIB;
-use crate::link::MAX_SHORT_STREAM_BYTES;
+use crate::link::{Backlog, LinkEvent, MAX_SHORT_STREAM_BYTES, Sender};
 use crate::memory::MemoryAccount;
 use crate::transfer::{Direction, TransferScheduler, Transfers, Usage};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
-use crate::{Config, Time};
+use crate::{Config, Limit, LimitError, Time};
 
 /// Credit that stays unused for this long, plus two round trips, is taken back.
 const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
@@ -38,6 +38,12 @@ impl StreamContext<'_, '_> {
     /// Streams leave half of the peer's limit to messages.
     pub(super) fn stream_limit(&self) -> usize {
         self.link.config().max_buffered_bytes_per_peer / 2
+    }
+
+    /// Checks that the peer may have `total_bytes` buffered, and that the node has memory for `new_bytes` more.
+    pub(super) fn check_memory(&self, total_bytes: usize, new_bytes: usize) -> Result<(), LimitError> {
+        Limit::BufferedBytesPerPeer.check(total_bytes, self.link.config().max_buffered_bytes_per_peer)?;
+        self.account.check(new_bytes)
     }
 
     /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
@@ -69,7 +75,7 @@ impl StreamContext<'_, '_> {
         self.update_scheduler(direction, |scheduler, now, _| scheduler.is_congested(now)) == Some(true)
     }
 
-    pub(super) fn report_usage(&mut self, direction: Direction, expected_bytes: usize, held: HeldBytes) {
+    pub(super) fn report_usage(&mut self, direction: Direction, expected_bytes: usize, held: Backlog) {
         let usage = Usage {
             expected_bytes,
             unacknowledged_bytes: held.unacknowledged,
@@ -111,13 +117,6 @@ impl StreamContext<'_, '_> {
     }
 }
 
-/// The bytes that a link holds for one channel, or for all but the message channel.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct HeldBytes {
-    pub unacknowledged: usize,
-    pub unsent: usize,
-}
-
 /// The part of a link that streams use.
 pub(crate) trait StreamLink {
     fn key(&self) -> SessionKey;
@@ -126,14 +125,15 @@ pub(crate) trait StreamLink {
     fn round_trip(&self) -> Duration;
     fn min_round_trip(&self) -> Duration;
     fn is_suspect(&self) -> bool;
-    fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes;
-    fn count_stream_bytes(&self) -> HeldBytes;
+    fn channel_backlog(&self, channel: ChannelId) -> Backlog;
+    fn stream_backlog(&self) -> Backlog;
     fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
     fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
     fn transfers(&mut self) -> Option<&mut Transfers>;
     fn is_peer_congested(&self) -> bool;
     fn expect_bulk_data(&mut self);
     fn request_ack(&mut self);
+    fn mark_payload(&mut self, channel: ChannelId);
     fn open_channel(&mut self, key: ChannelKey);
     fn close_channel(&mut self, key: ChannelKey);
 }
@@ -170,14 +170,12 @@ impl StreamLink for LinkHandle<'_> {
         (**self).is_suspect()
     }
 
-    fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes {
-        let backlog = self.channel_backlog(channel);
-        HeldBytes { unacknowledged: backlog.unacknowledged, unsent: backlog.unsent }
+    fn channel_backlog(&self, channel: ChannelId) -> Backlog {
+        self.sender().map(|sender| sender.channel_backlog(channel)).unwrap_or_default()
     }
 
-    fn count_stream_bytes(&self) -> HeldBytes {
-        let backlog = self.stream_backlog();
-        HeldBytes { unacknowledged: backlog.unacknowledged, unsent: backlog.unsent }
+    fn stream_backlog(&self) -> Backlog {
+        self.sender().map(Sender::stream_backlog).unwrap_or_default()
     }
 
     fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>)) {
@@ -197,24 +195,33 @@ impl StreamLink for LinkHandle<'_> {
     }
 
     fn expect_bulk_data(&mut self) {
-        self.expect_bulk_data();
+        _ = self.get_mut().map(|(link, _)| link.expect_bulk_data());
+    }
+
+    fn mark_payload(&mut self, channel: ChannelId) {
+        _ = self.update_sender().map(|sender| sender.mark_payload(channel));
     }
 
     fn request_ack(&mut self) {
-        self.request_ack();
+        _ = self.schedule().map(|(link, _)| link.request_ack());
     }
 
     fn open_channel(&mut self, key: ChannelKey) {
         match key {
-            ChannelKey::Send(channel) => self.open_send_channel(channel),
-            ChannelKey::Recv(channel) => self.open_receive_channel(channel),
+            ChannelKey::Send(channel) => _ = self.update_sender().map(|sender| sender.open(channel)),
+            ChannelKey::Recv(channel) => _ = self.get_mut().map(|(link, _)| link.open_receive_channel(channel)),
         }
     }
 
     fn close_channel(&mut self, key: ChannelKey) {
         match key {
-            ChannelKey::Send(channel) => self.close_send_channel(channel),
-            ChannelKey::Recv(channel) => self.close_receive_channel(channel),
+            ChannelKey::Send(channel) => {
+                _ = self.update_sender().map(|sender| sender.close(channel));
+                _ = self.get_mut().map(|(_, context)| context.emit(LinkEvent::BacklogReduced));
+            }
+            ChannelKey::Recv(channel) => {
+                _ = self.schedule().map(|(link, context)| link.close_receive_channel(context, channel))
+            }
         }
     }
 }

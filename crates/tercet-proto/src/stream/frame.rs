@@ -30,8 +30,9 @@ pub(crate) enum StreamFrame {
     Credit {
         channel: ChannelId,
         limit: u64,
-        is_progress: bool,
     },
+    /// The channel's reader has made progress since the last such frame.
+    Progress(ChannelId),
     /// Reading has ended, after the last byte or before it.
     Stop {
         channel: ChannelId,
@@ -43,7 +44,7 @@ pub(crate) enum StreamFrame {
         count: u64,
         error: StreamError,
     },
-    /// Replaces the number of payload bytes that may be in transfer without `Credit`.
+    /// Replaces the number of payload bytes that may be in transfer without `Credit`, beyond the initial window.
     PayloadWindow(usize),
     /// Blocked payloads wait because of this limit.
     PayloadsQueued(LimitError),
@@ -60,18 +61,19 @@ pub(crate) enum StreamFrame {
 }
 
 impl StreamFrame {
-    pub const TAGS: RangeInclusive<u8> = 32..=41;
+    pub const TAGS: RangeInclusive<u8> = 32..=42;
 }
 
 wire_enum!(StreamFrame {
     32 => End { channel, length },
     33 => Abort { channel, error },
     34 => Blocked { channel, offset, expected_length },
-    35 => Credit { channel, limit, is_progress },
+    35 => Credit { channel, limit },
     36 => Stop { channel, error },
     37 => Refuse { first_channel, count, error },
     38 => PayloadWindow(byte_count),
     39 => PayloadsQueued(error),
     40 => SetTimeout { channel, is_upload, timeout },
     41 => TransfersQueued(is_queued),
+    42 => Progress(channel),
 });

@@ -7,7 +7,7 @@ mod buffer;
 mod channels;
 mod context;
 mod frame;
-mod queue_status;
+mod progress;
 mod recv;
 mod recv_payload;
 mod send;
@@ -16,12 +16,11 @@ mod session;
 mod table;
 #[cfg(test)]
 mod tests;
-mod timeout;
 mod window;
 
 use std::time::Duration;
 
-pub(crate) use self::context::StreamContext;
+pub(crate) use self::context::{ChannelKey, StreamContext, StreamLink};
 pub(crate) use self::frame::StreamFrame;
 pub(crate) use self::session::Streams;
 pub(crate) use self::table::StreamTable;
@@ -30,13 +29,14 @@ use crate::{LimitError, StreamError, Time};
 
 /// An estimate of the table entries and the task behind one end of a stream.
 pub(crate) const STREAM_OVERHEAD_BYTES: usize = KIB;
-/// What one stream, and what all streams of a session, may send before their first credit.
-const INITIAL_CREDIT_BYTES: usize = 64 * KIB;
-const SESSION_INITIAL_CREDIT_BYTES: usize = 2 * INITIAL_CREDIT_BYTES;
+/// What the streams of a session may send before their first credit. Each takes at most half of what the others leave.
+const INITIAL_CREDIT_BYTES: usize = 128 * KIB;
 /// The payload bytes that a session may have in transfer without credit, until its receiver allows more.
 const INITIAL_PAYLOAD_WINDOW_BYTES: usize = 256 * KIB;
 /// The window of a stream that is read but moves almost nothing.
 const MIN_WINDOW_BYTES: usize = 16 * KIB;
+/// Later calls and gifts wait behind a payload, so it has the priority of a stream that is this many times shorter.
+pub(crate) const PAYLOAD_WEIGHT: u64 = 64;
 
 slotmap::new_key_type! {
     /// One end of a byte stream.
@@ -50,12 +50,6 @@ pub(crate) struct StreamTerms {
     pub timeout: Duration,
     /// Twice the number of the called reference, plus one at the host.
     pub queue: u64,
-}
-
-impl StreamTerms {
-    fn is_at_host(self) -> bool {
-        self.queue % 2 == 1
-    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,11 +74,11 @@ enum DataError {
     Limit(LimitError),
 }
 
-/// Returns the rest of a stream from `offset` on, unless its length is unknown or was wrong.
-fn find_remainder(expected_length: Option<u64>, offset: u64) -> Option<u64> {
-    expected_length?.checked_sub(offset)
+/// Returns the remainder by which a transfer scheduler ranks a payload.
+fn rank_payload(remaining_bytes: usize) -> Option<u64> {
+    Some(remaining_bytes as u64 / PAYLOAD_WEIGHT)
 }
 
-fn compare_counts(name: &str, counted: usize, actual: usize) -> Result<(), String> {
-    if counted == actual { Ok(()) } else { Err(format!("{name}: counted {counted} bytes, but found {actual}")) }
+fn compare_counts<T: Copy + std::fmt::Debug + PartialEq>(name: &str, counted: T, actual: T) -> Result<(), String> {
+    if counted == actual { Ok(()) } else { Err(format!("{name}: counted {counted:?}, but found {actual:?}")) }
 }

@@ -1,48 +1,39 @@
 //! The incoming streams of a session: their buffers, and the credit that they grant.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use derive_more::{Add, Sub, Sum};
 
 use super::buffer::RecvBuffer;
-use super::timeout::ReportInterval;
-use super::window::{Window, WindowInputs};
+use super::window::{BULK_WINDOW_BYTES, Window};
 use super::{
-    DataError, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES,
-    StreamContext, StreamFrame, StreamId, compare_counts, find_remainder,
+    DataError, INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame, StreamId,
+    compare_counts,
 };
-use crate::config::KIB;
-use crate::time::{Timer, TimerSet};
+use crate::Time;
+use crate::small_map::SmallMap;
 use crate::transfer::Direction::Incoming;
 use crate::transport::ChannelId;
-use crate::{Limit, LimitError, Time};
 
-/// A waiting reader gets at least this much credit, so that unread streams cannot block it.
-const MIN_CREDIT_BYTES: usize = 4 * KIB;
-/// With less free budget, a window makes too many round trips and too small packets.
-const EFFICIENT_BUDGET_BYTES: usize = 512 * KIB;
-/// Windows count as unused if nothing has arrived for this long, plus two round trips.
-const IDLE_DELAY: Duration = Duration::from_millis(20);
-/// Only reads count as progress, so a reader that pauses for `SLOW_READ_INTERVAL` gets chunks of at most this size.
-const SLOW_CHUNK_BYTES: usize = 16 * KIB;
-const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
+/// How long, beyond two round trips, streams wait for the others to free their windows.
+const BUDGET_WAIT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct RecvStreams {
-    streams: BTreeMap<ChannelId, Box<RecvStream>>,
-    /// Streams that need credit, and since when.
-    credit_queue: VecDeque<(ChannelId, Time)>,
-    /// When the first of them stops waiting for the others to free their windows.
-    credit_deadline: Option<Time>,
-    received_at: Time,
-    timers: TimerSet<ChannelId>,
+    streams: SmallMap<ChannelId, Box<RecvStream>>,
+    /// Streams that need credit. It can name closed streams.
+    credit_queue: VecDeque<ChannelId>,
+    /// When they stop waiting for memory, and take small windows.
+    budget_deadline: Option<Time>,
+    /// When to look for unused credit.
+    sweep_at: Option<Time>,
     usage: Usage,
-    report_interval: ReportInterval,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Add, Clone, Copy, Debug, Default, PartialEq, Sub, Sum)]
 struct Usage {
     buffered: usize,
     /// The part of `buffered` that is beyond the streams' limits.
@@ -54,6 +45,7 @@ struct Usage {
 }
 
 /// The offsets satisfy `consumed <= received <= max_limit`.
+#[derive(Default)]
 struct RecvStream {
     id: StreamId,
     buffer: RecvBuffer,
@@ -69,44 +61,20 @@ struct RecvStream {
     /// The offset from which the sender needs credit, once it does.
     initial_end: Option<u64>,
     /// Present from the first read on.
-    reader: Option<Reader>,
+    window: Option<Window>,
     is_credit_queued: bool,
-    timer: Timer,
-}
-
-struct Reader {
-    window: Window,
-    read_at: Time,
-    max_chunk_bytes: usize,
-    is_waiting: bool,
-    /// The time of the first read that no `Credit` frame has reported.
-    unreported_since: Option<Time>,
 }
 
 impl RecvStreams {
     pub fn insert(&mut self, channel: ChannelId, id: StreamId) {
-        let stream = RecvStream {
-            id,
-            buffer: RecvBuffer::default(),
-            consumed: 0,
-            received: 0,
-            limit: 0,
-            max_limit: INITIAL_CREDIT_BYTES as u64,
-            length: None,
-            expected_length: None,
-            initial_end: None,
-            reader: None,
-            is_credit_queued: false,
-            timer: Timer::default(),
-        };
+        let stream = RecvStream { id, max_limit: INITIAL_CREDIT_BYTES as u64 / 2, ..RecvStream::default() };
         self.streams.insert(channel, Box::new(stream));
     }
 
     /// Returns the unread bytes if the whole stream has arrived.
     pub fn remove(&mut self, channel: ChannelId) -> Option<RecvBuffer> {
-        let mut stream = self.streams.remove(&channel)?;
-        self.usage.replace(stream.compute_usage(), Usage::default());
-        self.timers.disarm(&mut stream.timer, channel);
+        let stream = self.streams.remove(&channel)?;
+        self.usage = self.usage - stream.compute_usage();
         (stream.length == Some(stream.received)).then_some(stream.buffer)
     }
 
@@ -123,22 +91,12 @@ impl RecvStreams {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.timers.next_deadline().into_iter().chain(self.credit_deadline).min()
-    }
-
-    pub fn record_timeout(&mut self, timeout: Duration) {
-        self.report_interval.record_timeout(timeout);
+        self.sweep_at.into_iter().chain(self.budget_deadline).min()
     }
 
     /// Returns the next bytes, or `None` after the last one.
     pub fn read(&mut self, context: &mut StreamContext, channel: ChannelId) -> Poll<Option<Bytes>> {
-        self.update(context, channel, RecvStream::read).expect("the application's open handle names a stream")
-    }
-
-    /// Records that the application has used part of a chunk that it read earlier.
-    pub fn record_progress(&mut self, context: &mut StreamContext, channel: ChannelId) {
-        let now = context.link.now();
-        self.update(context, channel, |stream, _| Some(*stream.reader.as_mut()?.unreported_since.get_or_insert(now)));
+        self.update(channel, |stream, _| stream.read(context)).expect("the application's open handle names a stream")
     }
 
     pub fn handle_data(
@@ -147,18 +105,18 @@ impl RecvStreams {
         channel: ChannelId,
         bytes: Bytes,
     ) -> Result<(), DataError> {
-        self.received_at = context.link.now();
-        let usage = self.usage;
-        let result = self.update(context, channel, |stream, context| {
+        let uncredited_bytes = self.usage.uncredited + bytes.len();
+        let result = self.update(channel, |stream, _| {
             let end = stream.received + bytes.len() as u64;
-            if end > stream.length.unwrap_or(u64::MAX).min(stream.max_limit) {
+            if end > stream.length.unwrap_or(stream.max_limit) {
                 return Err(DataError::Violation("stream data exceeds its credit or length"));
             }
-            let waiting_reader = stream.reader.as_ref().filter(|reader| reader.is_waiting);
-            let is_read_at_once = waiting_reader.is_some_and(|reader| bytes.len() <= reader.max_chunk_bytes);
-            if end > stream.limit && waiting_reader.is_none() {
-                usage.admit_uncredited(context, bytes.len()).map_err(DataError::Limit)?;
+            let waiting_window = stream.window.as_ref().filter(|window| window.is_reader_waiting);
+            // A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
+            if end > stream.limit && waiting_window.is_none() && uncredited_bytes > INITIAL_CREDIT_BYTES {
+                context.check_memory(uncredited_bytes - INITIAL_CREDIT_BYTES, bytes.len()).map_err(DataError::Limit)?;
             }
+            let is_read_at_once = waiting_window.is_some_and(|window| bytes.len() <= window.max_chunk_bytes);
             stream.received = end;
             stream.buffer.push(bytes, is_read_at_once);
             context.table.wake(stream.id);
@@ -173,7 +131,7 @@ impl RecvStreams {
         channel: ChannelId,
         length: u64,
     ) -> Result<(), &'static str> {
-        let result = self.update(context, channel, |stream, context| {
+        let result = self.update(channel, |stream, _| {
             if stream.length.is_some() || !(stream.received..=stream.max_limit).contains(&length) {
                 return Err("invalid stream length");
             }
@@ -184,138 +142,79 @@ impl RecvStreams {
         result.unwrap_or(Ok(()))
     }
 
-    pub fn handle_blocked(
-        &mut self,
-        context: &mut StreamContext,
-        channel: ChannelId,
-        offset: u64,
-        expected_length: Option<u64>,
-    ) {
-        self.update(context, channel, |stream, _| {
-            (stream.initial_end, stream.expected_length) =
-                (Some(offset.min(INITIAL_CREDIT_BYTES as u64)), expected_length);
-        });
+    pub fn handle_blocked(&mut self, channel: ChannelId, offset: u64, expected_length: Option<u64>) {
+        let initial_end = Some(offset.min(INITIAL_CREDIT_BYTES as u64 / 2));
+        self.update(channel, |stream, _| (stream.initial_end, stream.expected_length) = (initial_end, expected_length));
     }
 
-    /// Grants the credit that reads have made due. `path_window` is the size that an earlier stream needed.
-    pub fn send_credit(&mut self, context: &mut StreamContext, path_window: &mut usize) {
-        self.credit_deadline = None;
-        while let Some(&(channel, queued_at)) = self.credit_queue.front() {
-            let budget = self.compute_budget(context, channel);
-            // While granted bytes keep arriving, waiting for a large window costs less than using a small one.
-            if budget.free_bytes < EFFICIENT_BUDGET_BYTES.min(self.usage.promised / 2) && budget.stream_count > 1 {
-                let idle_at = self.received_at + IDLE_DELAY + 2 * context.link.round_trip();
-                let deadline = idle_at.max(queued_at + IDLE_DELAY).min(queued_at + self.report_interval.duration());
-                if context.link.now() < deadline {
-                    self.credit_deadline = Some(deadline);
-                    return;
-                }
+    /// Grants the credit that reads have made due, and takes back unused credit. `path_window` is the size that an earlier
+    /// stream needed.
+    pub fn advance(&mut self, context: &mut StreamContext, path_window: &mut usize) {
+        let (now, stream_count) = (context.link.now(), self.streams.len());
+        if self.sweep_at.take_if(|time| *time <= now).is_some() {
+            for channel in Vec::from_iter(self.streams.iter().map(|(&channel, _)| channel)) {
+                self.update(channel, |stream, others| stream.shrink_window(context, channel, others, stream_count));
             }
-            if let Some(stream) = self.streams.get(&channel).filter(|stream| stream.length.is_none())
-                && context.poll_allowance(Incoming, stream.find_remainder()) == 0
-            {
-                return;
-            }
-            self.credit_queue.pop_front();
-            let is_alone = budget.stream_count == 1;
-            self.update(context, channel, |stream, context| {
-                stream.is_credit_queued = false;
-                let is_new_bulk = stream.limit == 0 && stream.initial_end == Some(INITIAL_CREDIT_BYTES as u64);
-                let limit =
-                    stream.resize_window(context, &budget, if is_alone && is_new_bulk { *path_window } else { 0 });
-                if let Some(Reader { window, .. }) = &stream.reader {
-                    *path_window = window.enlarged_size().unwrap_or(0);
-                }
-                let limit = stream.admit_limit(context, limit);
-                if limit > stream.limit {
-                    stream.send_limit(context, channel, limit);
-                }
-            });
         }
-    }
-
-    /// Reports slow progress, and takes back credit that was not used.
-    pub fn handle_timeout(&mut self, context: &mut StreamContext) {
-        let (now, report_interval) = (context.link.now(), self.report_interval.duration());
-        while let Some(channel) = self.timers.pop_expired(now) {
-            let budget = self.compute_budget(context, channel);
-            self.update(context, channel, |stream, context| {
-                stream.timer = Timer::default();
-                let mut limit = stream.limit;
-                if stream.compute_shrink_time(context) <= now || stream.limit == 0 {
-                    let retained_limit = limit.min(stream.received + MIN_WINDOW_BYTES as u64);
-                    limit = stream.resize_window(context, &budget, 0).max(retained_limit);
-                    limit = stream.admit_limit(context, limit);
-                }
-                if limit != stream.limit || stream.compute_report_time(report_interval) <= now {
-                    stream.send_limit(context, channel, limit);
-                }
-            });
-        }
+        self.budget_deadline = self.grant_credit(context, path_window);
+        self.sweep_at =
+            (self.usage.promised > 0).then(|| self.sweep_at.unwrap_or(now + context.compute_credit_lifetime() / 4));
     }
 
     pub fn audit(&self) -> Result<(), String> {
         let streams = || self.streams.values();
         compare_counts("buffered", self.usage.buffered, streams().map(|stream| stream.buffer.count_bytes()).sum())?;
-        compare_counts("promised", self.usage.promised, streams().map(|stream| stream.compute_usage().promised).sum())
+        compare_counts("incoming streams", self.usage, streams().map(|stream| stream.compute_usage()).sum())
     }
 
-    fn compute_budget(&self, context: &StreamContext, channel: ChannelId) -> Budget {
-        let mut others = self.usage;
-        others.replace(
-            self.streams.get(&channel).map(|stream| stream.compute_usage()).unwrap_or_default(),
-            Usage::default(),
-        );
-        let free_bytes = context.compute_stream_share().saturating_sub(others.buffered + others.promised);
-        Budget { free_bytes, stream_count: self.streams.len() }
-    }
-
-    /// Applies `change` to an open stream, and keeps the totals, the credit queue and the timers consistent.
-    fn update<T>(
-        &mut self,
-        context: &mut StreamContext,
-        channel: ChannelId,
-        change: impl FnOnce(&mut RecvStream, &mut StreamContext) -> T,
-    ) -> Option<T> {
-        let stream = self.streams.get_mut(&channel)?;
-        let before = stream.compute_usage();
-        let output = change(stream, context);
-        self.usage.replace(before, stream.compute_usage());
-        if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
-            self.credit_queue.push_back((channel, context.link.now()));
+    /// Returns until when the remaining streams wait for memory, if they do.
+    fn grant_credit(&mut self, context: &mut StreamContext, path_window: &mut usize) -> Option<Time> {
+        let (now, stream_count) = (context.link.now(), self.streams.len());
+        loop {
+            let channel = *self.credit_queue.front()?;
+            if let Some(stream) = self.streams.get(&channel).filter(|stream| stream.needs_credit()) {
+                // Waiting for a large window costs less than the round trips and packets of small ones.
+                let others = self.usage - stream.compute_usage();
+                let deadline = self.budget_deadline.unwrap_or(now + BUDGET_WAIT + 2 * context.link.round_trip());
+                if now < deadline && others.compute_free_bytes(context) < others.promised.min(BULK_WINDOW_BYTES) / 4 {
+                    return Some(deadline);
+                }
+                if context.poll_allowance(Incoming, stream.find_remainder()) == 0 {
+                    return None;
+                }
+            }
+            self.credit_queue.pop_front();
+            self.update(channel, |stream, others| {
+                stream.is_credit_queued = false;
+                if stream.needs_credit() {
+                    let is_new_bulk =
+                        stream_count == 1 && stream.limit == 0 && stream.initial_end == Some(stream.max_limit);
+                    let size =
+                        stream.resize_window(context, others, stream_count, usize::from(is_new_bulk) * *path_window);
+                    *path_window = if size > BULK_WINDOW_BYTES { size } else { 0 };
+                    stream.raise_limit(context, channel, stream.consumed + size as u64);
+                }
+            });
         }
-        let deadline =
-            stream.compute_report_time(self.report_interval.duration()).min(stream.compute_shrink_time(context));
-        if deadline < Time::MAX {
-            self.timers.arm(&mut stream.timer, channel, deadline);
+    }
+
+    /// Passes an open stream and the usage of the others to `change`, and keeps the total and the credit queue consistent.
+    fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut RecvStream, Usage) -> T) -> Option<T> {
+        let stream = self.streams.get_mut(&channel)?;
+        let others = self.usage - stream.compute_usage();
+        let output = change(stream, others);
+        self.usage = others + stream.compute_usage();
+        if stream.needs_credit() && !std::mem::replace(&mut stream.is_credit_queued, true) {
+            self.credit_queue.push_back(channel);
         }
         Some(output)
     }
 }
 
-/// The memory that the session's other incoming streams leave to one.
-struct Budget {
-    free_bytes: usize,
-    stream_count: usize,
-}
-
 impl Usage {
-    /// Updates a total after one of its parts changed from `before` to `after`.
-    fn replace(&mut self, before: Self, after: Self) {
-        self.buffered = self.buffered + after.buffered - before.buffered;
-        self.uncredited = self.uncredited + after.uncredited - before.uncredited;
-        self.in_flight = self.in_flight + after.in_flight - before.in_flight;
-        self.promised = self.promised + after.promised - before.promised;
-    }
-
-    /// A correct sender exceeds the initial credit only with bytes that crossed a lower limit, so those need memory.
-    fn admit_uncredited(self, context: &StreamContext, byte_count: usize) -> Result<(), LimitError> {
-        if self.uncredited + byte_count <= SESSION_INITIAL_CREDIT_BYTES {
-            return Ok(());
-        }
-        let maximum = context.link.config().max_buffered_bytes_per_peer;
-        Limit::BufferedBytesPerPeer.check(self.uncredited + byte_count - SESSION_INITIAL_CREDIT_BYTES, maximum)?;
-        context.account.check(byte_count)
+    /// Returns the memory that these streams leave to another.
+    fn compute_free_bytes(self, context: &StreamContext) -> usize {
+        context.compute_stream_share().saturating_sub(self.buffered + self.promised)
     }
 }
 
@@ -325,31 +224,18 @@ impl RecvStream {
             return Poll::Ready(None);
         }
         let now = context.link.now();
-        let reader = self.reader.get_or_insert_with(|| Reader {
-            window: Window::new(now),
-            read_at: now,
-            max_chunk_bytes: SLOW_CHUNK_BYTES,
-            is_waiting: false,
-            unreported_since: None,
-        });
-        if now - std::mem::replace(&mut reader.read_at, now) >= SLOW_READ_INTERVAL && !reader.is_waiting {
-            reader.max_chunk_bytes = SLOW_CHUNK_BYTES;
-        }
-        let chunk = self.buffer.pop(reader.max_chunk_bytes);
-        reader.is_waiting = chunk.is_none();
-        reader.window.record_read(chunk.as_ref().map_or(0, Bytes::len));
+        let window = self.window.get_or_insert_with(|| Window::new(now));
+        let chunk = self.buffer.pop(window.start_read(now));
+        window.finish_read(chunk.as_ref().map_or(0, Bytes::len));
         let Some(chunk) = chunk else { return context.table.suspend(self.id) };
         self.consumed += chunk.len() as u64;
-        reader.max_chunk_bytes = reader.max_chunk_bytes.max(4 * chunk.len());
-        reader.unreported_since.get_or_insert(now);
         Poll::Ready(Some(chunk))
     }
 
     fn compute_usage(&self) -> Usage {
         let limit = self.length.unwrap_or(u64::MAX).min(self.limit);
-        let expected_end = self.length.unwrap_or(self.compute_admitted_end());
         Usage {
-            in_flight: (expected_end - self.received) as usize,
+            in_flight: (self.length.unwrap_or(self.compute_admitted_end()) - self.received) as usize,
             buffered: (self.received - self.consumed) as usize,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,
@@ -358,65 +244,69 @@ impl RecvStream {
 
     /// A stream that got no window asks again once its reader waits.
     fn needs_credit(&self) -> bool {
-        let (Some(reader), Some(_), None) = (&self.reader, self.initial_end, self.length) else { return false };
-        // Credit for all of the expected bytes suffices until they have arrived.
-        let is_covered = self.expected_length.is_some_and(|length| (self.received + 1..self.limit).contains(&length));
-        !is_covered && reader.window.needs_credit(self.limit.saturating_sub(self.consumed), reader.is_waiting)
+        let (Some(window), None) = (&self.window, self.length) else { return false };
+        (self.initial_end.is_some() || self.consumed >= MIN_WINDOW_BYTES as u64)
+            && self.limit < self.compute_useful_limit()
+            && self.limit <= self.consumed + window.size as u64 / 2
+            && (window.size > 0 || window.is_reader_waiting)
     }
 
-    fn compute_report_time(&self, interval: Duration) -> Time {
-        self.reader.as_ref().and_then(|reader| reader.unreported_since).map_or(Time::MAX, |at| at + interval)
+    /// A source needs credit for one more byte than it has, to find its end.
+    fn compute_useful_limit(&self) -> u64 {
+        self.expected_length.filter(|&length| length >= self.received).unwrap_or(u64::MAX).saturating_add(1)
     }
 
-    fn compute_shrink_time(&self, context: &StreamContext) -> Time {
-        let reader = self.reader.as_ref().filter(|_| self.length.is_none() && self.compute_usage().promised > 0);
-        reader.map_or(Time::MAX, |reader| reader.window.resized_at() + context.compute_credit_lifetime())
+    /// Returns the new size.
+    fn resize_window(
+        &mut self,
+        context: &StreamContext,
+        others: Usage,
+        stream_count: usize,
+        min_demand: usize,
+    ) -> usize {
+        let Some(window) = &mut self.window else { return 0 };
+        let demand = window.compute_demand(context, self.received.max(self.initial_end.unwrap_or(0))).max(min_demand);
+        // A stream leaves half of the free memory to the session's other streams.
+        let allowed = others.compute_free_bytes(context) / stream_count.min(2);
+        let allowed = allowed.min(context.link.config().max_stream_window_bytes);
+        // A waiting reader gets this much even without free memory, so that unread streams cannot block it.
+        let min_size = (context.stream_limit() / stream_count).clamp(MIN_WINDOW_BYTES / 4, MIN_WINDOW_BYTES);
+        let is_served = allowed >= 2 * MIN_WINDOW_BYTES || window.is_reader_waiting;
+        window.resize(context.link.now(), if is_served { demand.min(allowed).max(min_size) } else { 0 });
+        window.size
     }
 
-    /// Returns the limit that the new size allows.
-    fn resize_window(&mut self, context: &mut StreamContext, budget: &Budget, min_demand: usize) -> u64 {
-        let Some(reader) = &mut self.reader else { return self.limit };
-        let is_congested = context.is_congested(Incoming);
-        let (now, config) = (context.link.now(), context.link.config());
-        let demand = reader.window.compute_demand(&WindowInputs {
-            now,
-            is_congested,
-            min_round_trip: context.link.min_round_trip(),
-            credit_lifetime: context.compute_credit_lifetime(),
-            sent_bytes: self.received.max(*self.initial_end.get_or_insert(self.received)),
-        });
-        // A stream leaves half of the free budget to the session's other streams.
-        let allowed = (budget.free_bytes / budget.stream_count.min(2)).min(config.max_stream_window_bytes);
-        // A remainder would cost the sender a read and a packet of its own.
-        let allowed = allowed - allowed % (2 * MIN_WINDOW_BYTES);
-        let min_size = (context.stream_limit() / budget.stream_count).clamp(MIN_CREDIT_BYTES, MIN_WINDOW_BYTES);
-        let size = match (allowed > 0, reader.is_waiting) {
-            (true, _) => demand.max(min_demand).clamp(min_size, allowed),
-            (false, true) => min_size,
-            (false, false) => 0,
-        };
-        reader.window.resize(now, size, demand);
-        self.consumed + size as u64
+    /// Raises the limit toward `limit`, as far as the session's allowance covers it.
+    fn raise_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {
+        let limit = limit.min(self.compute_useful_limit());
+        let start = self.compute_admitted_end().min(limit);
+        let limit = start + context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder()) as u64;
+        if limit > self.limit {
+            self.send_limit(context, channel, limit);
+        }
+    }
+
+    fn shrink_window(&mut self, context: &mut StreamContext, channel: ChannelId, others: Usage, stream_count: usize) {
+        let is_expired = |window: &Window| window.resized_at + context.compute_credit_lifetime() <= context.link.now();
+        if self.compute_usage().promised > 0 && self.window.as_ref().is_some_and(is_expired) {
+            let limit = self.consumed + self.resize_window(context, others, stream_count, 0) as u64;
+            if limit < self.limit {
+                self.send_limit(context, channel, limit.max(self.received + MIN_WINDOW_BYTES as u64));
+            }
+        }
     }
 
     /// Returns the bytes that are expected to need credit.
     fn find_remainder(&self) -> Option<u64> {
-        find_remainder(self.expected_length, self.compute_admitted_end())
+        self.expected_length?.checked_sub(self.compute_admitted_end())
     }
 
     fn compute_admitted_end(&self) -> u64 {
         self.limit.max(self.received).max(self.initial_end.unwrap_or(0))
     }
 
-    /// Reduces `limit` to what the session's allowance covers.
-    fn admit_limit(&self, context: &mut StreamContext, limit: u64) -> u64 {
-        let start = if self.length.is_some() { limit } else { self.compute_admitted_end().min(limit) };
-        start + context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder()) as u64
-    }
-
     fn send_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {
         (self.limit, self.max_limit) = (limit, self.max_limit.max(limit));
-        let is_progress = self.reader.as_mut().and_then(|reader| reader.unreported_since.take()).is_some();
-        context.send_frame(StreamFrame::Credit { channel, limit, is_progress });
+        context.send_frame(StreamFrame::Credit { channel, limit });
     }
 }

@@ -1,14 +1,18 @@
 //! The outgoing streams of a session: their credit, and how far their sources are read ahead of the network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
+use derive_more::{Add, Sub, Sum};
 
-use super::context::HeldBytes;
-use super::{MIN_WINDOW_BYTES, SESSION_INITIAL_CREDIT_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame};
-use super::{StreamId, find_remainder};
+use super::{
+    INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, STREAM_OVERHEAD_BYTES, StreamContext, StreamFrame, StreamId, compare_counts,
+};
 use crate::config::KIB;
+use crate::link::Backlog;
+use crate::memory::Category;
+use crate::small_map::SmallMap;
 use crate::transfer::Direction::Outgoing;
 use crate::transport::ChannelId;
 
@@ -17,13 +21,13 @@ const READ_AHEAD_BYTES: usize = 512 * KIB;
 
 #[derive(Default)]
 pub(super) struct SendStreams {
-    streams: BTreeMap<ChannelId, SendStream>,
+    streams: SmallMap<ChannelId, SendStream>,
     /// Streams that have credit and wait for the link to send or free bytes. It can name closed streams.
     waiters: VecDeque<ChannelId>,
     usage: Usage,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Add, Clone, Copy, Debug, Default, PartialEq, Sub, Sum)]
 struct Usage {
     /// The bytes that no `Credit` frame covers, which use the initial credit.
     initial: usize,
@@ -34,6 +38,7 @@ struct Usage {
 struct SendStream {
     id: StreamId,
     offset: u64,
+    expected_length: Option<u64>,
     credit: Credit,
     writer: Writer,
 }
@@ -67,15 +72,16 @@ enum Writer {
 }
 
 impl SendStreams {
-    pub fn insert(&mut self, channel: ChannelId, id: StreamId) {
-        self.streams.insert(channel, SendStream { id, offset: 0, credit: Credit::Initial, writer: Writer::Idle });
+    pub fn insert(&mut self, channel: ChannelId, id: StreamId, expected_length: Option<u64>) {
+        let stream = SendStream { id, offset: 0, expected_length, credit: Credit::Initial, writer: Writer::Idle };
+        self.streams.insert(channel, stream);
     }
 
     pub fn remove(&mut self, channel: ChannelId) {
         let Some(stream) = self.streams.remove(&channel) else { return };
-        self.usage.replace(stream.compute_usage(), Usage::default());
+        self.usage = self.usage - stream.compute_usage();
         if self.waiters.len() > 2 * self.streams.len() {
-            self.waiters.retain(|channel| self.streams.contains_key(channel));
+            self.waiters.retain(|channel| self.streams.get(channel).is_some());
         }
     }
 
@@ -98,36 +104,31 @@ impl SendStreams {
     }
 
     /// `held` is what the link holds for all of the streams.
-    pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, held: HeldBytes) -> Poll<usize> {
+    pub fn poll_capacity(&mut self, context: &mut StreamContext, channel: ChannelId, held: Backlog) -> Poll<usize> {
         let (id, previous, writer) = self.update(channel, |stream, others| {
             let (credit, previous) = (stream.count_credit(context, others), stream.writer);
+            if credit == 0 && stream.credit == Credit::Initial && previous != Writer::Finished {
+                stream.credit = Credit::Requested;
+                let SendStream { offset, expected_length, .. } = *stream;
+                context.send_frame(StreamFrame::Blocked { channel, offset, expected_length });
+            }
             let capacity = match previous {
-                Writer::Finished => return (stream.id, previous, previous),
-                Writer::Queued => 0,
-                Writer::Idle => credit.min(others.compute_room(context, held)),
-                Writer::Claimed { .. } => {
-                    credit.min(compute_free_share(context, held.unacknowledged + others.reserved))
+                Writer::Finished | Writer::Queued => return (stream.id, previous, previous),
+                Writer::Claimed { capacity: capacity @ 1.. } => {
+                    capacity.min(credit).min(compute_free_share(context, held.unacknowledged + others.reserved))
                 }
-                Writer::Reading { reserved, .. } => credit.min(others.compute_room(context, held)).max(reserved),
-            };
-            let capacity = match previous {
-                Writer::Claimed { capacity: admitted @ 1.. } | Writer::Reading { reserved: admitted @ 1.., .. }
-                    if context.is_contended(Outgoing) =>
-                {
-                    capacity.min(admitted)
-                }
-                _ => context.take_allowance(Outgoing, capacity, stream.find_remainder(context)),
+                Writer::Reading { reserved: reserved @ 1.., .. } => reserved,
+                _ => context.take_allowance(
+                    Outgoing,
+                    credit.min(others.compute_room(context, held)),
+                    stream.find_remainder(),
+                ),
             };
             stream.writer = match (capacity, credit) {
                 (1.., _) => Writer::Claimed { capacity },
-                (0, 0) if previous != Writer::Queued => Writer::Idle,
+                (0, 0) => Writer::Idle,
                 (0, _) => Writer::Queued,
             };
-            if credit == 0 && stream.credit == Credit::Initial {
-                stream.credit = Credit::Requested;
-                let expected_length = context.table.get_expected_length(stream.id);
-                context.send_frame(StreamFrame::Blocked { channel, offset: stream.offset, expected_length });
-            }
             (stream.id, previous, stream.writer)
         });
         match writer {
@@ -153,16 +154,18 @@ impl SendStreams {
         context: &mut StreamContext,
         channel: ChannelId,
         chunk: &mut Bytes,
-        held: HeldBytes,
+        held: Backlog,
     ) -> Poll<()> {
-        let length = chunk.len().min(match self.streams[&channel].writer {
-            Writer::Claimed { capacity } | Writer::Reading { capacity, .. } => capacity,
+        let length = chunk.len().min(match self.streams.get(&channel).map(|stream| stream.writer) {
+            Some(Writer::Claimed { capacity } | Writer::Reading { capacity, .. }) => capacity,
             _ => ready!(self.poll_capacity(context, channel, held)),
         });
         let min_length = self.update(channel, |stream, _| {
             (stream.offset, stream.writer) = (stream.offset + length as u64, Writer::Idle);
-            stream.offset + stream.find_remainder(context).unwrap_or(0)
+            stream.offset + stream.find_remainder().unwrap_or(0)
         });
+        // Thousands of other streams may check the node's free memory before the next batch.
+        context.account.add(Category::SendStreams, length);
         context.write_channel(channel, chunk.split_to(length), min_length);
         Poll::Ready(())
     }
@@ -185,14 +188,14 @@ impl SendStreams {
     }
 
     /// Gives the session's room to the waiting streams, in order.
-    pub fn advance(&mut self, context: &mut StreamContext, held: HeldBytes) {
+    pub fn advance(&mut self, context: &mut StreamContext, held: Backlog) {
         // A small share would otherwise be sent only once in each acknowledgement delay.
         if held.unacknowledged > MIN_WINDOW_BYTES / 2 && compute_free_share(context, 2 * held.unacknowledged) == 0 {
             context.link.request_ack();
         }
         while let Some(&channel) = self.waiters.front()
             && let room @ 1.. = self.usage.compute_room(context, held)
-            && context.poll_allowance(Outgoing, self.find_shortest_remainder(context)) > 0
+            && context.poll_allowance(Outgoing, self.find_shortest_remainder()) > 0
         {
             self.waiters.pop_front();
             if self.streams.get(&channel).is_some_and(|stream| stream.writer == Writer::Queued) {
@@ -209,38 +212,29 @@ impl SendStreams {
     }
 
     pub fn audit(&self) -> Result<(), String> {
-        let mut usage = Usage::default();
-        self.streams.values().for_each(|stream| usage.replace(Usage::default(), stream.compute_usage()));
-        if usage == self.usage { Ok(()) } else { Err(format!("counted {:?}, but found {usage:?}", self.usage)) }
+        compare_counts("outgoing streams", self.usage, self.streams.values().map(SendStream::compute_usage).sum())
     }
 
     /// Considers only the first few waiting streams, since a session can have thousands.
-    fn find_shortest_remainder(&self, context: &StreamContext) -> Option<u64> {
-        self.waiters.iter().take(4).filter_map(|channel| self.streams.get(channel)?.find_remainder(context)).min()
+    fn find_shortest_remainder(&self) -> Option<u64> {
+        self.waiters.iter().take(4).filter_map(|channel| self.streams.get(channel)?.find_remainder()).min()
     }
 
     /// Passes an open stream and the usage of the others to `change`, and keeps the total consistent.
     fn update<T>(&mut self, channel: ChannelId, change: impl FnOnce(&mut SendStream, Usage) -> T) -> T {
         let stream = self.streams.get_mut(&channel).expect("the application's open handle names a stream");
-        self.usage.replace(stream.compute_usage(), Usage::default());
+        self.usage = self.usage - stream.compute_usage();
         let output = change(stream, self.usage);
-        self.usage.replace(Usage::default(), stream.compute_usage());
+        self.usage = self.usage + stream.compute_usage();
         output
     }
 }
 
 impl Usage {
-    /// Updates a total after one of its parts changed from `before` to `after`.
-    fn replace(&mut self, before: Self, after: Self) {
-        self.initial = self.initial + after.initial - before.initial;
-        self.claimed = self.claimed + after.claimed - before.claimed;
-        self.reserved = self.reserved + after.reserved - before.reserved;
-    }
-
     /// Returns how many bytes one more stream may write.
-    fn compute_room(self, context: &StreamContext, held: HeldBytes) -> usize {
+    fn compute_room(self, context: &StreamContext, held: Backlog) -> usize {
         let expected_bytes = self.claimed + self.reserved;
-        if held.unsent + expected_bytes >= compute_read_ahead(context) {
+        if held.unsent + expected_bytes >= READ_AHEAD_BYTES || context.link.is_suspect() {
             return 0;
         }
         // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
@@ -260,15 +254,14 @@ impl SendStream {
         }
     }
 
-    fn find_remainder(&self, context: &StreamContext) -> Option<u64> {
-        find_remainder(context.table.get_expected_length(self.id), self.offset)
+    fn find_remainder(&self) -> Option<u64> {
+        self.expected_length?.checked_sub(self.offset)
     }
 
-    /// A stream takes at most half of the initial credit that the `others` have left.
     fn count_credit(&self, context: &StreamContext, others: Usage) -> usize {
         let limit = match self.credit {
             Credit::Initial if context.link.is_peer_congested() => 0,
-            Credit::Initial => (SESSION_INITIAL_CREDIT_BYTES.saturating_sub(others.initial) / 2) as u64,
+            Credit::Initial => (INITIAL_CREDIT_BYTES.saturating_sub(others.initial) / 2) as u64,
             Credit::Requested => 0,
             Credit::Granted { limit } => limit,
         };
@@ -276,13 +269,9 @@ impl SendStream {
     }
 }
 
-fn compute_read_ahead(context: &StreamContext) -> usize {
-    if context.link.is_suspect() { 0 } else { READ_AHEAD_BYTES }
-}
-
 /// Returns how much one write may add to the `byte_count` bytes that the session's streams hold.
 fn compute_free_share(context: &StreamContext, byte_count: usize) -> usize {
     // Unlike a window, these bytes exist.
     let share = (context.account.compute_stream_share() / 2).min(context.stream_limit());
-    share.max(MIN_WINDOW_BYTES).saturating_sub(byte_count).min(compute_read_ahead(context))
+    share.max(MIN_WINDOW_BYTES).saturating_sub(byte_count).min(READ_AHEAD_BYTES)
 }

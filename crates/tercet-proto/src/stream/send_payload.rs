@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::context::{HeldBytes, StreamLink};
-use super::{INITIAL_PAYLOAD_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, compare_counts};
+use super::{INITIAL_PAYLOAD_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, compare_counts, rank_payload};
+use crate::link::Backlog;
+use crate::memory::Category;
 use crate::transfer::Direction::Outgoing;
 use crate::transport::ChannelId;
 use crate::{Limit, LimitError};
@@ -20,9 +21,9 @@ pub(super) struct SendPayloads {
     /// The part of `byte_count` that uses the window.
     window_bytes: usize,
     /// What the receiver has added to the initial window.
-    extra_window: usize,
+    pub extra_window: usize,
     /// Why the receiver lets blocked payloads wait.
-    queue_limit: Option<LimitError>,
+    pub queue_limit: Option<LimitError>,
 }
 
 struct SendPayload {
@@ -39,6 +40,8 @@ impl SendPayloads {
     pub fn insert(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
         let length = bytes.len();
         self.byte_count += length;
+        context.link.mark_payload(channel);
+        context.account.add(Category::SendStreams, length);
         let uses_window = self.window_bytes + length <= INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window
             && !context.link.is_peer_congested();
         let credit = if uses_window { length } else { 0 };
@@ -52,10 +55,11 @@ impl SendPayloads {
         }
     }
 
-    pub fn remove(&mut self, channel: ChannelId) {
+    pub fn remove(&mut self, context: &mut StreamContext, channel: ChannelId) {
         let Some(payload) = self.payloads.remove(&channel) else { return };
         self.writable.remove(&channel);
         self.byte_count -= payload.length;
+        context.account.subtract(Category::SendStreams, payload.length);
         if payload.uses_window {
             self.window_bytes -= payload.length;
         }
@@ -65,7 +69,8 @@ impl SendPayloads {
     pub fn write_admitted(&mut self, context: &mut StreamContext) {
         while let Some(&channel) = self.writable.first()
             && let Some(payload) = self.payloads.get_mut(&channel)
-            && let length @ 1.. = context.take_allowance(Outgoing, payload.credit, Some(payload.unwritten.len() as u64))
+            && let length @ 1.. =
+                context.take_allowance(Outgoing, payload.credit, rank_payload(payload.unwritten.len()))
         {
             context.write_channel(channel, payload.unwritten.split_to(length), payload.length as u64);
             payload.credit -= length;
@@ -75,24 +80,25 @@ impl SendPayloads {
         }
     }
 
+    /// Whether a payload waits for an allowance.
+    pub fn is_waiting(&self) -> bool {
+        !self.writable.is_empty()
+    }
+
     pub fn byte_count(&self) -> usize {
         self.byte_count
     }
 
-    pub fn has_extra_window(&self) -> bool {
-        self.extra_window > 0
-    }
-
     /// Returns what the link holds for the session's streams, without its payloads.
-    pub fn count_stream_bytes(&self, link: &dyn StreamLink) -> HeldBytes {
-        self.payloads.keys().fold(link.count_stream_bytes(), |total, &channel| {
-            let HeldBytes { unacknowledged, unsent } = link.count_channel_bytes(channel);
-            HeldBytes { unacknowledged: total.unacknowledged - unacknowledged, unsent: total.unsent - unsent }
-        })
+    pub fn count_stream_bytes(&self, context: &StreamContext) -> Backlog {
+        let mut total = context.link.stream_backlog();
+        self.payloads.keys().for_each(|&id| total.replace(context.link.channel_backlog(id), Backlog::default()));
+        total
     }
 
     /// Returns the newest result if a suspect peer holds too much. One payload may exceed the peer's limit by itself.
     pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
+        context.link.is_suspect().then_some(())?;
         let maximum = context.link.config().max_buffered_bytes_per_peer;
         let error =
             Limit::BufferedBytesPerPeer.check(self.byte_count, maximum).err().filter(|_| self.payloads.len() > 1);
@@ -108,25 +114,17 @@ impl SendPayloads {
         self.queue_limit.filter(|_| payload.credit == 0 && payload.unwritten.len() == payload.length)
     }
 
-    pub fn handle_credit(&mut self, channel: ChannelId, limit: u64) {
-        let Some(payload) = self.payloads.get_mut(&channel) else { return };
-        let offset = payload.length - payload.unwritten.len();
-        let credit = (limit.min(payload.length as u64) as usize).saturating_sub(offset);
-        if credit > payload.credit {
-            if offset + payload.credit == 0 {
-                self.queue_limit = None;
-            }
-            payload.credit = credit;
-            self.writable.insert(channel);
-        }
-    }
-
-    pub fn handle_window(&mut self, byte_count: usize) {
-        self.extra_window = byte_count.saturating_sub(INITIAL_PAYLOAD_WINDOW_BYTES);
-    }
-
-    pub fn handle_queued(&mut self, limit: LimitError) {
-        self.queue_limit = Some(limit);
+    /// Returns whether `limit` adds credit to a payload.
+    pub fn handle_credit(&mut self, channel: ChannelId, limit: u64) -> bool {
+        let Some(payload) = self.payloads.get_mut(&channel) else { return false };
+        let previous_limit = payload.length - payload.unwritten.len() + payload.credit;
+        let byte_count @ 1.. = (limit.min(payload.length as u64) as usize).saturating_sub(previous_limit) else {
+            return false;
+        };
+        payload.credit += byte_count;
+        self.queue_limit.take_if(|_| previous_limit == 0);
+        self.writable.insert(channel);
+        true
     }
 
     pub fn audit(&self) -> Result<(), String> {

@@ -1,18 +1,19 @@
 //! The streams of one session: numbers their channels, and routes the application's handles to them.
 
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::ChannelKey::{self, Recv, Send};
 use super::channels::Channels;
-use super::context::ChannelKey::{self, Recv, Send};
 use super::table::create_abort_error;
 use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
 use crate::transport::ChannelId;
 use crate::{StreamError, Time};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct Streams<T> {
     /// Absent while the session has no channels.
     channels: Option<Box<Channels<T>>>,
@@ -22,22 +23,26 @@ pub(crate) struct Streams<T> {
     path_window: usize,
 }
 
-impl<T> Default for Streams<T> {
-    fn default() -> Self {
-        Self { channels: None, send_channel_count: 0, recv_channel_count: 0, path_window: 0 }
-    }
-}
-
 /// The channels of a message. Both ends open them in the same order, right after the frame that announces them.
-impl<T> Streams<T> {
+impl<T: 'static> Streams<T> {
     pub fn open_send(&mut self, context: &mut StreamContext, id: StreamId, terms: StreamTerms, owner: T) {
-        let channel = allocate_channels(&mut self.send_channel_count, 1);
-        self.activate().open_send(context, channel, id, terms, owner);
+        let (channel, channels) = (allocate_channels(&mut self.send_channel_count, 1), self.activate());
+        let result = context.table.open(id, context.link.key(), Send(channel));
+        channels.open(context, Send(channel), id, terms, owner);
+        channels.send.insert(channel, id, context.table.get_expected_length(id));
+        match result {
+            Ok(false) => {}
+            Ok(true) => channels.send.finish(context, channel),
+            Err(error) => channels.fail(context, Send(channel), error),
+        }
     }
 
     pub fn open_recv(&mut self, context: &mut StreamContext, terms: StreamTerms, owner: T) -> StreamId {
-        let channel = allocate_channels(&mut self.recv_channel_count, 1);
-        self.activate().open_recv(context, channel, terms, owner)
+        let (channel, channels) = (allocate_channels(&mut self.recv_channel_count, 1), self.activate());
+        let id = context.table.insert_open(context.link.key(), Recv(channel));
+        channels.open(context, Recv(channel), id, terms, owner);
+        channels.recv.insert(channel, id);
+        id
     }
 
     pub fn send_payload(
@@ -48,10 +53,9 @@ impl<T> Streams<T> {
         terms: StreamTerms,
         owner: T,
     ) -> StreamId {
-        let channel = allocate_channels(&mut self.send_channel_count, 1);
-        let channels = self.activate();
+        let (channel, channels) = (allocate_channels(&mut self.send_channel_count, 1), self.activate());
         let id = channels.open_payload(context, Send(channel), terms, owner);
-        channels.send_payload(context, channel, payload, kind);
+        channels.send_payloads.insert(context, channel, payload, kind);
         id
     }
 
@@ -62,10 +66,15 @@ impl<T> Streams<T> {
         terms: StreamTerms,
         owner: T,
     ) -> StreamId {
-        let channel = allocate_channels(&mut self.recv_channel_count, 1);
-        let channels = self.activate();
+        let (channel, channels) = (allocate_channels(&mut self.recv_channel_count, 1), self.activate());
         let id = channels.open_payload(context, Recv(channel), terms, owner);
-        channels.receive_payload(context, channel, length);
+        channels.recv_payloads.insert(context, channel, length);
+        // Waiting would not help a payload that exceeds the node's memory.
+        if length > context.account.capacity()
+            && let Err(error) = context.account.check(length)
+        {
+            channels.fail(context, Recv(channel), StreamError::Broken(error.into()));
+        }
         id
     }
 
@@ -76,35 +85,37 @@ impl<T> Streams<T> {
     }
 }
 
-/// The application's operations. Those on a stream that has left the session go to the table.
-impl<T> Streams<T> {
-    /// Returns the next bytes, or `None` after the last one.
+/// The application's operations, which [`StreamHandle`](crate::StreamHandle) describes. Those on a stream that has left the
+/// session go to the table.
+impl<T: 'static> Streams<T> {
     pub fn read(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<Option<Bytes>, StreamError>> {
         let Some((channels, Recv(channel))) = self.find(context, id) else { return context.table.read(id) };
-        channels.read(context, channel).map(Ok)
+        channels.progress.record_start(Recv(channel));
+        let chunk = ready!(channels.recv.read(context, channel));
+        channels.progress.record_consumption(Recv(channel), context.link.now());
+        if chunk.is_none() {
+            channels.fail(context, Recv(channel), StreamError::Stopped);
+        }
+        Poll::Ready(Ok(chunk))
     }
 
-    /// Records that the application has used part of a chunk that it read earlier.
     pub fn record_progress(&mut self, context: &mut StreamContext, id: StreamId) {
-        if let Some((channels, Recv(channel))) = self.find(context, id) {
-            channels.record_progress(context, channel);
+        if let Some((channels, key)) = self.find(context, id) {
+            channels.progress.record_consumption(key, context.link.now());
         }
     }
 
-    /// Returns how many bytes the next write accepts. Other streams wait for that write, or for [`Self::reserve`].
     pub fn poll_capacity(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<usize, StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.poll_capacity(id) };
-        channels.poll_capacity(context, channel).map(Ok)
+        channels.send.poll_capacity(context, channel, channels.send_payloads.count_stream_bytes(context)).map(Ok)
     }
 
-    /// Reports that the stream's source is pending, and holds `byte_count` bytes meanwhile.
     pub fn reserve(&mut self, context: &mut StreamContext, id: StreamId, byte_count: usize) {
         if let Some((channels, Send(channel))) = self.find(context, id) {
-            channels.reserve(channel, byte_count);
+            channels.send.reserve(channel, byte_count);
         }
     }
 
-    /// Sends a prefix of `chunk` without copying it. Ready once `chunk` is empty.
     pub fn write(
         &mut self,
         context: &mut StreamContext,
@@ -112,23 +123,29 @@ impl<T> Streams<T> {
         chunk: &mut Bytes,
     ) -> Poll<Result<(), StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.write(id, chunk) };
-        channels.write(context, channel, chunk).map(Ok)
+        while !chunk.is_empty() {
+            ready!(channels.send.write(context, channel, chunk, channels.send_payloads.count_stream_bytes(context)));
+            channels.progress.record_progress(Send(channel), context.link.now());
+        }
+        Poll::Ready(Ok(()))
     }
 
-    /// Ends a stream after its last byte, or aborts it with the source's error.
     pub fn finish(&mut self, context: &mut StreamContext, id: StreamId, result: Result<(), String>) {
         match (self.find(context, id), result) {
-            (Some((channels, Send(channel))), Ok(())) => channels.finish(context, channel),
+            (Some((channels, Send(channel))), Ok(())) => channels.send.finish(context, channel),
             (Some((channels, key)), Err(cause)) => channels.fail(context, key, create_abort_error(cause)),
             (_, result) => context.table.finish(id, result),
         }
     }
 
-    /// Gives up a handle. An outgoing stream is still delivered if it is finished.
     pub fn close(&mut self, context: &mut StreamContext, id: StreamId) {
         context.table.close(id);
-        if let Some((channels, key)) = self.find(context, id) {
-            channels.abandon(context, key);
+        match self.find(context, id) {
+            Some((channels, key @ Recv(_))) => channels.fail(context, key, StreamError::Stopped),
+            Some((channels, Send(channel))) if channels.send.is_unfinished(channel) => {
+                channels.fail(context, Send(channel), create_abort_error("its source was dropped"));
+            }
+            _ => {}
         }
     }
 
@@ -142,14 +159,16 @@ impl<T> Streams<T> {
 
     /// Changes a timeout. A caller also tells the host.
     pub fn set_timeout(&mut self, context: &mut StreamContext, id: StreamId, timeout: Duration) {
-        if let Some((channels, key)) = self.find(context, id) {
-            channels.set_timeout(context, key, timeout);
+        let Some((channels, key @ (Send(channel) | Recv(channel)))) = self.find(context, id) else { return };
+        channels.progress.set_timeout(key, timeout);
+        if !channels.progress.is_at_host(key) {
+            context.send_frame(StreamFrame::SetTimeout { channel, is_upload: key == Send(channel), timeout });
         }
     }
 }
 
 /// The session's inputs and outputs.
-impl<T> Streams<T> {
+impl<T: 'static> Streams<T> {
     /// Ignores a frame for an unknown channel, which may have crossed that channel's end.
     pub fn handle_frame(&mut self, context: &mut StreamContext, frame: StreamFrame) -> Result<(), &'static str> {
         self.activate().handle_frame(context, frame)
@@ -186,40 +205,43 @@ impl<T> Streams<T> {
     /// Ends every channel of a session that has ended.
     pub fn fail_all(&mut self, context: &mut StreamContext, error: &StreamError) {
         if let Some(channels) = &mut self.channels {
-            channels.fail_all(context, error);
+            while let Some(key) = channels.owners.find_key(..) {
+                channels.fail(context, key, error.clone());
+            }
+            (channels.send_payloads, channels.recv_payloads) = Default::default();
         }
     }
 
     #[inline]
     pub fn poll_event(&mut self) -> Option<StreamEvent<T>> {
-        self.channels.as_mut()?.poll_event()
+        self.channels.as_mut()?.events.pop_front()
     }
 
     /// Counts streams and payloads of both directions.
     pub fn len(&self) -> usize {
-        self.channels.as_ref().map_or(0, |channels| channels.len())
+        self.channels.as_ref().map_or(0, |channels| channels.owners.len())
     }
 
     pub fn send_count(&self) -> usize {
-        self.channels.as_ref().map_or(0, |channels| channels.send_count())
+        self.channels.as_ref().map_or(0, |channels| channels.send.len())
     }
 
     /// Returns the size of the outgoing payloads that the peer does not have yet.
     pub fn payload_bytes(&self) -> usize {
-        self.channels.as_ref().map_or(0, |channels| channels.payload_bytes())
+        self.channels.as_ref().map_or(0, |channels| channels.send_payloads.byte_count())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &T)> {
-        self.channels.iter().flat_map(|channels| channels.iter())
+        self.channels.iter().flat_map(|channels| channels.owners.values()).map(|(id, owner)| (*id, owner))
     }
 
     /// Compares the counters and the account with the buffers. Valid after [`Self::advance`].
     pub fn audit(&self, context: &StreamContext) -> Result<(), String> {
-        self.channels.as_deref().unwrap_or(&Channels::new()).audit(context)
+        self.channels.as_deref().unwrap_or(&Channels::default()).audit(context)
     }
 
     fn activate(&mut self) -> &mut Channels<T> {
-        self.channels.get_or_insert_with(|| Box::new(Channels::new()))
+        self.channels.get_or_insert_default()
     }
 
     fn find(&mut self, context: &StreamContext, id: StreamId) -> Option<(&mut Channels<T>, ChannelKey)> {

@@ -6,9 +6,8 @@ use std::task::Poll;
 use bytes::Bytes;
 use slotmap::SlotMap;
 
-use super::StreamId;
 use super::buffer::RecvBuffer;
-use super::context::ChannelKey;
+use super::{ChannelKey, StreamId};
 use crate::StreamError;
 use crate::error::truncate_text;
 use crate::transport::SessionKey;
@@ -164,7 +163,7 @@ impl StreamTable {
 
     /// Leaves the application the rest of a complete stream, or an error.
     pub(super) fn end(&mut self, id: StreamId, result: Result<RecvBuffer, StreamError>) {
-        let handle = &mut self.handles[id];
+        let Some(handle) = self.handles.get_mut(id) else { return };
         if handle.application == Application::Absent {
             self.handles.remove(id);
             return;

@@ -1,89 +1,68 @@
-//! The size of one stream's receive window. It starts small, grows with use, and shrinks when it is not used.
+//! What a stream's reader can use: the size of its receive window, and of its next chunk.
 
 use std::time::Duration;
 
-use super::MIN_WINDOW_BYTES;
+use super::{MIN_WINDOW_BYTES, StreamContext};
 use crate::Time;
-use crate::config::{KIB, MIB};
+use crate::config::MIB;
 
 /// A window is at most this many times what the stream has sent so far, or the minimum window.
-const GROWTH_FACTOR: u64 = 16;
-/// What a connection carries in one packet.
-const RECORD_BYTES: usize = 256 * KIB;
+const GROWTH_FACTOR: usize = 16;
 /// Enough for full records on a short path. A window grows further only while round trips limit it.
-const BULK_WINDOW_BYTES: usize = 2 * MIB;
+pub(super) const BULK_WINDOW_BYTES: usize = 2 * MIB;
+/// Only reads count as progress, so a reader that pauses for this long gets small chunks again.
+const SLOW_READ_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Window {
-    /// `None` until the first credit.
-    size: Option<usize>,
-    /// The memory does not suffice for two records in transfer.
-    is_constrained: bool,
-    resized_at: Time,
+    pub size: usize,
+    pub resized_at: Time,
+    /// The latest read found the buffer empty.
+    pub is_reader_waiting: bool,
+    pub max_chunk_bytes: usize,
+    read_at: Time,
     /// The bytes that were read since `resized_at`.
-    read_bytes: u64,
+    read_bytes: usize,
     /// The reader has caught up since `resized_at`, so a larger window may help.
     was_drained: bool,
 }
 
-/// What a window's size depends on, apart from its reader.
-pub(super) struct WindowInputs {
-    pub now: Time,
-    /// Other transfers wait, so the window must not exceed the sender's congestion window.
-    pub is_congested: bool,
-    /// The smoothed one includes the queue that the window itself fills.
-    pub min_round_trip: Duration,
-    pub credit_lifetime: Duration,
-    pub sent_bytes: u64,
-}
-
 impl Window {
     pub fn new(now: Time) -> Self {
-        Self { resized_at: now, ..Self::default() }
+        Self { size: MIN_WINDOW_BYTES, resized_at: now, max_chunk_bytes: MIN_WINDOW_BYTES, ..Self::default() }
     }
 
-    /// Whether to grant more credit while `remaining_bytes` are unread. A constrained window is granted whole, which
-    /// halves its frames.
-    pub fn needs_credit(&self, remaining_bytes: u64, is_reader_waiting: bool) -> bool {
-        match self.size {
-            Some(0) => is_reader_waiting,
-            Some(size) if !self.is_constrained => remaining_bytes <= size as u64 / 2,
-            _ => remaining_bytes == 0,
+    /// Returns the most bytes that the read may return.
+    pub fn start_read(&mut self, now: Time) -> usize {
+        if now - std::mem::replace(&mut self.read_at, now) >= SLOW_READ_INTERVAL && !self.is_reader_waiting {
+            self.max_chunk_bytes = MIN_WINDOW_BYTES;
+        }
+        self.max_chunk_bytes
+    }
+
+    pub fn finish_read(&mut self, byte_count: usize) {
+        self.max_chunk_bytes = self.max_chunk_bytes.max(4 * byte_count);
+        self.read_bytes += byte_count;
+        self.is_reader_waiting = byte_count == 0;
+        self.was_drained |= self.is_reader_waiting;
+    }
+
+    /// Returns the size that the reader can use within the lifetime of credit.
+    pub fn compute_demand(&self, context: &StreamContext, sent_bytes: u64) -> usize {
+        let (elapsed, lifetime) = (context.link.now() - self.resized_at, context.compute_credit_lifetime());
+        let is_window_limited = self.was_drained && elapsed < 2 * context.link.min_round_trip();
+        let earned = sent_bytes.clamp(MIN_WINDOW_BYTES as u64, (BULK_WINDOW_BYTES / GROWTH_FACTOR) as u64) as usize;
+        let demand = (GROWTH_FACTOR * earned).max(self.size * if is_window_limited { 2 } else { 1 });
+        // A reader that has only just started has no rate yet.
+        let has_rate = self.read_bytes > 0 || elapsed >= lifetime;
+        if has_rate {
+            demand.min((self.read_bytes as f64 * lifetime.div_duration_f64(elapsed)) as usize)
+        } else {
+            demand
         }
     }
 
-    pub fn resized_at(&self) -> Time {
-        self.resized_at
-    }
-
-    /// Returns the size if the path needed more than a short one does.
-    pub fn enlarged_size(&self) -> Option<usize> {
-        self.size.filter(|&size| size > BULK_WINDOW_BYTES)
-    }
-
-    /// A read of no bytes found the buffer empty.
-    pub fn record_read(&mut self, byte_count: usize) {
-        self.read_bytes += byte_count as u64;
-        self.was_drained |= byte_count == 0;
-    }
-
-    /// Returns the size that the stream can use.
-    pub fn compute_demand(&self, inputs: &WindowInputs) -> usize {
-        let elapsed = inputs.now - self.resized_at;
-        let is_window_limited = self.was_drained && elapsed < 2 * inputs.min_round_trip;
-        let factor = if inputs.is_congested { 1 } else { GROWTH_FACTOR };
-        let earned = inputs.sent_bytes.max(MIN_WINDOW_BYTES as u64).saturating_mul(factor);
-        let earned = earned.min(BULK_WINDOW_BYTES as u64) as usize;
-        let demand = earned.max(self.size.unwrap_or(0) * if is_window_limited { 2 } else { 1 });
-        // A reader that has only just started has no rate yet.
-        let has_rate = self.read_bytes > 0 || elapsed >= inputs.credit_lifetime;
-        let usable =
-            (u128::from(self.read_bytes) * inputs.credit_lifetime.as_micros()).checked_div(elapsed.as_micros());
-        let usable = usable.filter(|_| has_rate).and_then(|usable| usable.try_into().ok());
-        demand.min(usable.unwrap_or(usize::MAX))
-    }
-
-    pub fn resize(&mut self, now: Time, size: usize, demand: usize) {
-        *self = Self { size: Some(size), is_constrained: size < demand.min(2 * RECORD_BYTES), ..Self::new(now) };
+    pub fn resize(&mut self, now: Time, size: usize) {
+        (self.size, self.resized_at, self.read_bytes, self.was_drained) = (size, now, 0, false);
     }
 }

@@ -8,7 +8,7 @@ use super::pending::PendingLink;
 use super::{ChannelId, SessionKey, Transport};
 use crate::crypto::Tag;
 use crate::handshake::Fingerprint;
-use crate::link::{Backlog, Context, Link, LinkEvent, Sender};
+use crate::link::{Context, Link, Sender};
 use crate::transfer::{Direction, Transfers};
 use crate::{Config, Counters, SessionError, SessionId, Time};
 
@@ -145,13 +145,6 @@ impl LinkHandle<'_> {
         }
     }
 
-    /// Opens a channel whose announcement was just written to the message channel.
-    pub fn open_send_channel(&mut self, channel: ChannelId) {
-        if let Some(sender) = self.update_sender() {
-            sender.open(channel);
-        }
-    }
-
     pub fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
         if self.key == SessionKey::LOOPBACK {
             // The bytes follow the messages that announce their channel.
@@ -159,40 +152,6 @@ impl LinkHandle<'_> {
             self.transport.loopback_data.extend(messages.into_iter().chain([(channel, bytes)]));
         } else if let Some(sender) = self.update_sender() {
             sender.write(channel, bytes);
-        }
-    }
-
-    /// Discards the channel, including bytes that were not delivered.
-    pub fn close_send_channel(&mut self, channel: ChannelId) {
-        if let Some(sender) = self.update_sender() {
-            sender.close(channel);
-            self.transport.context.emit(LinkEvent::BacklogReduced);
-        }
-    }
-
-    pub fn open_receive_channel(&mut self, channel: ChannelId) {
-        if let Some((link, _)) = self.get_mut() {
-            link.open_receive_channel(channel);
-        }
-    }
-
-    pub fn close_receive_channel(&mut self, channel: ChannelId) {
-        if let Some((link, context)) = self.schedule() {
-            link.close_receive_channel(context, channel);
-        }
-    }
-
-    /// Asks for a connection for the stream bytes that are about to be written.
-    pub fn expect_bulk_data(&mut self) {
-        if let Some((link, _)) = self.get_mut() {
-            link.expect_bulk_data();
-        }
-    }
-
-    /// Asks the peer to acknowledge the stream bytes written so far without delay.
-    pub fn request_ack(&mut self) {
-        if let Some((link, _)) = self.schedule() {
-            link.request_ack();
         }
     }
 
@@ -213,15 +172,6 @@ impl LinkHandle<'_> {
     /// Whether the peer has withdrawn the initial credit of new transfers.
     pub fn is_peer_congested(&self) -> bool {
         self.get().is_some_and(Link::is_peer_congested)
-    }
-
-    pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
-        self.sender().map(|sender| sender.channel_backlog(channel)).unwrap_or_default()
-    }
-
-    /// Returns the total of all channels other than the message channel.
-    pub fn stream_backlog(&self) -> Backlog {
-        self.sender().map(Sender::stream_backlog).unwrap_or_default()
     }
 
     #[inline]
@@ -337,7 +287,7 @@ impl LinkHandle<'_> {
     }
 
     #[inline]
-    fn update_sender(&mut self) -> Option<&mut Sender> {
+    pub fn update_sender(&mut self) -> Option<&mut Sender> {
         match self.link.state {
             State::Connecting(ref mut pending) => Some(&mut pending.sender),
             _ => self.schedule()?.0.sender_mut(),

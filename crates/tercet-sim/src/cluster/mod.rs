@@ -6,6 +6,8 @@ mod network;
 mod process;
 mod queue;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod udp;
 
 use std::sync::Arc;

@@ -102,7 +102,9 @@ impl Budget<'_> {
         if !self.is_exhausted() {
             return;
         }
-        let waiter = Waiter::new(&self.gate.waiter_count);
+        self.gate.waiter_count.fetch_add(1, Relaxed);
+        // The wait can end by cancellation.
+        let waiter = scopeguard::guard(&self.gate.waiter_count, |count| _ = count.fetch_sub(1, Relaxed));
         let _permit = self.gate.permits.acquire().await;
         drop(waiter);
         if self.gate.byte_count.load(Relaxed) >= QUANTUM_BYTES {
@@ -128,21 +130,5 @@ impl Budget<'_> {
     /// Sets what the task may move after its next wait without passing the gate.
     pub fn reset(&mut self, byte_count: usize) {
         (self.remaining_bytes, self.has_passed) = (byte_count, false);
-    }
-}
-
-/// Counts a task while it waits, which can end by cancellation.
-struct Waiter<'a>(&'a AtomicUsize);
-
-impl<'a> Waiter<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Relaxed);
-        Self(count)
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
     }
 }

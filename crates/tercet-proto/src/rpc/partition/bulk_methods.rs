@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use crate::config::KIB;
 use crate::io::SessionKey;
+use crate::stream::PAYLOAD_WEIGHT;
 use crate::transfer::TransferScheduler;
 use crate::{MethodName, Time};
 
@@ -24,6 +25,8 @@ struct BulkMethod {
     /// At most the length of the latest result. It rises slowly, so it stays near the shortest recent one. After
     /// a small result it stays 0 until the congestion ends.
     result_bytes: u64,
+    /// The scheduler divides the latest result's length by this.
+    weight: u64,
     /// It can name sessions whose call is no longer deferred.
     sessions: VecDeque<SessionKey>,
     /// Handlers may finish late, so calls resume no faster than at twice the link's rate.
@@ -37,13 +40,15 @@ impl BulkMethods {
     }
 
     /// Records a result that was built while transfers were waiting.
-    pub fn record_result(&mut self, name: &MethodName, byte_count: u64) {
+    pub fn record_result(&mut self, name: &MethodName, payload_bytes: u64, stream_bytes: u64) {
+        let (byte_count, weight) =
+            (stream_bytes.saturating_add(payload_bytes), if stream_bytes == 0 { PAYLOAD_WEIGHT } else { 1 });
         let byte_count = if byte_count > MIN_RESULT_BYTES { byte_count } else { 0 };
         if let Some(method) = self.0.iter_mut().find(|method| method.name == *name) {
-            method.result_bytes = byte_count.min(method.result_bytes.saturating_mul(5) / 4);
+            (method.result_bytes, method.weight) = (byte_count.min(method.result_bytes.saturating_mul(5) / 4), weight);
         } else if self.0.len() < MAX_METHODS {
             let (result_bytes, sessions) = (byte_count.min(MIN_RESULT_BYTES), VecDeque::new());
-            self.0.push(BulkMethod { name: name.clone(), result_bytes, sessions, resume_at: Time::ZERO });
+            self.0.push(BulkMethod { name: name.clone(), result_bytes, weight, sessions, resume_at: Time::ZERO });
         }
     }
 
@@ -70,7 +75,9 @@ impl BulkMethods {
 
 impl BulkMethod {
     fn is_link_full(&self, scheduler: &TransferScheduler) -> bool {
-        scheduler.find_queued_remainder(MAX_TRANSFERS_AHEAD).is_some_and(|length| length / 2 <= self.result_bytes)
+        scheduler
+            .find_queued_remainder(MAX_TRANSFERS_AHEAD)
+            .is_some_and(|length| length / 2 <= self.result_bytes / self.weight)
     }
 
     fn find_resume_time(&self, scheduler: &TransferScheduler) -> Option<Time> {

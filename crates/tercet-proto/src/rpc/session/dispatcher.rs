@@ -246,8 +246,8 @@ fn record_result_length(context: &mut Context<'_>, call: &IncomingCall, reply: &
     let now = context.now();
     if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
         let lengths = reply.streams.iter().filter_map(|&id| context.tables.streams.get_expected_length(id));
-        let byte_count = lengths.fold(reply.payload.len() as u64, u64::saturating_add);
-        context.tables.bulk_methods.record_result(&call.method, byte_count);
+        let stream_bytes = lengths.fold(0, u64::saturating_add);
+        context.tables.bulk_methods.record_result(&call.method, reply.payload.len() as u64, stream_bytes);
     }
 }
 

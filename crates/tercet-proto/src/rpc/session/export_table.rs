@@ -12,7 +12,7 @@ use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{CallName, ReferenceNumber};
-use crate::rpc::small_map::SmallMap;
+use crate::small_map::SmallMap;
 use crate::{Limit, LimitError, Time};
 
 /// What exports hold. A session's total is updated with the difference that each operation makes.

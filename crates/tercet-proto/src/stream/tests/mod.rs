@@ -62,7 +62,7 @@ fn let_two_writers_claim_capacity_and_the_next_once_a_source_is_pending() {
     let mut pair = Pair::new(&Config::default());
     let writers = [(); 3].map(|()| pair.open_stream(TIMEOUT).0);
     for index in 1..=3 {
-        let frame = StreamFrame::Credit { channel: ChannelId(index), limit: u64::MAX, is_progress: true };
+        let frame = StreamFrame::Credit { channel: ChannelId(index), limit: u64::MAX };
         pair.sender.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
     }
     pair.exchange_frames();
@@ -80,7 +80,7 @@ fn hold_no_buffers_for_unread_streams_and_let_any_of_them_be_read() {
     let streams: Vec<_> = (0..STREAM_COUNT).map(|_| pair.open_stream(TIMEOUT)).collect();
     let written_bytes: usize = streams.iter().map(|&(writer, _)| pair.sender.write(writer, MIB)).sum();
     pair.exchange_frames();
-    assert!(written_bytes <= SESSION_INITIAL_CREDIT_BYTES);
+    assert!(written_bytes <= INITIAL_CREDIT_BYTES);
     assert_eq!(pair.receiver.account.total(), written_bytes + STREAM_COUNT * STREAM_OVERHEAD_BYTES);
     assert!(pair.transfer_bytes(streams[STREAM_COUNT - 1], 10) > 2 * MIB);
 }
@@ -245,7 +245,7 @@ fn reject_data_beyond_any_credit_and_bound_data_beyond_the_initial_credit() {
     let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: MIB, ..Config::default() });
     for index in 1..100 {
         pair.open_stream(TIMEOUT);
-        let bytes = vec![0; INITIAL_CREDIT_BYTES].into();
+        let bytes = vec![0; INITIAL_CREDIT_BYTES / 2].into();
         pair.receiver.apply(|streams, context| streams.handle_data(context, ChannelId(index), bytes)).unwrap();
     }
     pair.exchange_frames();

@@ -49,27 +49,43 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
     }
 }
 
+/// Sends a payload of 1 MiB beside sessions that always have `other_remainder` bytes left. Returns the number of its grants,
+/// and of theirs.
+fn count_grants(direction: Direction, other_remainder: u64) -> (usize, usize) {
+    let mut pair = create_congested_pair(direction);
+    pair.send_result(MIB);
+    pair.exchange_frames();
+    let (mut grant_count, mut other_count) = (0, 0);
+    while pair.receiver.payload_lengths.is_empty() && other_count < 10_000 {
+        let link = &mut select_end(&mut pair, direction).link;
+        let transfers = link.transfers.as_mut().unwrap();
+        match wait_for_grant(transfers, &mut link.now) {
+            SessionKey::LOOPBACK => grant_count += 1,
+            key => {
+                other_count += 1;
+                transfers[direction].record_delivery(link.now, key, KIB);
+                transfers[direction].report_usage(link.now, key, Usage::default());
+                transfers[direction].poll_allowance(link.now, key, Some(other_remainder));
+            }
+        }
+        pair.exchange_frames();
+    }
+    assert_eq!(pair.receiver.payload_lengths, [MIB]);
+    (grant_count, other_count)
+}
+
 #[test]
 fn transfer_a_large_payload_in_many_grants() {
     for direction in [Outgoing, Incoming] {
-        let mut pair = create_congested_pair(direction);
-        pair.send_result(MIB);
-        pair.exchange_frames();
-        let mut grant_count = 0;
-        while pair.receiver.payload_lengths.is_empty() {
-            let link = &mut select_end(&mut pair, direction).link;
-            let transfers = link.transfers.as_mut().unwrap();
-            match wait_for_grant(transfers, &mut link.now) {
-                SessionKey::LOOPBACK => grant_count += 1,
-                key => {
-                    transfers[direction].record_delivery(link.now, key, KIB);
-                    transfers[direction].report_usage(link.now, key, Usage::default());
-                    transfers[direction].poll_allowance(link.now, key, Some(u64::MAX));
-                }
-            }
-            pair.exchange_frames();
-        }
-        assert_eq!(pair.receiver.payload_lengths, [MIB]);
+        let (grant_count, _) = count_grants(direction, u64::MAX);
         assert!(grant_count > 8, "grant_count={grant_count}");
+    }
+}
+
+#[test]
+fn serve_a_payload_before_shorter_streams() {
+    for direction in [Outgoing, Incoming] {
+        let (grant_count, other_count) = count_grants(direction, 18_000);
+        assert!(other_count < grant_count, "grant_count={grant_count}, other_count={other_count}");
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::link::Backlog;
 use crate::memory::{MemoryAccount, Quota};
-use crate::stream::context::{ChannelKey, HeldBytes, StreamLink};
+use crate::stream::context::{ChannelKey, StreamLink};
 use crate::stream::{
     PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTable, StreamTerms, Streams,
 };
@@ -31,10 +32,10 @@ pub struct MockLink {
 }
 
 impl MockLink {
-    fn count_bytes(&self, is_selected: impl Fn(ChannelId) -> bool) -> HeldBytes {
+    fn count_bytes(&self, is_selected: impl Fn(ChannelId) -> bool) -> Backlog {
         let unsent =
             self.output.iter().filter(|(channel, _)| is_selected(*channel)).map(|(_, bytes)| bytes.len()).sum();
-        HeldBytes { unacknowledged: unsent, unsent }
+        Backlog { unacknowledged: unsent, unsent, in_datagrams: 0 }
     }
 }
 
@@ -63,11 +64,11 @@ impl StreamLink for MockLink {
         self.is_suspect
     }
 
-    fn count_channel_bytes(&self, channel: ChannelId) -> HeldBytes {
+    fn channel_backlog(&self, channel: ChannelId) -> Backlog {
         self.count_bytes(|other| other == channel)
     }
 
-    fn count_stream_bytes(&self) -> HeldBytes {
+    fn stream_backlog(&self) -> Backlog {
         self.count_bytes(|channel| channel != ChannelId::MESSAGES)
     }
 
@@ -91,6 +92,8 @@ impl StreamLink for MockLink {
     }
 
     fn expect_bulk_data(&mut self) {}
+
+    fn mark_payload(&mut self, _: ChannelId) {}
 
     fn request_ack(&mut self) {}
 

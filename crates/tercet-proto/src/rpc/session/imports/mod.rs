@@ -19,7 +19,7 @@ use crate::rpc::holder::{Capability, Evidence, FencedGift};
 use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber, Route};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
-use crate::rpc::small_map::SmallMap;
+use crate::small_map::SmallMap;
 use crate::{Certificate, NodeId, ReferenceError, ReferenceId, ReferenceState, Time};
 
 /// The host may start calls without an `Accept` for this part of the time that a handoff has left. The same time again

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::raw_endpoint::RawEndpoint;
 use crate::link::LinkEvent;
+use crate::stream::{ChannelKey, StreamLink};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{
     Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,
@@ -186,8 +187,8 @@ impl Network {
     pub fn start_stream(&mut self, sender: usize, receiver: usize, length: usize) -> ChannelId {
         self.channel_count += 1;
         let channel = ChannelId(self.channel_count);
-        self.link(receiver, sender).open_receive_channel(channel);
-        self.link(sender, receiver).open_send_channel(channel);
+        self.link(receiver, sender).open_channel(ChannelKey::Recv(channel));
+        self.link(sender, receiver).open_channel(ChannelKey::Send(channel));
         self.link(sender, receiver).write_channel(channel, vec![0; length].into());
         channel
     }

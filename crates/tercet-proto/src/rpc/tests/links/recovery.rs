@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::network::{CLIENT, Firewall, HOST, Network};
+use crate::stream::{ChannelKey, StreamLink};
 use crate::{Config, SessionError};
 
 #[test]
@@ -97,7 +98,7 @@ fn back_off_while_the_peer_answers_pings_but_acknowledges_no_data() {
     let mut network = Network::create_pair(0);
     network.nodes[HOST].tcp = Firewall::Drop;
     let channel = network.start_stream(CLIENT, HOST, 1000);
-    network.link(HOST, CLIENT).close_receive_channel(channel);
+    network.link(HOST, CLIENT).close_channel(ChannelKey::Recv(channel));
     network.run_for(10_000);
     assert!(network.datagram_count < 40, "datagram_count={}", network.datagram_count);
 }

@@ -1,10 +1,11 @@
-//! A map that holds one entry without an allocation. Most sessions have one reference.
+//! A map that holds one entry without an allocation. Most sessions have one reference, and at most one stream.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use crate::lazy_box::LazyBox;
 
-pub(super) struct SmallMap<K, V> {
+pub(crate) struct SmallMap<K, V> {
     inline: Option<(K, V)>,
     others: LazyBox<BTreeMap<K, V>>,
 }
@@ -47,6 +48,12 @@ impl<K: Copy + Ord + 'static, V: 'static> SmallMap<K, V> {
 
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.iter().map(|(_, value)| value)
+    }
+
+    /// Returns any key in `range`.
+    pub fn find_key(&self, range: impl RangeBounds<K>) -> Option<K> {
+        let inline_key = self.inline.as_ref().map(|entry| entry.0).filter(|key| range.contains(key));
+        inline_key.or_else(|| Some(*self.others.range(range).next()?.0))
     }
 
     /// `key` must be absent.

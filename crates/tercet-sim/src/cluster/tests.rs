@@ -1,0 +1,108 @@
+//! Calls with large payloads beside streams that saturate the host's link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tercet::{ByteStream, Node, NodeKey};
+use tercet_check::NodeName;
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Network, Process};
+use crate::content::{KIB, slice_content};
+use crate::workload::{Bottleneck, Plan, Scale, Scenario, to_address};
+
+/// The link needs 0.12 s for these bytes.
+const PAYLOAD_BYTES: usize = 290 * KIB;
+/// Half of `handoff_timeout`, since a gift waits for the giver's earlier calls.
+const MAX_CALL_DURATION: Duration = Duration::from_secs(5);
+
+#[tercet::interface]
+trait Store {
+    async fn exchange_bytes(&self, bytes: Bytes, result_length: usize) -> Bytes;
+    async fn exchange_streams(&self, stream: ByteStream, result_length: u64) -> ByteStream;
+}
+
+struct Host;
+
+impl Store for Host {
+    async fn exchange_bytes(&self, _: Bytes, result_length: usize) -> Bytes {
+        slice_content(0, result_length)
+    }
+
+    async fn exchange_streams(&self, stream: ByteStream, result_length: u64) -> ByteStream {
+        let (mut writer, result) = ByteStream::pipe();
+        tokio::spawn(async move {
+            discard_stream(stream).await;
+            tokio::io::copy(&mut create_stream(result_length), &mut writer).await?;
+            tokio::io::AsyncWriteExt::shutdown(&mut writer).await
+        });
+        result
+    }
+}
+
+fn create_stream(length: u64) -> ByteStream {
+    ByteStream::from_reader(tokio::io::repeat(0).take(length))
+}
+
+async fn discard_stream(mut stream: ByteStream) {
+    while stream.chunk().await.unwrap().is_some() {}
+}
+
+/// Returns the duration of the slowest call of the last client. Every client runs `stream_count` streams in a loop.
+async fn measure_calls(client_count: usize, stream_count: usize, stream_bytes: u64, is_upload: bool) -> Duration {
+    let scale = Scale { worker_count: client_count, duration: Duration::from_secs(1), rate_factor: 1 };
+    let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
+    plan.nodes[0].link.bottleneck = Some(Bottleneck { mbit_per_s: 20, max_wait: Duration::from_millis(100) });
+    let network = Arc::new(Mutex::new(Network::new(&plan)));
+    let mut nodes = Vec::new();
+    for index in 0..=client_count {
+        let name = NodeName { identity: index as u32, incarnation: 0 };
+        let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), Instant::now()));
+        let builder = Node::builder().platform(process).key(NodeKey::from_bytes([index as u8; 32]));
+        nodes.push(builder.listen(to_address(index)).start().await.unwrap());
+    }
+    let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
+    let mut streams = tokio::task::JoinSet::new();
+    for (index, node) in nodes[1..].iter().enumerate() {
+        let store: StoreRef = node.connect(&uri).await.unwrap();
+        // The oldest transfer has a share of its own, which this one keeps.
+        let length = if index == 0 { u64::MAX } else { stream_bytes };
+        let (sent_bytes, result_bytes) = if is_upload { (length, 0) } else { (0, length) };
+        for store in vec![store; stream_count] {
+            streams.spawn(async move {
+                loop {
+                    discard_stream(store.exchange_streams(create_stream(sent_bytes), result_bytes).await.unwrap())
+                        .await;
+                }
+            });
+        }
+    }
+    let store: StoreRef = nodes[client_count].connect(&uri).await.unwrap();
+    let mut max_duration = Duration::ZERO;
+    for length in [PAYLOAD_BYTES, PAYLOAD_BYTES / 2].repeat(2) {
+        sleep(Duration::from_millis(500)).await;
+        let (sent_bytes, result_bytes) = if is_upload { (length, 0) } else { (0, length) };
+        let (start, call) = (Instant::now(), store.exchange_bytes(slice_content(0, sent_bytes), result_bytes));
+        _ = timeout(4 * MAX_CALL_DURATION, call).await.map(Result::unwrap);
+        max_duration = max_duration.max(start.elapsed());
+    }
+    assert!(streams.try_join_next().is_none(), "a stream has failed");
+    max_duration
+}
+
+#[test]
+fn payloads_do_not_starve_behind_streams() {
+    let mut durations = Vec::new();
+    for load @ (client_count, stream_count, stream_bytes) in [(2, 16, 2_000_000), (8, 1, 2_000_000), (24, 1, 60_000)] {
+        for is_upload in [true, false] {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+            let duration =
+                runtime.unwrap().block_on(measure_calls(client_count, stream_count, stream_bytes, is_upload));
+            durations.push((load, is_upload, duration));
+        }
+    }
+    assert!(durations.iter().all(|&(.., duration)| duration < MAX_CALL_DURATION), "{durations:?}");
+}
