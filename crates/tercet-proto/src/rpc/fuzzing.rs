@@ -87,7 +87,7 @@ fn list_promise_gifts(recipient: &Endpoint) -> Vec<(SessionKey, PlaceholderNumbe
 
 fn list_sessions(endpoint: &Endpoint) -> impl Iterator<Item = (SessionKey, &SessionInfo)> {
     let remote_sessions = endpoint.0.sessions.iter().filter(|&(key, _)| key != SessionKey::LOOPBACK);
-    remote_sessions.filter_map(|(key, session)| Some((key, session.peer().info()?)))
+    remote_sessions.filter_map(|(key, session)| Some((key, session.peer.info()?)))
 }
 
 fn append_frame<'a, F: Wire<'a>>(mut input: &'a [u8], output: &mut Vec<u8>) {

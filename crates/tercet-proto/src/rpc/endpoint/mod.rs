@@ -98,7 +98,19 @@ impl Endpoint {
 
     /// Returns the next call whose handler must start now. Sessions are served round-robin, by time.
     pub fn poll_request(&mut self) -> Option<Request> {
-        self.0.poll_request()
+        let mut request = None;
+        while request.is_none() {
+            self.0.run_tasks();
+            let (now, bulk_methods) = (self.0.transport.now(), &mut self.0.tables.bulk_methods);
+            if !bulk_methods.is_empty()
+                && let Some(key) = bulk_methods.poll_session(now, self.0.transport.outgoing_scheduler())
+            {
+                self.0.update_session(key, |session| session.exports.resume_deferred_call());
+            }
+            let Some(key) = self.0.sessions.select_runnable(now) else { break };
+            self.0.update_session(key, |session| session.exports.start_call(&mut session.context, &mut request));
+        }
+        request
     }
 
     /// Whether [`Endpoint::poll_request`] may return a request.
@@ -109,10 +121,12 @@ impl Endpoint {
     /// Returns the next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         loop {
-            let event = self.0.poll_ready_event();
-            if event.is_some() || !self.0.advance_session() {
-                return event;
+            if let Some(event) = self.poll_ready_event() {
+                return Some(event);
             }
+            let Partition { transport, sessions, tables, .. } = &mut self.0;
+            let key = tables.outbox.poll_session()?;
+            sessions.update(transport, tables, key, |session| session.advance());
         }
     }
 
@@ -120,7 +134,16 @@ impl Endpoint {
     /// between the calls of a batch.
     #[inline]
     pub fn poll_ready_event(&mut self) -> Option<Event> {
-        self.0.poll_ready_event()
+        self.0.run_tasks();
+        let tables = &mut self.0.tables;
+        let Some(event) = tables.outbox.poll_event() else { return tables.streams.pop_ready().map(Event::StreamReady) };
+        // These IDs are not reused before the driver has seen their last event.
+        match event {
+            Event::CallEnded { call, .. } => tables.calls.mark_polled(call),
+            Event::ObjectReleased(object) => tables.node.objects.remove(object),
+            _ => {}
+        }
+        Some(event)
     }
 
     /// Returns the next message for another partition, with that partition's index.
@@ -130,7 +153,7 @@ impl Endpoint {
 
     /// Accepts a message. Those of one partition must arrive in the order in which it returned them.
     pub fn handle_partition_message(&mut self, message: PartitionMessage) {
-        self.0.handle_message(message);
+        self.0.tables.outbox.send(self.0.tables.outbox.partition(), message.0);
     }
 
     /// Returns when to call [`Endpoint::handle_timeout`] and poll again. It is the current time if a poll has left work
@@ -278,12 +301,12 @@ impl Endpoint {
 
     /// Counts the incoming calls that have not started.
     pub fn queued_call_count(&self) -> usize {
-        self.0.sessions.totals().queued_call_count
+        self.0.sessions.total_load().queued_call_count as usize
     }
 
     /// Whether any session has so many unacknowledged replies that [`RequestHandle::poll_reply_capacity`] may be pending.
     pub fn has_reply_backlog(&self) -> bool {
-        self.0.sessions.totals().congested_count > 0
+        self.0.sessions.total_load().congested_count > 0
     }
 
     /// Creates the sending end of a stream, to be put into one message.
@@ -305,11 +328,11 @@ impl Endpoint {
         statistics.certificate_record_count = tables.revokers.len();
         tables.calls.add_counters(&mut statistics.counters);
         for (_, session) in self.0.sessions.iter() {
-            statistics.retained_session_count += usize::from(session.peer().is_ended());
-            statistics.hosted_reference_count += session.exports().len();
-            statistics.incoming_call_count += session.exports().usage().call_count();
-            statistics.certificate_record_count += session.exports().count_certificate_records();
-            statistics.buffered_bytes += session.peer().account().total();
+            statistics.retained_session_count += usize::from(session.peer.is_ended() && session.link.is_absent());
+            statistics.hosted_reference_count += session.exports.len();
+            statistics.incoming_call_count += session.exports.usage().call_count();
+            statistics.certificate_record_count += session.exports.count_certificate_records();
+            statistics.buffered_bytes += session.peer.account.total();
         }
         statistics
     }
@@ -321,29 +344,26 @@ impl Endpoint {
             let (count, longest_us) = waits.entry(key).or_default();
             (*count, *longest_us) = (*count + 1, (*longest_us).max((now - progress_at).as_micros() as u64));
         }
-        let sessions = self.0.sessions.iter().filter(|(_, session)| !session.peer().is_ended());
+        let sessions = self.0.sessions.iter().filter(|(_, session)| !session.peer.is_ended());
         sessions
             .filter_map(|(key, session)| {
                 let (outgoing_call_count, oldest_call_us) = waits.remove(&key).unwrap_or_default();
+                let (link, context) = (session.link.get()?, &self.0.transport.context);
                 Some(PeerStatistics {
-                    name: session.peer().name.to_string(),
+                    name: session.peer.name.to_string(),
                     outgoing_call_count,
                     oldest_call_us,
-                    outgoing_latency_us: session.peer().outgoing_latency.as_micros(),
-                    incoming_latency_us: session.peer().incoming_latency.as_micros(),
-                    is_draining: session.imports().host_state() == crate::ReferenceState::Draining,
-                    held_reference_count: session.imports().len(),
-                    hosted_reference_count: session.exports().len(),
-                    incoming_call_count: session.exports().usage().call_count(),
-                    stream_count: session.stream_count(),
-                    buffered_bytes: session.peer().account().total(),
-                    has_queued_transfer: self.0.transport.context.transfers.is_queued(key),
-                    has_queued_connection: session
-                        .link()
-                        .get()?
-                        .connection_id()
-                        .is_some_and(|id| self.0.transport.context.pool.is_queued(id)),
-                    ..session.link().get()?.statistics()
+                    outgoing_latency_us: session.peer.outgoing_latency.as_micros(),
+                    incoming_latency_us: session.peer.incoming_latency.as_micros(),
+                    is_draining: session.imports.host_state() == crate::ReferenceState::Draining,
+                    held_reference_count: session.imports.len(),
+                    hosted_reference_count: session.exports.len(),
+                    incoming_call_count: session.exports.usage().call_count(),
+                    stream_count: session.streams.len(),
+                    buffered_bytes: session.peer.account.total(),
+                    has_queued_transfer: context.transfers.is_queued(key),
+                    has_queued_connection: link.connection_id().is_some_and(|id| context.pool.is_queued(id)),
+                    ..link.statistics()
                 })
             })
             .collect()
@@ -369,7 +389,7 @@ impl Endpoint {
     /// Counts the working references that other nodes have obtained through certificates. During a drain, each giver
     /// whose certificates may still be redeemed counts as one more.
     pub fn remote_reference_count(&self) -> usize {
-        self.0.sessions.totals().gift_count
+        self.0.sessions.total_load().gift_count as usize
     }
 
     /// Like [`Endpoint::start_drain`], and also refuses further calls and redemptions from peers.
@@ -380,7 +400,7 @@ impl Endpoint {
 
     /// Whether no call, stream or placeholder is under way. False until [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
-        !self.0.tables.calls.has_pending_calls() && self.0.sessions.totals().busy_count == 0 && !self.0.is_pending()
+        !self.0.tables.calls.has_pending_calls() && self.0.sessions.total_load().busy_count == 0 && !self.0.is_pending()
     }
 
     /// Releases and breaks every reference, and closes every session.

@@ -65,7 +65,7 @@ impl<'a> ReferenceHandle<'a> {
     pub fn watch_state(&mut self) -> ReferenceState {
         let state = self.partition.tables.references.watch(self.id);
         let session = self.partition.sessions.get(self.partition.tables.references[self.id].peer());
-        session.filter(|_| state == ReferenceState::Healthy).map_or(state, |session| session.imports().host_state())
+        session.filter(|_| state == ReferenceState::Healthy).map_or(state, |session| session.imports.host_state())
     }
 
     /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
@@ -80,7 +80,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Returns the node that calls on the reference are sent to now, if there is one.
     pub fn callee_id(&self) -> Option<NodeId> {
-        Some(self.partition.sessions.get(self.partition.tables.references[self.id].route()?.session)?.peer().node_id())
+        Some(self.partition.sessions.get(self.partition.tables.references[self.id].route()?.session)?.peer.node_id())
     }
 
     /// Declares that a call on the reference was refused before it took a position. Gifts of the reference fail until

@@ -68,7 +68,7 @@ impl Endpoint {
         while let Some(key) = self.0.tables.unsealed_sessions().pop() {
             self.0.update_session(key, |session| session.imports.complete_first_message(&mut session.context));
         }
-        let job = self.0.transport.poll_handshake(|key| Some(self.0.sessions.get(key)?.link()));
+        let job = self.0.transport.poll_handshake(|key| Some(&self.0.sessions.get(key)?.link));
         self.0.perform_handshake_actions();
         job
     }

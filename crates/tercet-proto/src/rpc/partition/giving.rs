@@ -19,7 +19,7 @@ const MAX_SLOW_START_GIFTS: usize = 32;
 
 /// Prepares the gifts of a message that is sent in session `key` now. Returns none if that session has ended.
 pub(super) fn create_offers(partition: &mut Partition, key: SessionKey, gifts: Vec<FencedGift>) -> Vec<Offer> {
-    let Some(peer) = partition.sessions.get(key).map(|session| session.peer()).filter(|peer| !peer.is_ended()) else {
+    let Some(peer) = partition.sessions.get(key).map(|session| &session.peer).filter(|peer| !peer.is_ended()) else {
         gifts.into_iter().for_each(|gift| partition.tables.release_gift(gift));
         return Vec::new();
     };
@@ -99,7 +99,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         }
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
         HolderMessage::ProbeHost(host) => {
-            let sessions = partition.sessions.find_live(host).filter(|(_, session)| session.imports().len() > 0);
+            let sessions = partition.sessions.find_live(host).filter(|(_, session)| session.imports.len() > 0);
             for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {
                 partition.update_link(key, |link| link.probe());
             }

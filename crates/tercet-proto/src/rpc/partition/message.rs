@@ -1,19 +1,40 @@
 //! How sessions affect one another. The messages from one partition to another must arrive in order.
 
+use std::time::Duration;
+
 use crate::crypto::Tag;
-use crate::rpc::holder::{DeferredGift, FencedGift, Offer};
+use crate::rpc::frame::CallUpdate;
+use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Confirmation, Fork, Redemption};
 use crate::transport::SessionKey;
-use crate::{NodeId, ReferenceError, RevokerId, Time};
+use crate::{NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
-pub struct PartitionMessage(pub(super) Message);
+pub struct PartitionMessage(pub(in crate::rpc) Task);
 
-pub(super) enum Message {
+/// An effect that a partition applies once the current operation has ended.
+pub(in crate::rpc) enum Task {
     Session(SessionKey, SessionMessage),
     Holder(Box<HolderMessage>),
+    AdvanceReference(ReferenceId),
+    /// Counts a session against the limits on confirmed ones.
+    ConfirmSession(SessionKey),
+    ExpireHandoff(ReferenceId),
+    BreakReference(ReferenceId, Box<ReferenceError>),
+    /// Also releases the handle of the promise's call.
+    BreakPromise(ReferenceId, Evidence),
+    ReleaseReference(ReferenceId),
+    /// Continues the gift of a promise with its giver's answer.
+    ApplyFallback {
+        id: ReferenceId,
+        fallback: ReferenceId,
+    },
+    UpdateCall(ReferenceId, Position, CallUpdate),
+    FailStream(StreamId, Box<StreamError>),
+    CloseStream(StreamId),
+    SetStreamTimeout(StreamId, Duration),
 }
 
 pub(in crate::rpc) enum SessionMessage {

@@ -13,11 +13,9 @@ mod tables;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::message::Message;
 pub use self::message::PartitionMessage;
-pub(super) use self::message::{ExportMessage, HolderMessage, SessionMessage};
-use self::outbox::Work;
-pub(super) use self::outbox::{HolderTimer, Outbox, Task};
+pub(super) use self::message::{ExportMessage, HolderMessage, SessionMessage, Task};
+pub(super) use self::outbox::{HolderTimer, Outbox};
 use self::sessions::Sessions;
 pub(super) use self::tables::{Phase, Tables, TimerKey};
 use super::frame::ExportFrame;
@@ -28,8 +26,8 @@ use super::session::{ActiveSession, Peer, Session};
 use crate::link::{PROBE_INTERVAL, compute_max_backoff};
 use crate::transport::{LinkHandle, SessionInfo, SessionKey, Transport};
 use crate::{
-    Config, Event, LimitError, PeerDescription, ReferenceError, ReferenceId, Request, SessionError, SessionId,
-    StreamError, StreamId, Time,
+    Config, LimitError, PeerDescription, ReferenceError, ReferenceId, SessionError, SessionId, StreamError, StreamId,
+    Time,
 };
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
@@ -80,7 +78,7 @@ impl Partition {
         let loopback = Session::new(SessionId::LOOPBACK, Peer::new(node.id, &node.quota), None);
         let tables = Tables::new(Outbox::new(now, config, index, count), node);
         let mut partition = Self { transport, sessions: Sessions::default(), tables, next_step_at: None };
-        assert_eq!(partition.insert_session(loopback), SessionKey::LOOPBACK);
+        assert_eq!(partition.sessions.insert(&mut partition.tables, loopback), SessionKey::LOOPBACK);
         partition.update_session(SessionKey::LOOPBACK, |session| session.handle_established(Box::new(info)));
         partition
     }
@@ -130,7 +128,7 @@ impl Partition {
         if self.tables.calls.count_unsent_bytes(peer) + byte_count <= MAX_UNCHARGED_BYTES {
             return Ok(());
         }
-        self.sessions.get(peer).map_or(Ok(()), |session| session.peer().account().check(byte_count))
+        self.sessions.get(peer).map_or(Ok(()), |session| session.peer.account.check(byte_count))
     }
 
     #[inline]
@@ -141,53 +139,12 @@ impl Partition {
         }
     }
 
-    pub fn handle_message(&mut self, PartitionMessage(message): PartitionMessage) {
-        self.tables.outbox.send(self.tables.outbox.partition(), message);
-    }
-
     /// Handles the transport's inputs and all queued effects, but not the bookkeeping of sessions.
     #[inline]
     pub fn run_tasks(&mut self) {
         if self.tables.outbox.has_work() || self.transport.has_inputs() {
             self.drain_tasks();
         }
-    }
-
-    #[inline]
-    pub fn poll_ready_event(&mut self) -> Option<Event> {
-        self.run_tasks();
-        let Some(event) = self.tables.outbox.poll_event() else {
-            return self.tables.streams.pop_ready().map(Event::StreamReady);
-        };
-        // These IDs are not reused before the driver has seen their last event.
-        match event {
-            Event::CallEnded { call, .. } => self.tables.calls.mark_polled(call),
-            Event::ObjectReleased(object) => self.tables.node.objects.remove(object),
-            _ => {}
-        }
-        Some(event)
-    }
-
-    /// Does the bookkeeping of one session. Returns false if none needs it.
-    #[inline]
-    pub fn advance_session(&mut self) -> bool {
-        let Some(key) = self.tables.outbox.poll_session() else { return false };
-        self.sessions.advance(&mut self.transport, &mut self.tables, key);
-        true
-    }
-
-    #[inline]
-    pub fn poll_request(&mut self) -> Option<Request> {
-        let mut request = None;
-        while request.is_none() {
-            self.run_tasks();
-            if !self.tables.bulk_methods.is_empty() {
-                self.resume_deferred_call();
-            }
-            let Some(key) = self.sessions.select_runnable(self.tables.outbox.now()) else { break };
-            self.update_session(key, |session| session.exports.start_call(&mut session.context, &mut request));
-        }
-        request
     }
 
     /// Whether a poll would do or return anything.
@@ -243,7 +200,7 @@ impl Partition {
 
     /// Compares each counter and account with what it counts, except where bookkeeping is due.
     pub fn audit(&mut self) -> Result<(), String> {
-        let keys: Vec<_> = self.sessions.iter().map(|(key, _)| key).collect();
+        let keys = self.sessions.list_keys();
         self.tables.calls.audit(keys.iter().copied())?;
         for key in keys {
             if !self.tables.outbox.is_session_scheduled(key) && !self.transport.has_inputs() {
@@ -264,28 +221,11 @@ impl Partition {
         apply_to_stream!(self, fail(id, error));
     }
 
-    fn resume_deferred_call(&mut self) {
-        let (now, scheduler) = (self.transport.now(), self.transport.outgoing_scheduler());
-        if let Some(key) = self.tables.bulk_methods.poll_session(now, scheduler) {
-            self.update_session(key, |session| session.exports.resume_deferred_call());
-        }
-    }
-
-    pub fn insert_session(&mut self, session: Session) -> SessionKey {
-        let key = self.sessions.insert(session);
-        self.tables.calls.add_peer(key);
-        key
-    }
-
     /// The effects of each input are complete before the next one.
     fn drain_tasks(&mut self) {
         loop {
-            while let Some(work) = self.tables.outbox.poll_work() {
-                match work {
-                    Work::AdvanceReference(id) => self.advance_reference(id),
-                    Work::Task(task) => self.run_task(task),
-                    Work::Message(message) => self.deliver_message(message),
-                }
+            while let Some(task) = self.tables.outbox.poll_task() {
+                self.run_task(task);
             }
             if !self.transport.has_inputs() {
                 return;
@@ -298,18 +238,12 @@ impl Partition {
         }
     }
 
-    #[inline(never)]
-    fn deliver_message(&mut self, message: Message) {
-        match message {
-            Message::Session(key, message) if self.sessions.get(key).is_none() => self.tables.discard_message(message),
-            Message::Session(key, message) => drop(self.update_session(key, |session| session.handle_message(message))),
-            Message::Holder(message) => giving::handle_message(self, *message),
-        }
-    }
-
-    #[inline(never)]
     fn run_task(&mut self, task: Task) {
         match task {
+            Task::AdvanceReference(id) => self.advance_reference(id),
+            Task::Session(key, message) if self.sessions.get(key).is_none() => self.tables.discard_message(message),
+            Task::Session(key, message) => drop(self.update_session(key, |session| session.handle_message(message))),
+            Task::Holder(message) => giving::handle_message(self, *message),
             Task::ConfirmSession(key) => routing::handle_confirmed_session(self, key),
             Task::ExpireHandoff(id) => {
                 let error = ReferenceError::handoff_timeout(
@@ -404,9 +338,9 @@ impl Partition {
         match (reference.capability(), self.sessions.get(reference.peer())) {
             (Some(capability), _) => PeerDescription::new(capability.host(), capability.addresses().to_vec()),
             (None, Some(session)) => {
-                let advertised = session.peer().info().map(|info| &info.addresses);
+                let advertised = session.peer.info().map(|info| &info.addresses);
                 let addresses = session.dial().map(|dial| &dial.addresses).or(advertised);
-                PeerDescription::new(session.peer().node_id(), addresses.cloned().unwrap_or_default())
+                PeerDescription::new(session.peer.node_id(), addresses.cloned().unwrap_or_default())
             }
             (None, None) => PeerDescription::new(self.tables.node.id, Vec::<crate::Address>::new()),
         }

@@ -2,29 +2,24 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use slotmap::{Key, SecondaryMap};
 
-use super::message::Message;
-use super::{ExportMessage, HolderMessage, PartitionMessage, SessionMessage};
-use crate::rpc::frame::CallUpdate;
-use crate::rpc::holder::{Evidence, FencedGift};
-use crate::rpc::ids::{ExportAddress, Position, SessionAddress};
+use super::{ExportMessage, HolderMessage, PartitionMessage, SessionMessage, Task};
+use crate::rpc::holder::FencedGift;
+use crate::rpc::ids::{ExportAddress, SessionAddress};
 use crate::time::TimerSet;
 use crate::transport::SessionKey;
-use crate::{
-    CallId, Config, Event, ForeignGift, IncomingMessage, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId,
-    Time,
-};
+use crate::{CallId, Config, Event, ForeignGift, IncomingMessage, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
+#[derive(Default)]
 pub(in crate::rpc) struct Outbox {
     now: Time,
     config: Arc<Config>,
     partition: u8,
     partition_count: u8,
     tasks: VecDeque<Task>,
-    local_messages: VecDeque<Message>,
+    local_messages: VecDeque<Task>,
     remote_messages: VecDeque<(usize, PartitionMessage)>,
     references: UniqueQueue<ReferenceId>,
     sessions: UniqueQueue<SessionKey>,
@@ -40,49 +35,9 @@ pub(in crate::rpc) enum HolderTimer {
     Call(CallId),
 }
 
-/// An effect on a reference or a stream, whose session the sender does not know, or on several sessions.
-pub(in crate::rpc) enum Task {
-    /// Counts a session against the limits on confirmed ones.
-    ConfirmSession(SessionKey),
-    ExpireHandoff(ReferenceId),
-    BreakReference(ReferenceId, Box<ReferenceError>),
-    /// Also releases the handle of the promise's call.
-    BreakPromise(ReferenceId, Evidence),
-    ReleaseReference(ReferenceId),
-    /// Continues the gift of a promise with its giver's answer.
-    ApplyFallback {
-        id: ReferenceId,
-        fallback: ReferenceId,
-    },
-    UpdateCall(ReferenceId, Position, CallUpdate),
-    FailStream(StreamId, Box<StreamError>),
-    CloseStream(StreamId),
-    SetStreamTimeout(StreamId, Duration),
-}
-
-/// The next thing for a partition to do.
-pub(super) enum Work {
-    Task(Task),
-    Message(Message),
-    AdvanceReference(ReferenceId),
-}
-
 impl Outbox {
     pub(super) fn new(now: Time, config: Arc<Config>, partition: u8, partition_count: u8) -> Self {
-        let (tasks, local_messages, remote_messages, references, sessions, events, timers) = Default::default();
-        Self {
-            now,
-            config,
-            partition,
-            partition_count,
-            tasks,
-            local_messages,
-            remote_messages,
-            references,
-            sessions,
-            events,
-            timers,
-        }
+        Self { now, config, partition, partition_count, ..Self::default() }
     }
 
     #[inline]
@@ -134,7 +89,7 @@ impl Outbox {
     }
 
     pub fn post(&mut self, session: SessionAddress, message: SessionMessage) {
-        self.send(session.partition, Message::Session(session.key, message));
+        self.send(session.partition, Task::Session(session.key, message));
     }
 
     pub fn post_local(&mut self, key: SessionKey, message: SessionMessage) {
@@ -146,7 +101,7 @@ impl Outbox {
     }
 
     pub fn post_to_holder(&mut self, partition: u8, message: HolderMessage) {
-        self.send(partition, Message::Holder(Box::new(message)));
+        self.send(partition, Task::Holder(Box::new(message)));
     }
 
     pub fn broadcast(&mut self, create_message: impl Fn() -> HolderMessage) {
@@ -191,18 +146,13 @@ impl Outbox {
 
     /// References come last, so that they see the effects that were queued before them.
     #[inline]
-    pub(super) fn poll_work(&mut self) -> Option<Work> {
-        if let Some(task) = self.tasks.pop_front() {
-            return Some(Work::Task(task));
-        }
-        if let Some(message) = self.local_messages.pop_front() {
-            return Some(Work::Message(message));
-        }
-        self.references.pop().map(Work::AdvanceReference)
+    pub(super) fn poll_task(&mut self) -> Option<Task> {
+        let task = self.tasks.pop_front().or_else(|| self.local_messages.pop_front());
+        task.or_else(|| self.references.pop().map(Task::AdvanceReference))
     }
 
     #[inline]
-    pub(super) fn poll_session(&mut self) -> Option<SessionKey> {
+    pub fn poll_session(&mut self) -> Option<SessionKey> {
         self.sessions.pop()
     }
 
@@ -211,11 +161,11 @@ impl Outbox {
     }
 
     #[inline]
-    pub(super) fn poll_event(&mut self) -> Option<Event> {
+    pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
-    pub(super) fn send(&mut self, partition: u8, message: Message) {
+    pub fn send(&mut self, partition: u8, message: Task) {
         if partition == self.partition {
             self.local_messages.push_back(message);
         } else {
@@ -234,8 +184,7 @@ struct UniqueQueue<K: Key> {
 impl<K: Key> UniqueQueue<K> {
     #[inline]
     fn push(&mut self, key: K) {
-        if !self.members.contains_key(key) {
-            self.members.insert(key, ());
+        if self.order.back() != Some(&key) && self.members.insert(key, ()).is_none() {
             self.order.push_back(key);
         }
     }

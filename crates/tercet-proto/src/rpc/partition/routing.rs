@@ -7,7 +7,7 @@ use crate::handshake::Agreement;
 use crate::identity::Incarnation;
 use crate::link::Link;
 use crate::rpc::holder::{Capability, Dial, Origin};
-use crate::rpc::session::{Peer, Session};
+use crate::rpc::session::{Peer, Session, SessionState};
 use crate::transport::{SessionInfo, SessionKey};
 use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
 
@@ -61,7 +61,7 @@ pub(super) fn accept_half_open_session(partition: &mut Partition, id: SessionId)
 fn insert_accepted_session(partition: &mut Partition, agreement: Agreement) -> SessionKey {
     let admission = admit_session(partition, agreement.node_id, &agreement.info);
     let peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
-    let key = partition.insert_session(Session::new(agreement.id, peer, None));
+    let key = partition.sessions.insert(&mut partition.tables, Session::new(agreement.id, peer, None));
     partition.update_session(key, |session| {
         session.context.link.establish(agreement);
         admission.unwrap_or_else(|reason| session.close(reason));
@@ -85,7 +85,7 @@ fn admit_session(partition: &mut Partition, node_id: NodeId, info: &SessionInfo)
 /// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`, and keeps an eighth of
 /// `max_sessions` free for unconfirmed sessions.
 pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKey) {
-    let Some(peer) = partition.sessions.get(key).map(Session::peer) else { return };
+    let Some(Session { peer, .. }) = partition.sessions.get(key) else { return };
     let (node_id, Some(incarnation)) = (peer.node_id(), peer.info().map(|info| info.incarnation)) else { return };
     let Config { max_sessions, max_sessions_per_peer, .. } = *partition.tables.outbox.config();
     let confirmed = find_accepted_sessions(partition, node_id, true);
@@ -99,7 +99,7 @@ pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKe
 /// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.
 fn find_accepted_sessions(partition: &Partition, node_id: NodeId, is_confirmed: bool) -> Vec<SessionKey> {
     let accepted = partition.sessions.find_live(node_id).filter(|(_, session)| session.dial().is_none());
-    let links = accepted.filter_map(|(key, session)| Some((key, session.link().get()?)));
+    let links = accepted.filter_map(|(key, session)| Some((key, session.link.get()?)));
     let mut links: Vec<_> = links.filter(|(_, link)| link.is_confirmed() == is_confirmed).collect();
     links.sort_by_key(|(_, link)| link.last_arrival());
     links.into_iter().map(|(key, _)| key).collect()
@@ -108,8 +108,8 @@ fn find_accepted_sessions(partition: &Partition, node_id: NodeId, is_confirmed: 
 /// A node that restarts often must not be locked out by the sessions of its earlier incarnations.
 fn is_obsolete(partition: &Partition, key: SessionKey, incarnation: Incarnation) -> bool {
     partition.sessions.get(key).is_some_and(|session| {
-        session.summarize().idle_since.is_some()
-            || session.peer().info().is_some_and(|info| info.incarnation != incarnation)
+        matches!(session.peer.state(), SessionState::Idle { .. })
+            || session.peer.info().is_some_and(|info| info.incarnation != incarnation)
     })
 }
 
@@ -137,10 +137,10 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     let (origin, mut selection) =
         (capability.describe_origin(tables.node.id, tables.references[id].giver()), Selection::Connect);
     for (key, session) in sessions.find_live(capability.host()) {
-        let (link, dial) = (session.link(), session.dial().filter(|dial| dial.addresses == capability.addresses()));
-        match (session.peer().info(), dial, origin) {
+        let (link, dial) = (&session.link, session.dial().filter(|dial| dial.addresses == capability.addresses()));
+        match (session.peer.info(), dial, origin) {
             (Some(_), Some(_), Origin::Publication(_))
-                if !link.is_suspect() && session.imports().host_state() == ReferenceState::Healthy =>
+                if !link.is_suspect() && session.imports.host_state() == ReferenceState::Healthy =>
             {
                 return Some(Selection::Use(key));
             }
@@ -178,14 +178,14 @@ fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKe
     let Partition { transport, sessions, tables, .. } = partition;
     let (node, giver) = (&tables.node, tables.references[id].giver());
     let capability: &Capability = tables.references[id].capability().expect("`select_session` has found a capability");
-    let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer().quota()).unwrap_or(&node.quota);
+    let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota);
     let mut peer = Peer::new(capability.host(), &node.quota);
     Limit::Sessions.check(sessions.count_live() + 1, tables.outbox.config().max_sessions)?;
     peer.assign_quota(&giver_quota.open_child(capability.host()))?;
     let dial = Dial::new(capability, capability.describe_origin(node.id, giver), tables.outbox.now());
     let credential = capability.create_credential(node.id);
     let session = Session::new(transport.handshakes.generate_session_id(), peer, Some(dial));
-    let key = partition.insert_session(session);
+    let key = partition.sessions.insert(&mut partition.tables, session);
     partition.update_session(key, |session| session.connect(credential));
     Ok(key)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Context, Control, Exports, Fork, Imports, StreamOwner};
+use super::{Context, Control, Exports, Fork, Imports, Load, SessionState, StreamOwner};
 use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
 use crate::link::LinkEvent;
@@ -63,7 +63,7 @@ impl ActiveSession<'_> {
 
     pub fn handle_established(&mut self, info: Box<SessionInfo>) {
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id(), "session established");
-        self.context.peer.set_info(info);
+        self.context.peer.info = Some(info);
         self.imports.handle_established(&mut self.context);
         self.exports.handle_established(&mut self.context);
         self.wake_handshake_waiters();
@@ -207,9 +207,10 @@ impl ActiveSession<'_> {
 
     /// Breaks what this node holds through the session. Calls that it has received still run.
     fn end(&mut self, error: &ReferenceError, last_arrival: Time) {
-        if !self.context.peer.mark_ended() {
+        if self.context.peer.is_ended() {
             return;
         }
+        self.context.peer.state = SessionState::Ended;
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id(), %error, "session ended");
         let config = self.context.config();
         // A live giver is never silent for half of the lease, so it issued no certificate later.
@@ -222,7 +223,7 @@ impl ActiveSession<'_> {
         self.exports.end(&mut self.context, last_expiry);
         self.fail_streams(error);
         self.schedule_advance();
-        (self.control.partial_frame, self.control.idle_since) = (LazyBox::default(), None);
+        self.control.partial_frame = LazyBox::default();
         self.wake_handshake_waiters();
     }
 
@@ -246,9 +247,8 @@ impl ActiveSession<'_> {
             .then(|| tables.outbox.now() + RETRY_INTERVAL);
         let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
         if peer.is_ended() && entry_count == 0 {
-            self.control.is_finished = true;
-            // The link sends its last packets after the session has ended.
             if link.is_absent() {
+                peer.state = SessionState::Finished;
                 self.disarm_timer();
             }
             return self.context.tables.node.issuers.remove(self.context.issuer_id());
@@ -263,6 +263,18 @@ impl ActiveSession<'_> {
         }
     }
 
+    #[inline]
+    pub fn compute_load(&self) -> Load {
+        let usage = self.exports.usage();
+        let gift_count = if self.context.is_loopback() { 0 } else { usage.gift_count as u32 };
+        Load {
+            queued_call_count: usage.queued_count as u32,
+            gift_count: gift_count + u32::from(self.exports.awaits_certificates()),
+            busy_count: (self.exports.is_busy() || self.context.streams.len() > 0).into(),
+            congested_count: self.exports.is_congested().into(),
+        }
+    }
+
     /// Charges the unsent calls that wait for the peer.
     #[inline]
     pub fn charge_outgoing_calls(&mut self) {
@@ -273,7 +285,7 @@ impl ActiveSession<'_> {
     /// Compares the counters and the account with what the session holds. Valid after [`Self::advance`].
     pub fn audit(&mut self) -> Result<(), String> {
         self.imports.audit(&self.context).and(self.exports.audit())?;
-        let (account, usage) = (self.context.peer.account(), self.exports.usage());
+        let (account, usage) = (&self.context.peer.account, self.exports.usage());
         let unsent_bytes = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
         compare_counts("Category::OutgoingCalls", account.get(Category::OutgoingCalls), unsent_bytes)?;
         compare_counts(
@@ -428,11 +440,11 @@ impl ActiveSession<'_> {
         let context = &mut self.context;
         let is_idle = self.imports.is_idle() && self.exports.is_idle() && context.streams.len() == 0;
         context.link.set_unused(is_idle);
-        if !is_idle || context.is_loopback() || context.peer.is_ended() {
-            self.control.idle_since = None;
+        if context.is_loopback() || context.peer.is_ended() {
             return Time::MAX;
         }
         let linger = match (context.peer.info(), &self.control.dial) {
+            _ if !is_idle => None,
             // A call in the first message may run, and its placeholders then need their `Resolve` frames.
             (None, _) => (!self.exports.has_sent_placeholder()).then_some(Duration::ZERO),
             _ if context.link.buffer_usage().message_bytes > 0 => None,
@@ -441,12 +453,13 @@ impl ActiveSession<'_> {
             (Some(info), None) => Some(2 * info.lease_duration),
         };
         let Some(linger) = linger else {
-            self.control.idle_since = None;
+            context.peer.state = SessionState::Active;
             return Time::MAX;
         };
-        let deadline = *self.control.idle_since.get_or_insert(context.now()) + linger;
-        if context.now() < deadline {
-            return deadline;
+        let since = if let SessionState::Idle { since } = context.peer.state { since } else { context.now() };
+        context.peer.state = SessionState::Idle { since };
+        if context.now() < since + linger {
+            return since + linger;
         }
         self.close(SessionError::Idle);
         Time::MAX

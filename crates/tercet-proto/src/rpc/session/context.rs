@@ -68,7 +68,7 @@ impl Context<'_> {
 
     /// Lets every partition verify the peer's certificates, and tells the peer this node's name.
     pub fn register_issuer(&mut self) {
-        if self.peer.mark_issuer()
+        if !std::mem::replace(&mut self.peer.is_issuer, true)
             && let Some(info) = self.peer.info()
         {
             let node = &self.tables.node;

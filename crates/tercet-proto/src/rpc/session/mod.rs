@@ -35,7 +35,7 @@ pub(super) use self::exports::{Exports, Reply};
 pub(super) use self::forks::{Confirmation, Fork};
 use self::imports::Imports;
 use self::issuer::CertificateIssuer;
-pub(super) use self::peer::Peer;
+pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::redemption::Redemption;
 use super::holder::Dial;
 use super::partition::Tables;
@@ -46,11 +46,11 @@ use crate::transport::{SessionKey, SessionLink, Transport};
 use crate::{ReferenceId, SessionId, Time};
 
 pub(super) struct Session {
-    link: SessionLink,
-    peer: Peer,
-    imports: Imports,
-    exports: Exports,
-    streams: Streams<StreamOwner>,
+    pub link: SessionLink,
+    pub peer: Peer,
+    pub imports: Imports,
+    pub exports: Exports,
+    pub streams: Streams<StreamOwner>,
     control: Control,
 }
 
@@ -64,27 +64,21 @@ struct Control {
     /// The start of an incomplete frame.
     partial_frame: LazyBox<Vec<u8>>,
     failure_reports: crate::timers::RateLimiter,
-    idle_since: Option<Time>,
-    is_finished: bool,
     /// When the bookkeeping is next due. It only moves earlier until then.
     advance_at: Option<Time>,
     /// Fires at `advance_at` or at the link's deadline, whichever is earlier.
     timer: Timer,
 }
 
-/// What a partition keeps track of for each session.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Summary {
-    pub queued_call_count: usize,
-    pub gift_count: usize,
-    pub awaits_certificates: bool,
-    /// It has a call, a stream or a placeholder under way.
-    pub is_busy: bool,
-    pub is_congested: bool,
-    pub is_ended: bool,
-    /// An ended session is kept while its calls run or its certificates can be presented.
-    pub is_finished: bool,
-    pub idle_since: Option<Time>,
+/// What a partition adds up over its sessions.
+#[derive(Clone, Copy, Default, derive_more::Add, derive_more::Sub)]
+pub(super) struct Load {
+    pub queued_call_count: u32,
+    /// The gifts that other nodes hold, and the givers whose certificates are awaited.
+    pub gift_count: u32,
+    /// The sessions that have a call, a stream or a placeholder under way.
+    pub busy_count: u32,
+    pub congested_count: u32,
 }
 
 impl Session {
@@ -112,41 +106,7 @@ impl Session {
         ActiveSession { imports: &mut self.imports, exports: &mut self.exports, control: &mut self.control, context }
     }
 
-    pub fn link(&self) -> &SessionLink {
-        &self.link
-    }
-
-    pub fn peer(&self) -> &Peer {
-        &self.peer
-    }
-
-    pub fn imports(&self) -> &Imports {
-        &self.imports
-    }
-
-    pub fn exports(&self) -> &Exports {
-        &self.exports
-    }
-
     pub fn dial(&self) -> Option<&Dial> {
         self.control.dial.as_deref()
-    }
-
-    pub fn stream_count(&self) -> usize {
-        self.streams.len()
-    }
-
-    #[inline]
-    pub fn summarize(&self) -> Summary {
-        Summary {
-            queued_call_count: self.exports.usage().queued_count,
-            gift_count: self.exports.usage().gift_count,
-            awaits_certificates: self.exports.awaits_certificates(),
-            is_busy: self.exports.is_busy() || self.streams.len() > 0,
-            is_congested: self.exports.is_congested(),
-            is_ended: self.peer.is_ended(),
-            is_finished: self.control.is_finished,
-            idle_since: self.control.idle_since,
-        }
     }
 }

@@ -6,18 +6,30 @@ use crate::statistics::MeanLatency;
 use crate::transport::SessionInfo;
 use crate::{LimitError, NodeId, ObjectId, Time};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::rpc) enum SessionState {
+    Active,
+    /// It has no references, calls or streams, and will be closed.
+    Idle {
+        since: Time,
+    },
+    /// It is kept while its calls run, its certificates can be presented, or its link sends its last packets.
+    Ended,
+    Finished,
+}
+
 pub(in crate::rpc) struct Peer {
     node_id: NodeId,
     /// Present once the session is established.
-    info: Option<Box<SessionInfo>>,
+    pub(super) info: Option<Box<SessionInfo>>,
     /// Present once the session has a place in the tree of gifts.
     permit: Option<Permit>,
-    pub(super) account: MemoryAccount,
+    pub account: MemoryAccount,
     /// An upper bound on the unacknowledged bytes of replies and presentations.
     pub(super) data_bytes: usize,
     pub(super) deferred_frames: LazyBox<Vec<u8>>,
-    is_ended: bool,
-    is_issuer: bool,
+    pub(super) state: SessionState,
+    pub(super) is_issuer: bool,
     /// The latest time of issue among the certificates of an unconfirmed session. Its first message is no older.
     pub(super) first_message_bound: Option<Time>,
     /// These three are only reported in [`PeerStatistics`](crate::PeerStatistics).
@@ -35,7 +47,7 @@ impl Peer {
             account: MemoryAccount::new(root),
             data_bytes: 0,
             deferred_frames: LazyBox::default(),
-            is_ended: false,
+            state: SessionState::Active,
             is_issuer: false,
             first_message_bound: None,
             name: Box::default(),
@@ -56,12 +68,12 @@ impl Peer {
         self.permit.as_ref().map(Permit::quota)
     }
 
-    pub fn account(&self) -> &MemoryAccount {
-        &self.account
+    pub fn state(&self) -> SessionState {
+        self.state
     }
 
     pub fn is_ended(&self) -> bool {
-        self.is_ended
+        matches!(self.state, SessionState::Ended | SessionState::Finished)
     }
 
     /// Charges the session, and from now on its memory, to `quota` unless it already has one.
@@ -76,19 +88,5 @@ impl Peer {
     /// Returns the identity of one of the peer's objects.
     pub(super) fn create_object_id(&self, number: u64) -> Option<ObjectId> {
         self.info().map(|info| ObjectId { host: self.node_id, incarnation: info.incarnation, number })
-    }
-
-    pub(super) fn set_info(&mut self, info: Box<SessionInfo>) {
-        self.info = Some(info);
-    }
-
-    /// Returns whether the session was live.
-    pub(super) fn mark_ended(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_ended, true)
-    }
-
-    /// Returns true only the first time.
-    pub(super) fn mark_issuer(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_issuer, true)
     }
 }

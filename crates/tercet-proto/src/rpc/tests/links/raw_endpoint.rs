@@ -62,7 +62,7 @@ impl RawEndpoint {
         let credential = Credential { identifier: Vec::new(), key: CREDENTIAL_KEY, expected_delay: Duration::ZERO };
         let id = self.0.transport.handshakes.generate_session_id();
         let session = Session::new(id, Peer::new(host, &self.0.tables.node.quota), None);
-        let key = self.0.insert_session(session);
+        let key = self.endpoint.0.sessions.insert(&mut self.endpoint.0.tables, session);
         self.link(key).connect(host, addresses, credential);
         self.0.perform_handshake_actions();
         key
@@ -76,11 +76,11 @@ impl RawEndpoint {
     }
 
     pub fn get_link(&self, key: SessionKey) -> Option<&Link> {
-        self.0.sessions.get(key)?.link().get()
+        self.0.sessions.get(key)?.link.get()
     }
 
     pub fn get_peer_id(&self, key: SessionKey) -> NodeId {
-        self.0.sessions.get(key).unwrap().peer().node_id()
+        self.0.sessions.get(key).unwrap().peer.node_id()
     }
 
     pub fn poll_link_event(&mut self) -> Option<(SessionKey, LinkEvent)> {
