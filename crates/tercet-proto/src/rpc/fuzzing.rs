@@ -81,8 +81,10 @@ pub fn has_promise_gifts(recipient: &Endpoint) -> bool {
 
 fn list_promise_gifts(recipient: &Endpoint) -> Vec<(SessionKey, PlaceholderNumber)> {
     let Tables { references, calls, .. } = &recipient.0.tables;
-    let ids = references.ids().filter(|&id| references[id].is_speculative() && calls.may_any_run(id, Evidence::None));
-    ids.filter_map(|id| references[id].placeholder()).collect()
+    let ids = references
+        .ids()
+        .filter(|&id| references[id].handoff.speculation.is_some() && calls.may_any_run(id, Evidence::None));
+    ids.filter_map(|id| references[id].handoff.placeholder).collect()
 }
 
 fn list_sessions(endpoint: &Endpoint) -> impl Iterator<Item = (SessionKey, &SessionInfo)> {

@@ -15,7 +15,7 @@ pub use self::connection::ConnectionHandle;
 pub use self::reference::ReferenceHandle;
 pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
-use super::holder::Capability;
+use super::holder::{Capability, State};
 use super::node::NodeState;
 use super::partition::{Partition, Phase, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
@@ -173,7 +173,7 @@ impl Endpoint {
     /// Starts the lookup of a published object. Calls wait until the host confirms it.
     pub fn connect(&mut self, uri: &Uri) -> ReferenceId {
         let Tables { references, outbox, .. } = &mut self.0.tables;
-        let id = references.create(SessionKey::LOOPBACK);
+        let id = references.create(SessionKey::LOOPBACK, State::Promised);
         references.set_capability(outbox, id, Capability::Uri(Box::new(uri.clone())));
         id
     }
@@ -181,14 +181,14 @@ impl Endpoint {
     /// Starts the redemption of a certificate.
     pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
         let Tables { references, outbox, .. } = &mut self.0.tables;
-        let id = references.create(SessionKey::LOOPBACK);
+        let id = references.create(SessionKey::LOOPBACK, State::Promised);
         references.set_certificate(outbox, id, Box::new(certificate), None, false);
         id
     }
 
     /// Creates a reference on which every call fails with `error`.
     pub fn create_broken_reference(&mut self, error: ReferenceError) -> ReferenceId {
-        self.0.tables.references.create_failed(error)
+        self.0.tables.references.create(SessionKey::LOOPBACK, State::Failed(Box::new(error)))
     }
 
     /// Computes a certificate for `recipient`, once the reference is confirmed.
@@ -212,7 +212,7 @@ impl Endpoint {
     /// Returns a reference that stands for `gift` in one outgoing message, without further restrictions. The caller
     /// must release it.
     pub fn adopt_gift(&mut self, gift: ForeignGift) -> ReferenceId {
-        self.0.tables.references.create_foreign(gift)
+        self.0.tables.references.create(SessionKey::LOOPBACK, State::Foreign(Box::new(gift)))
     }
 
     /// Creates a revoker for gifts of one reference.

@@ -2,6 +2,7 @@
 
 use std::task::Poll;
 
+use crate::rpc::holder::State;
 use crate::rpc::partition::{Partition, Tables, Task};
 use crate::transport::SessionKey;
 use crate::*;
@@ -19,7 +20,7 @@ impl<'a> ReferenceHandle<'a> {
     /// With `returns_reference`, also returns a pipelined reference. The first reference of the result is then another
     /// handle to the same ID.
     pub fn start_call(&mut self, mut call: OutgoingCall) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
-        let peer = self.partition.tables.references[self.id].peer();
+        let peer = self.partition.tables.references[self.id].peer;
         let charge = self.admit_call(peer, &call).inspect_err(|_| {
             self.partition.tables.calls.record_refusal();
             call.message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
@@ -28,8 +29,10 @@ impl<'a> ReferenceHandle<'a> {
         let gifts = self.partition.tables.attach_message(&mut call.message);
         let Tables { references, calls, outbox, .. } = &mut self.partition.tables;
         references.activate(outbox, self.id);
-        let promise =
-            call.returns_reference.then(|| references.create(peer)).inspect(|&promise| references.retain(promise));
+        let promise = call
+            .returns_reference
+            .then(|| references.create(peer, State::Promised))
+            .inspect(|&promise| references.retain(promise));
         let id = calls.insert(outbox, (self.id, peer), call, charge, gifts, promise);
         self.partition.charge_outgoing_calls(peer);
         Ok((id, promise))
@@ -37,7 +40,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
     pub fn poll_capacity(&mut self) -> Poll<()> {
-        let peer = self.partition.tables.references[self.id].peer();
+        let peer = self.partition.tables.references[self.id].peer;
         let (has_memory, tables) = (self.partition.check_memory(peer, 0).is_ok(), &mut self.partition.tables);
         if tables.calls.poll_capacity(tables.outbox.config(), self.id, peer, has_memory) {
             Poll::Ready(())
@@ -64,23 +67,23 @@ impl<'a> ReferenceHandle<'a> {
     /// Returns the reference's state. [`Event::ReferenceChanged`] follows its next change.
     pub fn watch_state(&mut self) -> ReferenceState {
         let state = self.partition.tables.references.watch(self.id);
-        let session = self.partition.sessions.get(self.partition.tables.references[self.id].peer());
+        let session = self.partition.sessions.get(self.partition.tables.references[self.id].peer);
         session.filter(|_| state == ReferenceState::Healthy).map_or(state, |session| session.imports.host_state())
     }
 
     /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
     pub fn object_id(&self) -> Option<ObjectId> {
-        self.partition.tables.references[self.id].object()
+        self.partition.tables.references[self.id].object
     }
 
     /// Returns [`ObjectOptions::interface`], for a reference that was obtained through a URI.
     pub fn interface(self) -> Option<&'a str> {
-        self.partition.tables.references[self.id].interface()
+        self.partition.tables.references[self.id].interface.as_deref()
     }
 
     /// Returns the node that calls on the reference are sent to now, if there is one.
     pub fn callee_id(&self) -> Option<NodeId> {
-        Some(self.partition.sessions.get(self.partition.tables.references[self.id].route()?.session)?.peer.node_id())
+        Some(self.partition.sessions.get(self.partition.tables.references[self.id].route?.session)?.peer.node_id())
     }
 
     /// Declares that a call on the reference was refused before it took a position. Gifts of the reference fail until

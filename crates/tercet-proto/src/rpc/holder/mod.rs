@@ -16,6 +16,6 @@ pub(super) use self::calls::Calls;
 pub(super) use self::capability::{Capability, Dial, Origin};
 pub use self::gift::ForeignGift;
 pub(super) use self::gift::{DeferredGift, FencedGift, Offer, Recipient};
-pub(super) use self::reference::Speculation;
+pub(super) use self::reference::{Speculation, State};
 pub(super) use self::references::References;
 pub(super) use self::revokers::Revokers;

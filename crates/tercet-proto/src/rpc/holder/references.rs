@@ -2,69 +2,29 @@
 
 use std::time::Duration;
 
+use derive_more::{Index, IndexMut};
 use slotmap::SlotMap;
 
-use super::reference::{Handoff, Reference, Speculation, State};
+use super::reference::{Reference, Speculation, State};
 use super::{Capability, DeferredGift, Offer};
-use crate::rpc::ids::{PlaceholderNumber, Route};
+use crate::rpc::ids::Route;
 use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage, Task};
 use crate::time::Timer;
 use crate::transport::SessionKey;
-use crate::{Certificate, Event, ForeignGift, NodeId, ObjectId, ReferenceError, ReferenceId, ReferenceState, Time};
+use crate::{Certificate, Event, NodeId, ReferenceError, ReferenceId, ReferenceState, Time};
 
 /// A recipient that has waited this long for a confirmation tells the giver, which then probes the host.
 const SILENT_HOST_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Default, Index, IndexMut)]
 pub(in crate::rpc) struct References {
     entries: SlotMap<ReferenceId, Reference>,
 }
 
-impl std::ops::Index<ReferenceId> for References {
-    type Output = Reference;
-
-    #[inline]
-    fn index(&self, id: ReferenceId) -> &Reference {
-        &self.entries[id]
-    }
-}
-
 impl References {
-    /// Creates an unresolved reference with one handle.
-    pub fn create(&mut self, peer: SessionKey) -> ReferenceId {
-        self.entries.insert(Reference {
-            handle_count: 1,
-            gift_count: 0,
-            state: State::Promised,
-            route: None,
-            peer,
-            giver: None,
-            object: None,
-            interface: None,
-            deferred_gifts: Vec::new(),
-            is_used: false,
-            is_watched: false,
-            timer: Timer::default(),
-        })
-    }
-
-    pub fn create_failed(&mut self, error: ReferenceError) -> ReferenceId {
-        let id = self.create(SessionKey::LOOPBACK);
-        self.entries[id].state = State::Failed(Box::new(error));
-        id
-    }
-
-    pub fn create_foreign(&mut self, gift: ForeignGift) -> ReferenceId {
-        let id = self.create(SessionKey::LOOPBACK);
-        self.entries[id].state = State::Foreign(Box::new(gift));
-        id
-    }
-
-    /// Creates the first reference to an object of this node.
-    pub fn create_local(&mut self, object: Option<ObjectId>) -> ReferenceId {
-        let id = self.create(SessionKey::LOOPBACK);
-        (self.entries[id].state, self.entries[id].object) = (State::Confirmed, object);
-        id
+    /// Creates a reference with one handle.
+    pub fn create(&mut self, peer: SessionKey, state: State) -> ReferenceId {
+        self.entries.insert(Reference { handle_count: 1, state, peer, ..Reference::default() })
     }
 
     #[inline]
@@ -109,7 +69,7 @@ impl References {
     pub fn watch(&mut self, id: ReferenceId) -> ReferenceState {
         self.entries[id].is_watched = true;
         match &self.entries[id].state {
-            State::Confirmed => ReferenceState::Healthy,
+            State::Confirmed { .. } => ReferenceState::Healthy,
             State::Failed(error) => ReferenceState::Failed((**error).clone()),
             State::Broken(error) => ReferenceState::Broken((**error).clone()),
             _ => ReferenceState::Pending,
@@ -125,11 +85,9 @@ impl References {
     /// Starts `handoff_timeout`, unless it is running or the handoff has ended.
     pub fn start_handoff(&mut self, outbox: &mut Outbox, id: ReferenceId) {
         let reference = &mut self.entries[id];
-        if matches!(reference.state, State::Promised | State::Lazy(_)) {
+        if matches!(reference.state, State::Promised | State::Lazy) {
             let deadline = outbox.now() + outbox.config().handoff_timeout;
-            let capability = reference.take_capability();
-            reference.state =
-                State::Unconfirmed(Handoff { deadline, capability, placeholder: None, speculation: None });
+            (reference.state, reference.handoff.deadline) = (State::Waiting, deadline);
             let due_at = deadline.min(outbox.now() + SILENT_HOST_DELAY);
             outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
         }
@@ -141,15 +99,14 @@ impl References {
     pub fn activate(&mut self, outbox: &mut Outbox, id: ReferenceId) {
         let reference = &mut self.entries[id];
         reference.is_used = true;
-        if matches!(reference.state, State::Lazy(_)) {
+        if matches!(reference.state, State::Lazy) {
             self.start_handoff(outbox, id);
         }
     }
 
     pub fn set_capability(&mut self, outbox: &mut Outbox, id: ReferenceId, capability: Capability) {
-        self.entries[id].route = None;
+        self.entries[id].handoff.capability = Some(capability);
         self.start_handoff(outbox, id);
-        self.update_handoff(id, |handoff| handoff.capability = Some(capability));
     }
 
     pub fn set_certificate(
@@ -165,7 +122,7 @@ impl References {
         reference.giver = giver;
         let capability = Capability::Certificate(certificate);
         if is_lazy && !reference.is_used {
-            reference.state = State::Lazy(capability);
+            (reference.state, reference.handoff.capability) = (State::Lazy, Some(capability));
             outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
             let due_at = outbox.now() + ttl / 2;
             outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), due_at);
@@ -174,22 +131,9 @@ impl References {
         }
     }
 
-    pub fn set_placeholder(&mut self, id: ReferenceId, placeholder: Option<(SessionKey, PlaceholderNumber)>) {
-        self.update_handoff(id, |handoff| handoff.placeholder = placeholder);
-    }
-
-    pub fn set_speculation(&mut self, id: ReferenceId, speculation: Speculation) {
-        self.update_handoff(id, |handoff| handoff.speculation = Some(Box::new(speculation)));
-    }
-
-    #[must_use = "a fallback must be applied or released"]
-    pub fn take_speculation(&mut self, id: ReferenceId) -> Option<Speculation> {
-        self.entries[id].handoff_mut()?.speculation.take().map(|speculation| *speculation)
-    }
-
     /// Gives up the giver's answer, so that no call is sent a second time.
     pub fn end_speculation(&mut self, outbox: &mut Outbox, id: ReferenceId) {
-        if let Some(Speculation::Fallback(fallback)) = self.take_speculation(id) {
+        if let Some(Speculation::Fallback(fallback)) = self.entries[id].handoff.speculation.take() {
             self.release(outbox, fallback);
         }
     }
@@ -198,56 +142,62 @@ impl References {
     /// route that has moved.
     pub fn apply_fallback(&mut self, outbox: &mut Outbox, id: ReferenceId, fallback: ReferenceId) -> Option<Route> {
         self.release(outbox, fallback);
-        let [reference, fallback] = self.entries.get_disjoint_mut([id, fallback])?;
-        reference.handoff_deadline()?;
+        let [reference, fallback] = self
+            .entries
+            .get_disjoint_mut([id, fallback])
+            .filter(|[reference, _]| matches!(reference.state, State::Waiting))?;
         if let Some(error) = fallback.error().cloned() {
-            self.fail(outbox, id, error, Some(Time::ZERO));
+            self.fail(outbox, id, error, Time::ZERO);
             return None;
         }
-        reference.handoff_mut()?.capability = fallback.take_capability();
+        reference.handoff.capability = fallback.handoff.capability.take();
         std::mem::swap(&mut reference.route, &mut fallback.route);
         (reference.peer, reference.object) = (fallback.peer, fallback.object);
-        let route = reference.route();
-        if fallback.poll_ready().is_ready() {
-            self.confirm(outbox, id, String::new());
+        let route = reference.route;
+        if let State::Confirmed { is_open } = fallback.state {
+            self.confirm(outbox, id, is_open);
         }
         outbox.schedule_reference(id);
         route
     }
 
-    pub fn set_object(&mut self, id: ReferenceId, object: Option<ObjectId>) {
-        self.entries[id].object = object;
-    }
-
-    /// Returns the capability that the route replaces.
-    pub fn set_route(&mut self, id: ReferenceId, route: Route) -> Option<Capability> {
-        let reference = &mut self.entries[id];
-        (reference.peer, reference.route) = (route.session, Some(route));
-        reference.handoff_mut()?.capability.take()
+    /// Lets a handoff send calls, after which its capability must not be presented again.
+    pub fn start_sending(&mut self, id: ReferenceId, last_start: Time) -> Option<Capability> {
+        self.entries[id].state = State::Unconfirmed { last_start };
+        self.entries[id].handoff.capability.take()
     }
 
     /// Leaves the reference without a route or a capability.
     pub fn clear_target(&mut self, id: ReferenceId) -> Option<Route> {
-        self.update_handoff(id, |handoff| handoff.capability = None);
-        self.entries[id].route.take()
+        let reference = &mut self.entries[id];
+        if let State::Unconfirmed { .. } = reference.state {
+            reference.state = State::Waiting;
+        }
+        reference.handoff.capability = None;
+        reference.route.take()
     }
 
-    pub fn confirm(&mut self, outbox: &mut Outbox, id: ReferenceId, interface: String) {
-        self.entries[id].interface = (!interface.is_empty()).then(|| interface.into());
-        self.settle(outbox, id, State::Confirmed);
+    pub fn confirm(&mut self, outbox: &mut Outbox, id: ReferenceId, is_open: bool) {
+        match &mut self.entries[id].state {
+            State::Confirmed { is_open: was_open } => *was_open |= is_open,
+            _ => self.settle(outbox, id, State::Confirmed { is_open }),
+        }
+        outbox.schedule_reference(id);
     }
 
-    /// Breaks a reference for good. If it is unconfirmed, the host starts none of its calls from `last_start` on; `None`
-    /// means that no such time is known.
-    pub fn fail(&mut self, outbox: &mut Outbox, id: ReferenceId, error: ReferenceError, last_start: Option<Time>) {
-        let error = Box::new(error);
-        match (&self.entries[id].state, last_start) {
-            (State::Failed(_) | State::Broken(_), _) | (State::Failing(_), Some(_)) => {}
-            (State::Confirmed, _) | (_, None) => self.settle(outbox, id, State::Broken(error)),
-            (_, Some(time)) if time <= outbox.now() => self.settle(outbox, id, State::Failed(error)),
-            (_, Some(time)) => {
+    /// Breaks a reference for good. If it is unconfirmed, the host starts none of its calls from `last_start` on, which is
+    /// [`Time::MAX`] if no such time is known.
+    pub fn fail(&mut self, outbox: &mut Outbox, id: ReferenceId, error: ReferenceError, last_start: Time) {
+        let (state, error) = (&self.entries[id].state, Box::new(error));
+        match state {
+            State::Failed(_) | State::Broken(_) => {}
+            _ if last_start == Time::MAX => self.settle(outbox, id, State::Broken(error)),
+            State::Confirmed { .. } => self.settle(outbox, id, State::Broken(error)),
+            State::Failing(_) => {}
+            _ if last_start <= outbox.now() => self.settle(outbox, id, State::Failed(error)),
+            _ => {
                 self.settle(outbox, id, State::Failing(error));
-                outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Reference(id), time);
+                outbox.timers().arm(&mut self.entries[id].timer, HolderTimer::Reference(id), last_start);
             }
         }
     }
@@ -273,7 +223,7 @@ impl References {
     #[inline]
     pub fn take_resolved_gifts(&mut self, id: ReferenceId) -> Option<Vec<DeferredGift>> {
         let reference = &mut self.entries[id];
-        (!reference.deferred_gifts.is_empty() && (reference.error().is_some() || reference.poll_ready().is_ready()))
+        (!reference.deferred_gifts.is_empty() && (reference.error().is_some() || reference.is_confirmed()))
             .then(|| std::mem::take(&mut reference.deferred_gifts))
     }
 
@@ -281,12 +231,12 @@ impl References {
         let reference = &mut self.entries[id];
         reference.timer = Timer::default();
         match reference.state {
-            State::Lazy(_) => self.start_handoff(outbox, id),
-            State::Unconfirmed(Handoff { deadline, .. }) if deadline <= outbox.now() => {
+            State::Lazy => self.start_handoff(outbox, id),
+            State::Waiting | State::Unconfirmed { .. } if reference.handoff.deadline <= outbox.now() => {
                 outbox.push(Task::ExpireHandoff(id))
             }
-            State::Unconfirmed(Handoff { deadline, .. }) => {
-                outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), deadline);
+            State::Waiting | State::Unconfirmed { .. } => {
+                outbox.timers().arm(&mut reference.timer, HolderTimer::Reference(id), reference.handoff.deadline);
                 self.report_host_failure(outbox, id);
             }
             State::Failing(ref error) => {
@@ -308,17 +258,11 @@ impl References {
         self.end_speculation(outbox, id);
         let reference = &mut self.entries[id];
         outbox.timers().disarm(&mut reference.timer, HolderTimer::Reference(id));
-        match std::mem::replace(&mut reference.state, state) {
-            State::Unconfirmed(Handoff { placeholder: Some((giver, number)), .. }) => {
-                outbox.post_local(giver, SessionMessage::RemovePlaceholder(number));
-            }
-            State::Foreign(gift) => outbox.release_foreign_gift(*gift),
-            _ => {}
+        if let Some((giver, number)) = std::mem::take(&mut reference.handoff).placeholder {
+            outbox.post_local(giver, SessionMessage::RemovePlaceholder(number));
         }
-    }
-
-    /// Does nothing once the handoff has ended.
-    fn update_handoff(&mut self, id: ReferenceId, change: impl FnOnce(&mut Handoff)) {
-        self.entries[id].handoff_mut().map(change);
+        if let State::Foreign(gift) = std::mem::replace(&mut reference.state, state) {
+            outbox.release_foreign_gift(*gift);
+        }
     }
 }

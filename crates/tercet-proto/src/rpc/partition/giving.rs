@@ -76,7 +76,7 @@ pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId)
     let Some(gifts) = partition.tables.references.take_resolved_gifts(id) else { return };
     for DeferredGift { gift, recipient, placeholder, promise } in gifts {
         let reference = &partition.tables.references[id];
-        let offer = if promise.is_some() && promise == reference.route() && reference.error().is_none() {
+        let offer = if promise.is_some() && promise == reference.route && reference.error().is_none() {
             partition.tables.release_gift(gift);
             Offer::Promise
         } else {
@@ -122,9 +122,9 @@ fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipien
         issue_certificate(partition, route, &gift, recipient.node_id, has_wormhole).map(Box::new)
     };
     let reference = &partition.tables.references[gift.gift.reference];
-    let offer = match (partition.tables.poll_gift(&gift.gift), reference.object()) {
+    let offer = match (partition.tables.poll_gift(&gift.gift), reference.object) {
         (Poll::Pending, _) => {
-            let route = reference.route().filter(|_| reference.is_promise());
+            let route = reference.route.filter(|_| reference.is_promise());
             return Offer::Deferred { promise: route.and_then(|route| Some((route, issue(partition, route)?))), gift };
         }
         (Poll::Ready(Ok(Route { session: SessionKey::LOOPBACK, .. })), Some(object)) => {

@@ -266,7 +266,7 @@ impl Partition {
                 }
             }
             Task::UpdateCall(id, position, update) => {
-                let Some(route) = self.tables.references.get(id).and_then(|reference| reference.route()) else {
+                let Some(route) = self.tables.references.get(id).and_then(|reference| reference.route) else {
                     return;
                 };
                 let frame = ExportFrame::UpdateCall { call: CallName { reference: route.number, position }, update };
@@ -284,7 +284,7 @@ impl Partition {
     fn advance_reference(&mut self, id: ReferenceId) {
         let Some(reference) = self.tables.references.get(id) else { return };
         let is_closed = self.tables.phase() == Phase::Closed;
-        let (calls, peer) = (&mut self.tables.calls, reference.peer());
+        let (calls, peer) = (&mut self.tables.calls, reference.peer);
         match reference.error() {
             Some(error) => calls.fail_unsent(&mut self.tables.outbox, id, error),
             None if is_closed => {
@@ -295,14 +295,14 @@ impl Partition {
             }
             None => {}
         }
-        if let Some(route) = self.tables.references[id].route() {
+        if let Some(route) = self.tables.references[id].route {
             self.send_calls(route);
         }
         giving::resolve_deferred_gifts(self, id);
 
         let Tables { references, calls, outbox, .. } = &mut self.tables;
         calls.wake_reference_waiter(outbox, id, peer);
-        if references[id].is_unused() && references[id].route().is_none() && !calls.has_calls(id) {
+        if references[id].is_unused() && references[id].route.is_none() && !calls.has_calls(id) {
             calls.remove_reference(id);
             references.remove(outbox, id);
         }
@@ -322,7 +322,7 @@ impl Partition {
 
     fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
         self.tables.references.end_speculation(&mut self.tables.outbox, id);
-        match self.tables.references[id].route() {
+        match self.tables.references[id].route {
             Some(Route { session, number }) => {
                 self.update_session(session, |session| {
                     session.imports.fail(&mut session.context, number, error, evidence)
@@ -335,7 +335,7 @@ impl Partition {
     /// Describes the node that an unconfirmed reference waits for.
     fn describe_peer(&self, id: ReferenceId) -> PeerDescription {
         let reference = &self.tables.references[id];
-        match (reference.capability(), self.sessions.get(reference.peer())) {
+        match (reference.capability(), self.sessions.get(reference.peer)) {
             (Some(capability), _) => PeerDescription::new(capability.host(), capability.addresses().to_vec()),
             (None, Some(session)) => {
                 let advertised = session.peer.info().map(|info| &info.addresses);

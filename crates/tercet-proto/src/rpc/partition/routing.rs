@@ -135,7 +135,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
         return Some(Selection::Use(SessionKey::LOOPBACK));
     }
     let (origin, mut selection) =
-        (capability.describe_origin(tables.node.id, tables.references[id].giver()), Selection::Connect);
+        (capability.describe_origin(tables.node.id, tables.references[id].giver), Selection::Connect);
     for (key, session) in sessions.find_live(capability.host()) {
         let (link, dial) = (&session.link, session.dial().filter(|dial| dial.addresses == capability.addresses()));
         match (session.peer.info(), dial, origin) {
@@ -176,7 +176,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
 /// The session counts against the giver that made this node dial.
 fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKey, LimitError> {
     let Partition { transport, sessions, tables, .. } = partition;
-    let (node, giver) = (&tables.node, tables.references[id].giver());
+    let (node, giver) = (&tables.node, tables.references[id].giver);
     let capability: &Capability = tables.references[id].capability().expect("`select_session` has found a capability");
     let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota);
     let mut peer = Peer::new(capability.host(), &node.quota);

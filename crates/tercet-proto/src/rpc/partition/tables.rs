@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::bulk_methods::BulkMethods;
 use super::{ExportMessage, HolderMessage, HolderTimer, MIN_STEP_SIZE, Outbox, SessionMessage};
-use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation};
+use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation, State};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
 use crate::rpc::session::SpareQueues;
@@ -177,7 +177,7 @@ impl Tables {
         let reference = &self.references[gift.reference];
         reference.error().cloned().map_or(Ok(()), Err)?;
         ready!(reference.poll_ready())?;
-        Poll::Ready(Ok(reference.route().expect("a confirmed reference has a route")))
+        Poll::Ready(Ok(reference.route.expect("a confirmed reference has a route")))
     }
 
     /// Returns the gifts of the next call on `reference`. Returns `None` once if their own references have calls to
@@ -193,10 +193,10 @@ impl Tables {
 
     /// Has a placeholder resolved once its reference is confirmed or broken.
     pub fn defer_gift(&mut self, deferred: DeferredGift) {
-        let Some(foreign) = self.references[deferred.gift.gift.reference].foreign_gift().cloned() else {
+        let State::Foreign(foreign) = self.references[deferred.gift.gift.reference].state() else {
             return self.references.defer_gift(&mut self.outbox, deferred);
         };
-        let message = HolderMessage::DeferGift(DeferredGift { gift: foreign.gift, ..deferred });
+        let message = HolderMessage::DeferGift(DeferredGift { gift: foreign.gift.clone(), ..deferred });
         self.outbox.post_to_holder(foreign.partition, message);
         self.release_gift(deferred.gift);
     }
@@ -242,19 +242,20 @@ impl Tables {
 
     /// Breaks a reference that has sent no call.
     pub fn fail_unrouted(&mut self, id: ReferenceId, error: ReferenceError) {
-        self.references.fail(&mut self.outbox, id, error, Some(Time::ZERO));
+        self.references.fail(&mut self.outbox, id, error, Time::ZERO);
     }
 
     /// Handles the end of the session that was to resolve a placeholder.
     pub fn fail_placeholder(&mut self, id: ReferenceId, error: &ReferenceError) {
-        let Some(reference) = self.references.get(id).filter(|reference| reference.placeholder().is_some()) else {
+        let Some(reference) = self.references.get(id).filter(|reference| reference.handoff.placeholder.is_some())
+        else {
             return;
         };
-        let has_callee = reference.route().is_some() || reference.capability().is_some();
-        self.references.set_placeholder(id, None);
+        let has_callee = reference.route.is_some() || reference.capability().is_some();
+        self.references[id].handoff.placeholder = None;
         if has_callee {
-            let fallback = self.references.create_failed(error.clone());
-            self.references.set_speculation(id, Speculation::Fallback(fallback));
+            let fallback = self.references.create(SessionKey::LOOPBACK, State::Failed(Box::new(error.clone())));
+            self.references[id].handoff.speculation = Some(Speculation::Fallback(fallback));
         } else {
             self.fail_unrouted(id, error.clone());
         }
@@ -262,7 +263,7 @@ impl Tables {
 
     /// Ends the calls on `id` if it leads to `session`, which has been silent for `timeout`.
     pub fn expire_calls(&mut self, id: ReferenceId, session: SessionKey, timeout: Duration) {
-        if self.references.get(id).is_some_and(|reference| reference.peer() == session) {
+        if self.references.get(id).is_some_and(|reference| reference.peer == session) {
             self.calls.abandon_all(&mut self.outbox, id, timeout);
         }
     }

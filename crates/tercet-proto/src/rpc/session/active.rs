@@ -102,9 +102,9 @@ impl ActiveSession<'_> {
             SessionMessage::RemoveImport(number) => self.imports.remove(context, number),
             SessionMessage::RemovePlaceholder(number) => drop(self.imports.remove_placeholder(number)),
             SessionMessage::RequestResolve(number) => self.imports.request_resolve(context, number),
-            SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer().remove_revoker(context, revoker),
+            SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer.remove_revoker(context, revoker),
             SessionMessage::SendRevocation { revoker, last_expiry } => {
-                self.imports.issuer().send_revocation(context, revoker, last_expiry);
+                self.imports.issuer.send_revocation(context, revoker, last_expiry);
             }
             SessionMessage::ReportHostFailure(host) => drop(context.send(&ExportFrame::HostFailed(host))),
         }
@@ -156,8 +156,7 @@ impl ActiveSession<'_> {
 
     /// In the loopback session: creates the first reference to `object`.
     pub fn host_object(&mut self, object: Arc<Object>) -> ReferenceId {
-        let id = self.context.tables.references.create_local(self.context.peer.create_object_id(object.number));
-        let number = self.imports.insert_local(&mut self.context, id);
+        let (id, number) = self.imports.insert_local(&mut self.context, object.number);
         self.exports.insert_local(&mut self.context, number, object);
         self.context.register_issuer();
         id
@@ -171,7 +170,7 @@ impl ActiveSession<'_> {
         fork: Fork,
         rights: &Rights,
     ) -> Result<(), ReferenceError> {
-        self.imports.issuer().bind_revokers(&mut self.context, &gift.gift.revokers, Time::ZERO);
+        self.imports.issuer.bind_revokers(&mut self.context, &gift.gift.revokers, Time::ZERO);
         self.exports.fork_local(&mut self.context, number, gift, fork, rights)
     }
 

@@ -44,7 +44,7 @@ impl CertificateIssuer {
         wormhole_end: u64,
     ) -> Option<Certificate> {
         let (now, config, info) = (context.now(), context.config(), context.peer.info()?);
-        let object = context.tables.references[gift.reference].object();
+        let object = context.tables.references[gift.reference].object;
         let claims = Claims {
             object: object.or_else(|| context.peer.create_object_id(PROMISED_OBJECT_NUMBER))?,
             issuer: info.remote_session,

@@ -153,7 +153,7 @@ impl Network {
 
     /// Returns the route of one of `CALLER`'s references.
     fn find_route(&self, reference: ReferenceId) -> Route {
-        self.endpoints[CALLER].0.tables.references[reference].route().unwrap()
+        self.endpoints[CALLER].0.tables.references[reference].route.unwrap()
     }
 
     fn send_frame<'a>(&mut self, sender: usize, session: SessionKey, frame: &impl Wire<'a>) {

@@ -3,7 +3,7 @@
 use super::Imports;
 use super::descriptors::refuse_descriptor;
 use crate::rpc::frame::{ExportFrame, ImportFrame};
-use crate::rpc::holder::Evidence;
+use crate::rpc::holder::{Capability, Evidence, State};
 use crate::rpc::ids::{CallName, ReferenceNumber, Waiver};
 use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::Task;
@@ -20,9 +20,19 @@ impl Imports {
             ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports } => {
                 self.hosts_results.get_or_insert(!has_imports);
                 let Some(import) = self.entries.get_mut(&reference) else { return };
-                let was_unconfirmed = import.is_unconfirmed();
-                import.confirm(context, object_number, is_open, interface);
-                self.unconfirmed_count -= usize::from(was_unconfirmed && !import.is_unconfirmed());
+                let (id, tables) = (import.reference, &mut *context.tables);
+                let reference = &mut tables.references[id];
+                match reference.state() {
+                    State::Confirmed { is_open: false } => tables.calls.set_blocker(id, None),
+                    State::Waiting | State::Unconfirmed { .. } => {
+                        let is_lookup = matches!(reference.handoff.capability, Some(Capability::Uri(_)));
+                        reference.interface = (is_lookup && !interface.is_empty()).then(|| interface.into());
+                        reference.object = context.peer.create_object_id(object_number);
+                    }
+                    _ => return,
+                }
+                tables.references.confirm(&mut tables.outbox, id, is_open);
+                self.unconfirmed_count -= usize::from(!std::mem::replace(&mut import.is_settled, true));
             }
             ImportFrame::Break { reference, error, first_unstarted } => {
                 let evidence = first_unstarted.map_or(Evidence::OnlyFirstMessage, Evidence::FirstUnstarted);
@@ -30,7 +40,9 @@ impl Imports {
             }
             ImportFrame::RequestAccept(reference) => {
                 let Some(import) = self.entries.get(&reference) else { return };
-                if context.tables.references[import.reference()].allows_starts() {
+                // The calls before a break must still start.
+                let state = context.tables.references[import.reference].state();
+                if matches!(state, State::Confirmed { .. } | State::Broken(_)) {
                     context.send(&ExportFrame::Accept(reference));
                 }
             }
@@ -53,7 +65,7 @@ impl Imports {
             }
             ImportFrame::Blocked { call, method } => {
                 let Some(import) = self.entries.get(&call.reference) else { return };
-                context.tables.calls.set_blocker(import.reference(), Some((call.position, method)));
+                context.tables.calls.set_blocker(import.reference, Some((call.position, method)));
             }
             ImportFrame::Revoked(revoker) if context.tables.revokers.can_revoke(revoker) => {}
             ImportFrame::Revoked(revoker) => self.issuer.remove_revoker(context, revoker),
@@ -134,7 +146,7 @@ impl Imports {
         let tables = &mut *context.tables;
         let (reference, waiver) = (tables.calls[id].reference(), tables.calls.waive_drop(id));
         // A callee that is not the host cannot fail the gifts behind the call.
-        let must_break = tables.calls[id].is_ignored() || tables.references[reference].is_speculative();
+        let must_break = tables.calls[id].is_ignored() || tables.references[reference].handoff.speculation.is_some();
         let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
         tables.calls.end(&mut tables.outbox, id, Err(CallError::NotExecuted(reason)));
         let decision = ExportFrame::Decide { call, is_skipped: !must_break, waiver };

@@ -3,13 +3,12 @@
 use super::Imports;
 
 use crate::rpc::frame::ExportFrame;
-use crate::rpc::holder::{Evidence, Speculation};
+use crate::rpc::holder::{Evidence, Speculation, State};
 use crate::rpc::ids::PlaceholderNumber;
 use crate::rpc::message::Descriptor;
 use crate::rpc::partition::{SessionMessage, Tables, Task};
 use crate::rpc::session::Context;
-use crate::rpc::session::import::{Import, Stage};
-use crate::{ReferenceError, ReferenceId, SessionError};
+use crate::{ReferenceError, ReferenceId, SessionError, Time};
 
 impl Imports {
     /// Starts the handoffs of a message's references.
@@ -24,7 +23,7 @@ impl Imports {
         }
         let mut references = Vec::with_capacity(descriptors.len());
         for descriptor in descriptors {
-            let id = context.tables.references.create(context.link.key());
+            let id = context.tables.references.create(context.link.key(), State::Promised);
             self.apply_descriptor(context, id, descriptor);
             references.push(id);
         }
@@ -35,11 +34,11 @@ impl Imports {
         let is_hosted = matches!(descriptor, Descriptor::Promise);
         self.expect_hosted_results(is_hosted);
         let reference = &context.tables.references[id];
-        let import = reference.route().and_then(|route| self.entries.get_mut(&route.number));
         if !reference.is_promise() {
             refuse_descriptor(context, descriptor);
-        } else if is_hosted && import.is_some_and(|import| import.resolve()) {
+        } else if is_hosted && reference.route.is_some() {
             context.tables.references.start_handoff(&mut context.tables.outbox, id);
+            context.tables.references.start_sending(id, Time::MAX);
         } else {
             self.recall_calls(context, id);
             self.apply_descriptor(context, id, descriptor);
@@ -53,15 +52,13 @@ impl Imports {
         descriptor: Descriptor,
     ) {
         let references = &mut context.tables.references;
-        let id = self.remove_placeholder(placeholder);
-        let Some(id) = id.filter(|&id| references.get(id).is_some_and(|reference| reference.placeholder().is_some()))
-        else {
+        let id = self.remove_placeholder(placeholder).filter(|&id| references.get(id).is_some());
+        let Some(id) = id.filter(|&id| references[id].handoff.placeholder.take().is_some()) else {
             return refuse_descriptor(context, descriptor);
         };
-        references.set_placeholder(id, None);
-        match (references.take_speculation(id), descriptor) {
+        match (references[id].handoff.speculation.take(), descriptor) {
             (None, descriptor) => self.apply_descriptor(context, id, descriptor),
-            (Some(Speculation::Refused(error)), Descriptor::Promise) => context.tables.fail_unrouted(id, error),
+            (Some(Speculation::Refused(error)), Descriptor::Promise) => context.tables.fail_unrouted(id, *error),
             (_, mut descriptor) => {
                 match &mut descriptor {
                     Descriptor::Certificate { is_lazy, .. } => *is_lazy = true,
@@ -69,12 +66,12 @@ impl Imports {
                     Descriptor::Placeholder { .. } => descriptor = Descriptor::Promise,
                     _ => {}
                 }
-                let fallback = references.create(context.link.key());
-                references.set_speculation(id, Speculation::Fallback(fallback));
+                let fallback = references.create(context.link.key(), State::Promised);
+                references[id].handoff.speculation = Some(Speculation::Fallback(fallback));
                 self.apply_descriptor(context, fallback, descriptor);
                 // Only the callee can prove that it has run no call and will run none.
                 let Tables { references, calls, .. } = &context.tables;
-                let is_pending = references[id].route().is_some() && references[fallback].error().is_some();
+                let is_pending = references[id].route.is_some() && references[fallback].error().is_some();
                 if !is_pending && !calls.may_any_run(id, Evidence::None) {
                     self.abandon_speculation(context, id, ReferenceError::PipelineFailed);
                 }
@@ -94,16 +91,16 @@ impl Imports {
                 if reference.is_allocated_by_host() && self.entries.get(&reference).is_none() =>
             {
                 references.start_handoff(outbox, id);
-                references.set_object(id, context.peer.create_object_id(object_number));
-                self.insert(context, Import::new(id, reference, Stage::Hosted));
+                references[id].object = context.peer.create_object_id(object_number);
+                self.insert(context, id, reference);
             }
             Descriptor::Placeholder { number, certificate } if !self.placeholders.contains_key(&number) => {
                 self.placeholders.insert(number, id);
                 self.awaits_resolve |= certificate.is_none();
                 references.start_handoff(outbox, id);
-                references.set_placeholder(id, Some((giver, number)));
+                references[id].handoff.placeholder = Some((giver, number));
                 if let Some(certificate) = certificate {
-                    references.set_speculation(id, Speculation::Undecided);
+                    references[id].handoff.speculation = Some(Speculation::Undecided);
                     references.set_certificate(outbox, id, certificate, Some(giver), false);
                 }
             }
@@ -119,11 +116,11 @@ impl Imports {
     pub(super) fn abandon_speculation(&mut self, context: &mut Context<'_>, id: ReferenceId, error: ReferenceError) {
         self.recall_calls(context, id);
         let tables = &mut *context.tables;
-        match tables.references.take_speculation(id) {
+        match tables.references[id].handoff.speculation.take() {
             Some(Speculation::Fallback(fallback)) => tables.outbox.push(Task::ApplyFallback { id, fallback }),
             _ => {
-                tables.references.set_speculation(id, Speculation::Refused(error));
-                if let Some((giver, number)) = tables.references[id].placeholder() {
+                tables.references[id].handoff.speculation = Some(Speculation::Refused(Box::new(error)));
+                if let Some((giver, number)) = tables.references[id].handoff.placeholder {
                     tables.outbox.post_local(giver, SessionMessage::RequestResolve(number));
                 }
             }

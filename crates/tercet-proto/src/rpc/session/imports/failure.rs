@@ -5,7 +5,6 @@ use super::Imports;
 use crate::rpc::holder::{Capability, Evidence};
 use crate::rpc::session::Context;
 use crate::rpc::session::context::StreamOwner;
-use crate::rpc::session::import::Stage;
 use crate::{PeerDescription, ReferenceError, SessionError, StreamError};
 
 impl Imports {
@@ -13,8 +12,7 @@ impl Imports {
     pub(in crate::rpc::session) fn handle_closed_port(&mut self, context: &mut Context<'_>, peer: &PeerDescription) {
         let error = ReferenceError::Session(SessionError::PortClosed(Box::new(peer.clone())));
         self.repeat_presentations(context, |capability, _| matches!(capability, Capability::Uri(_)));
-        let imports =
-            self.entries.values().map(|import| (import.number(), import.reference(), import.is_unconfirmed()));
+        let imports = self.entries.values().map(|import| (import.number, import.reference, !import.is_settled));
         for (number, id, is_unconfirmed) in imports.collect::<Vec<_>>() {
             if is_unconfirmed {
                 context.tables.references.report_host_failure(&mut context.tables.outbox, id);
@@ -57,8 +55,7 @@ impl Imports {
         };
         let has_host_failed =
             matches!(error, ReferenceError::HostRestarted | ReferenceError::Session(Reset | PortClosed(_)));
-        for (number, id) in
-            self.entries.iter().map(|(&number, import)| (number, import.reference())).collect::<Vec<_>>()
+        for (number, id) in self.entries.iter().map(|(&number, import)| (number, import.reference)).collect::<Vec<_>>()
         {
             if has_host_failed {
                 context.tables.references.report_host_failure(&mut context.tables.outbox, id);
@@ -77,15 +74,14 @@ impl Imports {
         context: &mut Context<'_>,
         is_selected: impl Fn(&Capability, bool) -> bool,
     ) {
-        let selected = self.entries.values().filter_map(|import| match import.stage() {
-            Stage::Repeatable { capability, is_session_reused } if is_selected(capability, *is_session_reused) => {
-                Some((import.number(), import.reference(), capability.clone()))
-            }
-            _ => None,
+        let selected = self.entries.values().filter(|import| {
+            let capability = context.tables.references[import.reference].handoff.capability.as_ref();
+            capability.is_some_and(|capability| is_selected(capability, import.is_session_reused))
         });
-        for (number, id, capability) in selected.collect::<Vec<_>>() {
+        for (number, id) in selected.map(|import| (import.number, import.reference)).collect::<Vec<_>>() {
             self.remove(context, number);
-            context.tables.references.set_capability(&mut context.tables.outbox, id, capability);
+            context.tables.references[id].route = None;
+            context.tables.outbox.schedule_reference(id);
         }
     }
 }

@@ -5,18 +5,17 @@ mod descriptors;
 mod failure;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 pub(super) use self::answers::refuse_message;
 use super::credit::SessionCredit;
-use super::import::{Import, Stage};
+use super::import::Import;
 use super::wormholes::Wormholes;
 use super::{CertificateIssuer, Context};
 use crate::lazy_box::LazyBox;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{ExportFrame, RedeemFrame};
-use crate::rpc::holder::{Capability, Evidence, FencedGift};
-use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber, Route};
+use crate::rpc::holder::{Capability, Evidence, FencedGift, State};
+use crate::rpc::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
 use crate::small_map::SmallMap;
@@ -36,7 +35,7 @@ pub(in crate::rpc) struct Imports {
     awaits_resolve: bool,
     wormholes: Wormholes,
     credit: SessionCredit,
-    issuer: CertificateIssuer,
+    pub(super) issuer: CertificateIssuer,
     /// What the holders of the references were last told.
     is_suspect: bool,
     is_draining: bool,
@@ -47,37 +46,32 @@ pub(in crate::rpc) struct Imports {
 
 /// What the holders of references cause.
 impl Imports {
-    /// Names a new local object's reference in the loopback session.
-    pub fn insert_local(&mut self, context: &mut Context<'_>, id: ReferenceId) -> ReferenceNumber {
-        self.insert(context, Import::new(id, self.next_number(), Stage::Open));
-        self.last_number
+    /// Creates the first reference to a new local object, in the loopback session.
+    pub fn insert_local(&mut self, context: &mut Context<'_>, object_number: u64) -> (ReferenceId, ReferenceNumber) {
+        let id = context.tables.references.create(context.link.key(), State::Confirmed { is_open: true });
+        context.tables.references[id].object = context.peer.create_object_id(object_number);
+        (id, self.insert(context, id, self.next_number()).number)
     }
 
     /// Asks the host for the reference behind the capability of `id`.
     pub fn present(&mut self, context: &mut Context<'_>, id: ReferenceId, is_initiator: bool) {
         let (now, reference, references) = (context.now(), self.next_number(), &mut context.tables.references);
-        let remaining = references[id].handoff_deadline().map_or(Duration::ZERO, |deadline| deadline - now);
-        let route = Route { session: context.link.key(), number: reference };
-        let Some(capability) = references.set_route(id, route) else { return };
-        let start_window = remaining / START_WINDOW_DIVISOR;
+        let start_window = (references[id].handoff.deadline - now) / START_WINDOW_DIVISOR;
+        let is_open = |id| matches!(references[id].state(), State::Confirmed { is_open: true });
         // A URI works twice, so its calls must stay out of the first message. And an initiator may close its session
         // at any time, unless this node holds a reference in it.
-        let sends_calls = matches!(capability, Capability::Certificate(_))
-            && (is_initiator || self.entries.values().any(|import| matches!(import.stage(), Stage::Open)));
-        let stage = match sends_calls {
-            true => Stage::Unconfirmed { last_start: Some(now + 2 * start_window) },
-            false => {
-                Stage::Repeatable { capability: capability.clone(), is_session_reused: context.peer.info().is_some() }
+        let capability = match references[id].capability() {
+            Some(Capability::Certificate(_)) if is_initiator || self.list_references().any(is_open) => {
+                references.start_sending(id, now + 2 * start_window)
             }
+            capability => capability.cloned(),
         };
+        let Some(capability) = capability else { return };
         match capability {
             Capability::Uri(uri) => {
                 let proof = compute_lookup_proof(&uri.secret, context.tables.node.id);
-                context.send_data(&ExportFrame::Lookup {
-                    reference,
-                    publication: compute_publication_id(&uri.secret),
-                    proof,
-                });
+                let publication = compute_publication_id(&uri.secret);
+                context.send_data(&ExportFrame::Lookup { reference, publication, proof });
             }
             Capability::Certificate(certificate) => {
                 let Certificate { claims, mac, wormhole, .. } = *certificate;
@@ -87,7 +81,7 @@ impl Imports {
             }
         }
         context.link.extend_handshake();
-        self.insert(context, Import::new(id, reference, stage));
+        self.insert(context, id, reference);
     }
 
     /// Sends the calls that the import's credit allows, and releases it once it is unused.
@@ -101,7 +95,7 @@ impl Imports {
         mut descriptors: Option<Vec<Descriptor>>,
     ) -> Option<Vec<FencedGift>> {
         let (mut promise_number, mut import) = (self.next_number(), self.entries.get_mut(&number)?);
-        let id = import.reference();
+        let id = import.reference;
         while let Some(call) = context.tables.calls.first_unsent(id) {
             if descriptors.is_none() {
                 if !import.request_credit(context, &mut self.credit, call) {
@@ -113,7 +107,8 @@ impl Imports {
             }
             let descriptors = descriptors.take().unwrap_or_default();
             if let Some(promise) = import.send_call(context, &mut self.credit, call, descriptors, promise_number) {
-                self.insert(context, promise);
+                let sent_offset = import.sent_offset;
+                self.insert(context, promise, promise_number).sent_offset = sent_offset;
                 (promise_number, import) = (self.next_number(), self.entries.get_mut(&number)?);
             }
         }
@@ -138,14 +133,16 @@ impl Imports {
         let import = self.entries.get_mut(&number)?;
         let is_third_node = !context.is_loopback() && recipient != context.peer.node_id();
         let can_redeem = self.hosts_results == Some(true) && !context.peer.info()?.addresses.is_empty();
-        if matches!(import.stage(), Stage::Promise) && !(is_third_node && can_redeem) {
+        if context.tables.references[import.reference].is_promise() && !(is_third_node && can_redeem) {
             return None;
         }
-        let certificate = import.issue_certificate(context, &mut self.issuer, gift, recipient, has_wormhole);
+        let wormhole_end = if has_wormhole { import.sent_offset } else { 0 };
+        let certificate = self.issuer.issue(context, number, gift, recipient, wormhole_end)?;
+        import.certificates.record(certificate.claims.expiry());
         if self.is_draining {
             self.issuer.report_certificates(context, true);
         }
-        certificate
+        Some(certificate)
     }
 
     pub fn expect_hosted_results(&mut self, is_expected: bool) {
@@ -161,18 +158,20 @@ impl Imports {
         evidence: Evidence,
     ) {
         let Some(import) = self.entries.get_mut(&number) else { return };
-        let id = import.reference();
-        if context.tables.references[id].is_speculative() && !context.tables.calls.may_any_run(id, evidence) {
+        let id = import.reference;
+        if context.tables.references[id].handoff.speculation.is_some()
+            && !context.tables.calls.may_any_run(id, evidence)
+        {
             return self.abandon_speculation(context, id, error);
         }
-        self.unconfirmed_count -= usize::from(import.is_unconfirmed());
+        self.unconfirmed_count -= usize::from(!std::mem::replace(&mut import.is_settled, true));
         import.fail(context, &mut self.credit, error, evidence);
     }
 
     /// Releases an import that no reference is routed through any more.
     pub(super) fn remove(&mut self, context: &mut Context<'_>, number: ReferenceNumber) {
         if let Some(import) = self.entries.remove(&number) {
-            self.unconfirmed_count -= usize::from(import.is_unconfirmed());
+            self.unconfirmed_count -= usize::from(!import.is_settled);
             self.issuer.announce_revokers(context);
             import.release(context, &mut self.credit);
         }
@@ -180,12 +179,11 @@ impl Imports {
 
     /// Assigns an import that has carried no call to another reference.
     pub fn reassign(&mut self, number: ReferenceNumber, id: ReferenceId) {
-        self.entries.get_mut(&number).into_iter().for_each(|import| import.set_reference(id));
+        self.entries.get_mut(&number).into_iter().for_each(|import| import.reference = id);
     }
 
     pub(super) fn remove_placeholder(&mut self, number: PlaceholderNumber) -> Option<ReferenceId> {
-        let id = self.placeholders.remove(&number);
-        self.placeholders.free_if_empty();
+        let id = self.placeholders.take_value(&number);
         self.awaits_resolve &= !self.placeholders.is_empty();
         id
     }
@@ -195,27 +193,25 @@ impl Imports {
         context.send(&ExportFrame::RequestResolve(number));
     }
 
-    pub(super) fn issuer(&mut self) -> &mut CertificateIssuer {
-        &mut self.issuer
-    }
-
     fn next_number(&self) -> ReferenceNumber {
         ReferenceNumber(self.last_number.0 + 2)
     }
 
-    fn insert(&mut self, context: &mut Context<'_>, import: Import) {
-        let (id, number) = (import.reference(), import.number());
+    fn insert(&mut self, context: &mut Context<'_>, id: ReferenceId, number: ReferenceNumber) -> &mut Import {
         if !number.is_allocated_by_host() {
             self.last_number = number;
         }
-        self.unconfirmed_count += usize::from(import.is_unconfirmed());
-        self.entries.insert(number, Box::new(import));
         context.link.set_may_give(true);
         if !context.is_loopback() {
             context.tables.node.record_import();
         }
-        context.tables.references.set_route(id, Route { session: context.link.key(), number });
-        context.tables.outbox.schedule_reference(id);
+        let import = Import::new(context, id, number);
+        self.unconfirmed_count += usize::from(!import.is_settled);
+        self.entries.insert(number, Box::new(import))
+    }
+
+    fn list_references(&self) -> impl Iterator<Item = ReferenceId> {
+        self.entries.values().map(|import| import.reference)
     }
 }
 
@@ -257,7 +253,7 @@ impl Imports {
 
     /// The session's credit has grown, and streams can be opened.
     pub(super) fn handle_established(&mut self, context: &mut Context<'_>) {
-        self.entries.values().for_each(|import| context.tables.outbox.schedule_reference(import.reference()));
+        self.list_references().for_each(|id| context.tables.outbox.schedule_reference(id));
     }
 
     #[inline]
@@ -267,7 +263,7 @@ impl Imports {
         }
         if context.peer.info().is_some() {
             self.wormholes
-                .send_if(context, |number| self.entries.get(&number).is_some_and(|import| import.is_unconfirmed()));
+                .send_if(context, |number| self.entries.get(&number).is_some_and(|import| !import.is_settled));
         }
         if self.issuer.is_report_incomplete() && !self.has_unsent_gifts(context) {
             self.issuer.report_certificates(context, false);
@@ -284,21 +280,18 @@ impl Imports {
 
     pub(super) fn audit(&self, context: &Context<'_>) -> Result<(), String> {
         let imports = || self.entries.values();
-        let credit = imports().map(|import| context.tables.calls.count_credit(import.reference())).sum();
+        let credit = imports().map(|import| context.tables.calls.count_credit(import.reference)).sum();
         compare_counts("credit in use", self.credit.used_bytes(), credit)?;
-        let unconfirmed_count = imports().filter(|import| import.is_unconfirmed()).count();
+        let unconfirmed_count = imports().filter(|import| !import.is_settled).count();
         compare_counts("unconfirmed imports", self.unconfirmed_count, unconfirmed_count)
     }
 
     /// Ignores this node's own objects, whose publications are gifts for ever.
     fn has_unsent_gifts(&self, context: &Context<'_>) -> bool {
-        !context.is_loopback()
-            && self.entries.values().any(|import| context.tables.references[import.reference()].has_unsent_gifts())
+        !context.is_loopback() && self.list_references().any(|id| context.tables.references[id].has_unsent_gifts())
     }
 
     fn notify_watchers(&self, context: &mut Context<'_>) {
-        for import in self.entries.values() {
-            context.tables.references.notify_watcher(&mut context.tables.outbox, import.reference());
-        }
+        self.list_references().for_each(|id| context.tables.references.notify_watcher(&mut context.tables.outbox, id));
     }
 }
