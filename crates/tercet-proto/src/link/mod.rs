@@ -1,4 +1,8 @@
-//! The transport state of one established session.
+//! Carries a session's reliable, ordered channels.
+//!
+//! Each session owns a [`SessionLink`], which holds a [`Link`] once its handshake is complete, and [`Transport`] is what
+//! those of one partition share. Packets travel in datagrams or on a pooled connection. Both carry byte ranges of the same
+//! channels, and the receiver discards bytes that it already has, so a change of path does not affect order.
 //!
 //! Each component of a [`Link`] owns one mechanism. [`PacketReader`], [`DatagramWriter`], [`RecordWriter`] and
 //! [`PathController`] borrow a link to apply one kind of event to those components. The channels hold all unacknowledged
@@ -13,12 +17,15 @@ mod datagram_path;
 mod datagram_writer;
 mod event;
 mod fallback;
+mod handle;
+mod handle_io;
 mod liveness;
 mod mapped_addresses;
 mod mtu;
 mod packet_reader;
 mod path_controller;
 mod path_set;
+mod pending;
 mod receiver;
 mod record_writer;
 mod recovery;
@@ -26,39 +33,42 @@ mod round_trip;
 mod send_channel;
 mod sender;
 mod token_bucket;
+mod transport;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::context::Context;
-pub(crate) use self::datagram_writer::DatagramWriter;
 pub(crate) use self::event::LinkEvent;
-pub(crate) use self::packet_reader::PacketReader;
-pub(crate) use self::path_controller::PathController;
-pub(crate) use self::record_writer::RecordWriter;
+pub(crate) use self::handle::{LinkHandle, SessionLink};
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;
-pub(crate) use crate::timers::{PROBE_INTERVAL, compute_max_backoff};
+pub(crate) use self::transport::Transport;
 
 use self::acks::AckScheduler;
 use self::cipher::{PacketCipher, UnsealedPacket};
 use self::clock::PeerClock;
 use self::connection_path::{ConnectionPath, Demand};
+use self::context::Context;
 use self::datagram_path::DatagramPath;
 use self::datagram_writer::DATA_OVERHEAD_BYTES;
+use self::datagram_writer::DatagramWriter;
 use self::liveness::Liveness;
+use self::packet_reader::PacketReader;
+use self::path_controller::PathController;
 use self::path_set::PathSet;
 use self::receiver::Receiver;
+use self::record_writer::RecordWriter;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
+use crate::crypto::Tag;
 use crate::crypto::keys::PacketKey;
-use crate::handshake::{Agreement, Role};
+use crate::handshake::{Agreement, Fingerprint, Role};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
-use crate::timers::{FALLBACK_TIMEOUT, MAX_ACK_DELAY};
+use crate::timers::{FALLBACK_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL, compute_max_backoff};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
@@ -69,6 +79,9 @@ use crate::{
 pub(crate) struct Link {
     key: SessionKey,
     node_id: NodeId,
+    remote_reset_token: Tag,
+    /// Identifies the first message of a responder's session.
+    fingerprint: Option<Fingerprint>,
     is_initiator: bool,
     /// The peer listens at its datagram address, so no NAT mapping can expire on the way.
     is_directly_reachable: bool,
@@ -113,6 +126,8 @@ impl Link {
         let mut link = Self {
             key,
             node_id,
+            remote_reset_token: agreement.remote_reset_token,
+            fingerprint: agreement.fingerprint,
             is_initiator,
             is_directly_reachable,
             response: Box::default(),
@@ -182,10 +197,6 @@ impl Link {
         context.transfers.remove_session(context.now, self.key);
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.liveness.is_suspect()
-    }
-
     pub fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
             is_suspect: self.liveness.is_suspect(),
@@ -205,24 +216,12 @@ impl Link {
         self.response.is_empty()
     }
 
-    pub fn is_peer_congested(&self) -> bool {
-        self.is_peer_congested
-    }
-
     pub fn last_arrival(&self) -> Time {
         self.liveness.last_arrival()
     }
 
     pub fn round_trip(&self) -> Duration {
         self.recovery.round_trip().smoothed()
-    }
-
-    pub fn latest_peer_time(&self) -> Time {
-        self.clock.latest_sample()
-    }
-
-    pub fn estimate_peer_time(&self, now: Time) -> Time {
-        self.clock.estimate_time(now)
     }
 
     pub fn connection_id(&self) -> Option<ConnectionId> {
@@ -233,48 +232,12 @@ impl Link {
         self.cipher.receive_key()
     }
 
-    pub fn sender(&self) -> &Sender {
-        &self.sender
-    }
-
-    /// Returns `None` once the session is closing.
-    pub fn sender_mut(&mut self) -> Option<&mut Sender> {
-        self.closing.is_none().then_some(&mut self.sender)
-    }
-
     pub fn open_receive_channel(&mut self, channel: ChannelId) {
         self.receiver.open(channel);
     }
 
     pub fn close_receive_channel(&mut self, context: &mut Context, channel: ChannelId) {
         context.reassembly_bytes -= self.receiver.close(channel);
-    }
-
-    /// Returns whether the value has changed.
-    pub fn set_awaiting(&mut self, now: Time, is_awaiting: bool) -> bool {
-        self.liveness.set_awaiting(now, is_awaiting)
-    }
-
-    pub fn set_may_give(&mut self, may_give: bool) {
-        self.may_give = may_give;
-    }
-
-    pub fn set_unused(&mut self, is_unused: bool) {
-        self.liveness.set_unused(is_unused && self.is_initiator);
-    }
-
-    pub fn extend_allowance(&mut self) {
-        if !self.is_confirmed() {
-            self.paths.datagram.extend_allowance();
-        }
-    }
-
-    pub fn skip_slow_start(&mut self) {
-        self.recovery.skip_slow_start();
-    }
-
-    pub fn start_probe(&mut self, now: Time) {
-        self.liveness.start_probe(now);
     }
 
     pub fn expect_bulk_data(&mut self) {
@@ -285,40 +248,6 @@ impl Link {
         self.paths.connection.request_ack(self.sender.has_stream_data());
     }
 
-    /// Starts to wait for the last acknowledgement.
-    pub fn start_closing(&mut self, now: Time, reason: SessionError) {
-        self.closing.get_or_insert(Box::new((reason, now + PROBE_INTERVAL)));
-        if self.recovery.is_ack_deferred() && self.sender.messages().backlog().in_datagrams > 0 {
-            self.paths.datagram.request_ping();
-        }
-    }
-
-    /// Seals the unacknowledged message bytes before `end`, if there are between 1 and `max_length`.
-    pub fn seal_wormhole(&self, serial: u64, end: u64, max_length: usize) -> Option<Vec<u8>> {
-        let mut offset = self.sender.messages().acknowledged();
-        if end <= offset || end - offset > max_length as u64 {
-            return None;
-        }
-        let mut plaintext = offset.encode_to_vec();
-        while offset < end {
-            let bytes = self.sender.messages().read(offset, (end - offset) as usize);
-            plaintext.extend_from_slice(bytes);
-            offset += bytes.len() as u64;
-        }
-        Some(self.cipher.seal_wormhole(serial, &plaintext))
-    }
-
-    /// Receives only bytes that have not arrived yet, since a duplicate would cost an acknowledgement packet. Returns
-    /// whether a packet is due.
-    pub fn receive_wormhole(&mut self, context: &mut Context, serial: u64, sealed: &mut [u8]) -> Option<bool> {
-        let mut plaintext = self.cipher.open_wormhole(serial, sealed)?;
-        let offset = u64::decode(&mut plaintext).ok()?;
-        let duplicate_count = self.receiver.count_message_bytes().saturating_sub(offset);
-        let new_bytes = plaintext.get(usize::try_from(duplicate_count).ok()?..).filter(|bytes| !bytes.is_empty())?;
-        let (offset, bytes) = (offset + duplicate_count, Bytes::copy_from_slice(new_bytes));
-        Some(self.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset, bytes }))
-    }
-
     #[cfg(any(test, feature = "fuzzing"))]
     pub fn forge_packet(&mut self, header: crate::packet::SealedHeader, plaintext: &[u8]) -> Vec<u8> {
         self.cipher.forge_packet(header, plaintext)
@@ -327,10 +256,6 @@ impl Link {
 
 /// Incoming bytes, and the need for a connection.
 impl Link {
-    pub fn open_packet<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
-        self.cipher.open_packet(number, packet, header_length)
-    }
-
     /// Delivers the bytes that `segment` completes. Returns whether a packet is due.
     pub fn receive_segment(&mut self, context: &mut Context, segment: Segment) -> bool {
         let (session, channel) = (self.key, segment.channel);
@@ -460,7 +385,7 @@ impl Link {
                 context.pool.signal_writable(id);
             }
         }
-        if std::mem::replace(&mut self.is_reported_suspect, self.liveness.is_suspect()) != self.is_suspect() {
+        if std::mem::replace(&mut self.is_reported_suspect, self.liveness.is_suspect()) != self.liveness.is_suspect() {
             context.emit(LinkEvent::StatusChanged);
         }
         if backlog.unacknowledged == 0 {
@@ -594,6 +519,6 @@ impl Link {
     }
 }
 
-pub(crate) fn create_connection_limit_error(maximum: usize) -> LimitError {
+fn create_connection_limit_error(maximum: usize) -> LimitError {
     LimitError { limit: Limit::Connections, requested: maximum + 1, maximum }
 }

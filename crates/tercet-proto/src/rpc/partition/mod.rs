@@ -23,7 +23,7 @@ use super::holder::Evidence;
 use super::ids::{CallName, Route};
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Peer, Session};
-use crate::link::{PROBE_INTERVAL, compute_max_backoff};
+use crate::timers::{PROBE_INTERVAL, compute_max_backoff};
 use crate::transport::{LinkHandle, SessionInfo, SessionKey, Transport};
 use crate::{
     Config, LimitError, PeerDescription, ReferenceError, ReferenceId, SessionError, SessionId, StreamError, StreamId,

@@ -5,12 +5,12 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
-use super::handle::{EstablishedLink, State};
-use super::{Credential, LinkHandle};
-use crate::handshake::Agreement;
-use crate::link::{
-    DatagramWriter, Link, LinkEvent, PacketReader, PathController, RecordWriter, Sender, create_connection_limit_error,
+use super::handle::State;
+use super::{
+    DatagramWriter, Link, LinkEvent, LinkHandle, PacketReader, PathController, RecordWriter, Sender,
+    create_connection_limit_error,
 };
+use crate::handshake::{Agreement, Credential};
 use crate::packet::{SealedHeader, Segment, Source};
 use crate::wire::Malformed;
 use crate::{Address, ConnectionId, NodeId, Paths, Record, SessionError, Time, Transmit};
@@ -34,7 +34,7 @@ impl LinkHandle<'_> {
     }
 
     pub fn establish(&mut self, agreement: Agreement) {
-        let Agreement { id, source, remote_reset_token: reset_token, fingerprint, .. } = agreement;
+        let Agreement { id, source, remote_reset_token: reset_token, .. } = agreement;
         let mut sender = Sender::default();
         if let State::Connecting(pending) = &mut self.link.state {
             source.connection.and_then(|connection| pending.remove_dial(connection));
@@ -42,7 +42,7 @@ impl LinkHandle<'_> {
             sender = std::mem::take(&mut pending.sender);
         }
         let link = Link::new(&mut self.transport.context, self.key, agreement, sender);
-        self.link.state = State::Established(Box::new(EstablishedLink { link, reset_token, fingerprint }));
+        self.link.state = State::Established(Box::new(link));
         self.transport.keys_by_id.insert(id, self.key);
         self.transport.keys_by_reset_token.insert(reset_token, self.key);
         self.schedule();
@@ -68,10 +68,10 @@ impl LinkHandle<'_> {
         let (id, transport) = (self.id(), &mut *self.transport);
         transport.keys_by_id.remove(&id);
         match std::mem::replace(&mut self.link.state, State::Absent) {
-            State::Established(mut established) => {
-                established.link.release(&mut transport.context);
-                transport.keys_by_reset_token.remove(&established.reset_token);
-                transport.handshakes.remove(id, established.fingerprint);
+            State::Established(mut link) => {
+                link.release(&mut transport.context);
+                transport.keys_by_reset_token.remove(&link.remote_reset_token);
+                transport.handshakes.remove(id, link.fingerprint);
             }
             State::Connecting(mut pending) => {
                 pending.cancel_dials(&mut transport.context.pool);
@@ -107,7 +107,8 @@ impl LinkHandle<'_> {
         header_length: usize,
         packet: &mut [u8],
     ) -> Result<(), Malformed> {
-        let plaintext = self.get_mut().and_then(|(link, _)| link.open_packet(header.number, packet, header_length));
+        let plaintext =
+            self.get_mut().and_then(|(link, _)| link.cipher.open_packet(header.number, packet, header_length));
         self.handle_plaintext(source, header, plaintext.ok_or(Malformed)?, None)
     }
 

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::SessionKey;
+use super::{Context, Sender};
 use crate::ConnectionId;
-use crate::link::{Context, Sender};
+use crate::io::SessionKey;
 use crate::pool::{Pool, SlotKind};
 
 #[derive(Default)]

@@ -1,12 +1,4 @@
-//! Carries a session's channels: through its handshake, over its link, or back to the node itself.
-//!
-//! Each session owns a [`SessionLink`], and [`Transport`] is what those of one partition share. A session's packets
-//! travel in datagrams or on a pooled connection. Both carry byte ranges of the same channels, and the receiver discards
-//! bytes that it already has, so a session can move between paths at any time without affecting order.
-
-mod handle;
-mod packets;
-mod pending;
+//! The handshakes of one partition, and the indexes and queues of its links.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -15,15 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::handle::{LinkHandle, SessionLink};
-pub(crate) use crate::handshake::{Authorization, Credential, SessionInfo};
-pub(crate) use crate::io::SessionKey;
-pub(crate) use crate::packet::ChannelId;
-
+use super::{Context, SessionLink};
 use crate::crypto::Tag;
 use crate::handshake::Handshakes;
-use crate::link::Context;
-use crate::packet::{Header, SealedHeader, Source};
+use crate::io::SessionKey;
+use crate::packet::{ChannelId, Header, SealedHeader, Source};
 use crate::transfer::{Direction, TransferScheduler};
 use crate::wire::{Malformed, Wire};
 use crate::{Config, Counters, HandshakeJob, IoEvent, SessionId, Statistics, Time, Transmit};
@@ -39,14 +27,14 @@ pub(crate) struct Transport {
     pub resolutions: VecDeque<IoEvent>,
     partition_index: u8,
     /// The sessions that are connecting or established.
-    keys_by_id: FxHashMap<SessionId, SessionKey>,
+    pub(super) keys_by_id: FxHashMap<SessionId, SessionKey>,
     /// Peers choose the tokens, so this map has a keyed hash function.
-    keys_by_reset_token: HashMap<Tag, SessionKey>,
+    pub(super) keys_by_reset_token: HashMap<Tag, SessionKey>,
     /// The links that have changed since they were last polled.
-    scheduled: VecDeque<SessionKey>,
+    pub(super) scheduled: VecDeque<SessionKey>,
     /// What the loopback session has written. `loopback_messages` follows `loopback_data`.
-    loopback_data: VecDeque<(ChannelId, Bytes)>,
-    loopback_messages: Vec<u8>,
+    pub(super) loopback_data: VecDeque<(ChannelId, Bytes)>,
+    pub(super) loopback_messages: Vec<u8>,
 }
 
 impl Transport {
@@ -98,7 +86,7 @@ impl Transport {
         self.scheduled.len()
     }
 
-    /// Returns the next session for [`LinkHandle::poll_datagrams`].
+    /// Returns the next session for [`LinkHandle::poll_datagrams`](super::LinkHandle::poll_datagrams).
     pub fn pop_scheduled(&mut self) -> Option<SessionKey> {
         self.scheduled.pop_front()
     }
@@ -200,7 +188,7 @@ impl Transport {
         if index == Some(self.partition_index.into()) { Ok(()) } else { Err(Malformed) }
     }
 
-    fn take_loopback_messages(&mut self) -> Option<(ChannelId, Bytes)> {
+    pub(super) fn take_loopback_messages(&mut self) -> Option<(ChannelId, Bytes)> {
         let messages = &mut self.loopback_messages;
         (!messages.is_empty()).then(|| (ChannelId::MESSAGES, std::mem::take(messages).into()))
     }

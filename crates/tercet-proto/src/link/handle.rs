@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::pending::PendingLink;
-use super::{ChannelId, SessionKey, Transport};
-use crate::crypto::Tag;
-use crate::handshake::Fingerprint;
-use crate::link::{Context, Link, Sender};
+use super::{Context, Link, Sender, Transport};
+use crate::io::SessionKey;
+use crate::packet::{ChannelId, Segment};
+use crate::timers::PROBE_INTERVAL;
 use crate::transfer::{Direction, Transfers};
+use crate::wire::Wire;
 use crate::{Config, Counters, SessionError, SessionId, Time};
 
 /// The unacknowledged bytes of a session.
@@ -29,13 +30,7 @@ pub(super) enum State {
     /// The session is new, has ended, or is the loopback session.
     Absent,
     Connecting(Box<PendingLink>),
-    Established(Box<EstablishedLink>),
-}
-
-pub(super) struct EstablishedLink {
-    pub link: Link,
-    pub reset_token: Tag,
-    pub fingerprint: Option<Fingerprint>,
+    Established(Box<Link>),
 }
 
 impl SessionLink {
@@ -60,18 +55,18 @@ impl SessionLink {
     /// Returns the link if it is established.
     #[inline]
     pub fn get(&self) -> Option<&Link> {
-        if let State::Established(established) = &self.state { Some(&established.link) } else { None }
+        if let State::Established(link) = &self.state { Some(link) } else { None }
     }
 
     /// Whether the peer has stopped answering pings. Any fresh packet clears it.
     pub fn is_suspect(&self) -> bool {
-        self.get().is_some_and(Link::is_suspect)
+        self.get().is_some_and(|link| link.liveness.is_suspect())
     }
 
     #[inline]
     pub fn sender(&self) -> Option<&Sender> {
         match &self.state {
-            State::Established(established) => Some(established.link.sender()),
+            State::Established(link) => Some(&link.sender),
             State::Connecting(pending) => Some(&pending.sender),
             State::Absent => None,
         }
@@ -141,7 +136,7 @@ impl LinkHandle<'_> {
     /// Lets a large message leave in one round trip.
     pub fn skip_slow_start(&mut self) {
         if let Some((link, _)) = self.get_mut() {
-            link.skip_slow_start();
+            link.recovery.skip_slow_start();
         }
     }
 
@@ -171,7 +166,7 @@ impl LinkHandle<'_> {
 
     /// Whether the peer has withdrawn the initial credit of new transfers.
     pub fn is_peer_congested(&self) -> bool {
-        self.get().is_some_and(Link::is_peer_congested)
+        self.get().is_some_and(|link| link.is_peer_congested)
     }
 
     #[inline]
@@ -184,7 +179,7 @@ impl LinkHandle<'_> {
     /// While set, the link pings a silent peer, so that a failure shows quickly.
     #[inline]
     pub fn set_awaiting(&mut self, is_awaiting: bool) {
-        if self.get_mut().is_some_and(|(link, context)| link.set_awaiting(context.now, is_awaiting)) {
+        if self.get_mut().is_some_and(|(link, context)| link.liveness.set_awaiting(context.now, is_awaiting)) {
             self.schedule();
         }
     }
@@ -193,7 +188,7 @@ impl LinkHandle<'_> {
     #[inline]
     pub fn set_may_give(&mut self, may_give: bool) {
         if let Some((link, _)) = self.get_mut() {
-            link.set_may_give(may_give);
+            link.may_give = may_give;
         }
     }
 
@@ -201,22 +196,22 @@ impl LinkHandle<'_> {
     #[inline]
     pub fn set_unused(&mut self, is_unused: bool) {
         if let Some((link, _)) = self.get_mut() {
-            link.set_unused(is_unused);
+            link.liveness.set_unused(is_unused && link.is_initiator);
         }
     }
 
     /// Lets a new session send one initial window beyond the amplification limit, so that its first reply needs no further
     /// round trip. Call it only for a certificate that was just consumed, which no replay can repeat.
     pub fn extend_allowance(&mut self) {
-        if let Some((link, _)) = self.schedule() {
-            link.extend_allowance();
+        if let Some((link, _)) = self.schedule().filter(|(link, _)| !link.is_confirmed()) {
+            link.paths.datagram.extend_allowance();
         }
     }
 
     /// Pings the peer until it answers, or until the session ends.
     pub fn probe(&mut self) {
         if let Some((link, context)) = self.schedule() {
-            link.start_probe(context.now);
+            link.liveness.start_probe(context.now);
         }
     }
 
@@ -241,32 +236,51 @@ impl LinkHandle<'_> {
 
     /// Returns when the peer sent its latest packet, in its own clock.
     pub fn latest_peer_time(&self) -> Time {
-        self.get().map_or(self.now(), Link::latest_peer_time)
+        self.get().map_or(self.now(), |link| link.clock.latest_sample())
     }
 
     pub fn estimate_peer_time(&self) -> Time {
-        self.get().map_or(self.now(), |link| link.estimate_peer_time(self.now()))
+        self.get().map_or(self.now(), |link| link.clock.estimate_time(self.now()))
     }
 
     /// Seals the unacknowledged message bytes before `end` for a third node to deliver, if they are
     /// within `max_wormhole_bytes`. `serial` is the nonce, so it must be unique in the session.
     pub fn seal_wormhole(&self, serial: u64, end: u64) -> Option<Vec<u8>> {
-        self.get()?.seal_wormhole(serial, end, self.config().max_wormhole_bytes)
+        let link = self.get()?;
+        let mut offset = link.sender.messages().acknowledged();
+        if end <= offset || end - offset > self.config().max_wormhole_bytes as u64 {
+            return None;
+        }
+        let mut plaintext = offset.encode_to_vec();
+        while offset < end {
+            let bytes = link.sender.messages().read(offset, (end - offset) as usize);
+            plaintext.extend_from_slice(bytes);
+            offset += bytes.len() as u64;
+        }
+        Some(link.cipher.seal_wormhole(serial, &plaintext))
     }
 
-    /// Treats the output of the peer's `seal_wormhole` as one more copy of its message bytes.
-    pub fn receive_wormhole(&mut self, serial: u64, mut sealed: Vec<u8>) {
-        if self.get_mut().and_then(|(link, context)| link.receive_wormhole(context, serial, &mut sealed)) == Some(true)
-        {
+    /// Treats the output of the peer's `seal_wormhole` as one more copy of its message bytes. Returns `None` if it adds none.
+    pub fn receive_wormhole(&mut self, serial: u64, mut sealed: Vec<u8>) -> Option<()> {
+        let (link, context) = self.get_mut()?;
+        let mut plaintext = link.cipher.open_wormhole(serial, &mut sealed)?;
+        let offset = u64::decode(&mut plaintext).ok()?;
+        // A duplicate would cost an acknowledgement packet.
+        let duplicate_count = link.receiver.count_message_bytes().saturating_sub(offset);
+        let new_bytes = plaintext.get(usize::try_from(duplicate_count).ok()?..).filter(|bytes| !bytes.is_empty())?;
+        let (offset, bytes) = (offset + duplicate_count, Bytes::copy_from_slice(new_bytes));
+        if link.receive_segment(context, Segment { channel: ChannelId::MESSAGES, offset, bytes }) {
             self.schedule();
         }
+        Some(())
     }
 
     /// Ends the link once its messages are acknowledged, and tells the peer why.
     pub fn close(&mut self, reason: SessionError) {
-        match self.schedule() {
-            Some((link, context)) => link.start_closing(context.now, reason),
-            None => self.release(),
+        let Some((link, context)) = self.schedule() else { return self.release() };
+        link.closing.get_or_insert(Box::new((reason, context.now + PROBE_INTERVAL)));
+        if link.recovery.is_ack_deferred() && link.sender.messages().backlog().in_datagrams > 0 {
+            link.paths.datagram.request_ping();
         }
     }
 
@@ -282,15 +296,16 @@ impl LinkHandle<'_> {
     /// Returns the established link for a change that makes no packet or timer due.
     #[inline]
     pub fn get_mut(&mut self) -> Option<(&mut Link, &mut Context)> {
-        let State::Established(established) = &mut self.link.state else { return None };
-        Some((&mut established.link, &mut self.transport.context))
+        let State::Established(link) = &mut self.link.state else { return None };
+        Some((link, &mut self.transport.context))
     }
 
+    /// Returns `None` once the session is closing.
     #[inline]
     pub fn update_sender(&mut self) -> Option<&mut Sender> {
         match self.link.state {
             State::Connecting(ref mut pending) => Some(&mut pending.sender),
-            _ => self.schedule()?.0.sender_mut(),
+            _ => self.schedule().filter(|(link, _)| link.closing.is_none()).map(|(link, _)| &mut link.sender),
         }
     }
 }
@@ -299,6 +314,6 @@ impl LinkHandle<'_> {
 mod tests {
     #[test]
     fn keep_an_established_link_in_a_small_allocation_class() {
-        assert!(size_of::<super::EstablishedLink>() <= 768, "{}", size_of::<super::EstablishedLink>());
+        assert!(size_of::<super::Link>() <= 768, "{}", size_of::<super::Link>());
     }
 }
