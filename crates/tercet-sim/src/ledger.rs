@@ -81,6 +81,8 @@ pub struct Ledger {
     pub fault_times: Vec<Duration>,
     /// When a call on each reference last started, ran, returned, or moved a chunk of a stream.
     pub progress_times: FxHashMap<ReferenceId, Duration>,
+    /// The references that have had a call with a large argument or result.
+    pub large_payload_references: FxHashSet<ReferenceId>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.

@@ -62,7 +62,7 @@ impl Application {
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
         let detached_deadline = self.detached_calls.remove(&call);
-        assert_bounded_stall(world, call, detached_deadline.is_some());
+        assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
         if result.is_ok() {
             world.record_progress(call);
         } else if detached_deadline.is_some() && world.ledger.refused_calls.contains(&call) {
@@ -266,10 +266,15 @@ fn compute_preemption(world: &World) -> Duration {
 }
 
 /// A transfer postpones its call's timeout, so the history checker cannot bound such a call. This counts from the last
-/// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults.
-fn assert_bounded_stall(world: &World, call: tercet_check::CallId, is_detached: bool) {
+/// progress on the reference. That of a large payload is invisible, but it stops and resumes only around faults,
+/// or when a replay delivers one of its packets through a partition.
+fn assert_bounded_stall(world: &World, caller: usize, call: tercet_check::CallId, is_detached: bool) {
     let (now, scenario) = (world.timeline.now, &world.scenario);
-    let fault_times = world.ledger.fault_times.iter().copied().filter(|&time| time <= now);
+    let has_large_payload = world.ledger.large_payload_references.contains(&call.reference);
+    let crossings =
+        world.network.block_crossings.iter().filter(|(_, nodes)| has_large_payload && nodes.contains(&caller));
+    let fault_times =
+        world.ledger.fault_times.iter().copied().chain(crossings.map(|&(time, _)| time)).filter(|&time| time <= now);
     let stall = now - fault_times.fold(world.ledger.progress_times[&call.reference], Duration::max);
     // Nobody awaits a detached call, so it is kept for as long as its session can recover.
     let retention = if is_detached { scenario.timeouts().lease_duration } else { Duration::ZERO };

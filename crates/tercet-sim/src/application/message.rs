@@ -92,6 +92,7 @@ pub fn record_large_payload(world: &mut World, call: CallId, payload: &[u8]) {
         && let Some(Event::Send { streaming, .. }) = world.ledger.complete_event(Detail::LargePayload(call))
     {
         *streaming = true;
+        world.ledger.large_payload_references.insert(call.reference);
     }
 }
 

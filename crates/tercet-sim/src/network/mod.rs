@@ -55,6 +55,8 @@ pub struct Network {
     pub links: Vec<Vec<Link>>,
     /// The arrival time of the last replayed datagram.
     pub last_replay_time: Duration,
+    /// The arrival time, sender and receiver of each replayed datagram that passes a block.
+    pub block_crossings: Vec<(Duration, [usize; 2])>,
     sockets: Vec<tcp::Socket>,
     random: Random,
 }
@@ -77,7 +79,15 @@ impl Network {
             link.latency = random.draw_duration(settings.max_latency / 16..=settings.max_latency);
         }
         let interfaces = interfaces.collect();
-        Self { settings, interfaces, links, last_replay_time: Duration::ZERO, sockets: Vec::new(), random }
+        Self {
+            settings,
+            interfaces,
+            links,
+            last_replay_time: Duration::ZERO,
+            block_crossings: Vec::new(),
+            sockets: Vec::new(),
+            random,
+        }
     }
 
     pub fn limit_latency(&mut self, max_latency: Duration) {
@@ -107,7 +117,7 @@ impl Network {
         let arrival_time = timeline.now + link.latency;
         // A lost datagram can be replayed too, which delays it arbitrarily.
         if self.random.draw_bool(impairments.replay) {
-            self.replay_datagram(timeline, node, datagram.clone());
+            self.replay_datagram(timeline, sender, node, datagram.clone());
         }
         if is_lost {
             return;
@@ -141,7 +151,7 @@ impl Network {
     }
 
     /// Delivers a copy after the original, sometimes with another source or to another node.
-    fn replay_datagram(&mut self, timeline: &mut Timeline, mut node: usize, mut datagram: Datagram) {
+    fn replay_datagram(&mut self, timeline: &mut Timeline, sender: usize, mut node: usize, mut datagram: Datagram) {
         let other_node = self.random.draw_integer(0..=self.interfaces.len() - 1);
         match self.random.draw_integer(0..=7) {
             0 => node = other_node,
@@ -150,6 +160,9 @@ impl Network {
         }
         let time =
             timeline.now + self.random.draw_duration(10 * self.settings.max_latency..=self.settings.max_replay_delay);
+        if time < self.links[sender][node].udp_blocked_until.max(self.interfaces[node].rejects_until) {
+            self.block_crossings.push((time, [sender, node]));
+        }
         self.last_replay_time = self.last_replay_time.max(time);
         timeline.schedule_event(time, Event::Network(NetworkEvent::Datagram { node, datagram }));
     }
