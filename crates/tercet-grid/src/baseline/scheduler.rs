@@ -23,7 +23,7 @@ use crate::{
         schedule::{Assignment, CallShape, WorkRates, draw_assignments},
         system::ObjectReference,
     },
-    measure::{AssignmentOutcome, AssignmentStart},
+    measure::AssignmentOutcome,
     plan::NodeIndex,
 };
 
@@ -77,14 +77,8 @@ impl<T: Transport> Scheduler<T> {
     }
 
     async fn assign_job(&self, assignment: Assignment) {
-        let (meter, Assignment { job, worker, .. }) = (self.driver.meter(), &assignment);
-        let hosts = assignment.handoffs.iter().map(|handoff| handoff.shard).collect();
-        let token = meter.start_assignment(AssignmentStart {
-            class: job.class,
-            scheduled: job.start(),
-            worker: *worker,
-            hosts,
-        });
+        let (meter, worker) = (self.driver.meter(), assignment.worker);
+        let token = meter.start_assignment(assignment.describe_start());
         let outcome = self.send_assignment(&assignment).await.unwrap_or_else(|error| {
             self.driver.log(format_args!("an assignment to node {worker} failed: {error:#}"));
             AssignmentOutcome::Unanswered

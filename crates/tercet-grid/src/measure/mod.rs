@@ -102,6 +102,11 @@ impl Meter {
         self.append_record(&Record::FailedJob);
     }
 
+    /// Records that a reissue of the job that had `failed` at `failure_time` is ready, or that none will be.
+    pub fn end_reissue(&self, failed: AssignmentStart, failure_time: Duration, is_ready: bool) {
+        self.append_record(&Record::ReissueEnd { failed, failure_time, is_ready, time: self.now() });
+    }
+
     /// Records that this node has received a reference.
     pub fn start_reference(&self, start: ReferenceStart) -> ReferenceToken {
         let record = Record::Reference { start, time: self.now() };

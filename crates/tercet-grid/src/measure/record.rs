@@ -132,4 +132,5 @@ pub enum Record {
     WrongAnswer(String),
     Finish { time: Duration },
     FailedJob,
+    ReissueEnd { failed: AssignmentStart, failure_time: Duration, is_ready: bool, time: Duration },
 }

@@ -73,6 +73,11 @@ pub struct FaultRow {
     /// Of all base jobs that were scheduled during the fault, affected or not.
     pub job_success: Number,
     pub all_ready_p99: Number,
+    /// Of those jobs that no fault affected.
+    pub unaffected_p99: Number,
+    /// Of the jobs that failed through the fault and were reissued.
+    pub reissue_ready_p50: Number,
+    pub reissue_ready_p99: Number,
     pub recovery_s: Number,
 }
 
@@ -92,6 +97,8 @@ impl Report {
             |(&(scope, quantity), histogram)| Some(LatencyRow::new(format_scope(scope)?, quantity, histogram));
         let create_fault_row = |(index, fault): (usize, &PlannedFault)| {
             let jobs = summary.get_histogram(Scope::Fault(index), Quantity::AllReady);
+            let unaffected_jobs = summary.get_histogram(Scope::UnaffectedInFault(index), Quantity::AllReady);
+            let reissues = summary.get_histogram(Scope::Fault(index), Quantity::ReissueReady);
             FaultRow {
                 kind: fault.spec.kind,
                 at_s: fault.start.as_secs_f64() - plan.workload.warmup_s,
@@ -101,6 +108,9 @@ impl Report {
                 effect_count: summary.counters.get(&Counter::FaultEffects(index)).copied(),
                 job_success: Number(jobs.get_success_share()),
                 all_ready_p99: Number(jobs.get_quantile_ms(0.99)),
+                unaffected_p99: Number(unaffected_jobs.get_quantile_ms(0.99)),
+                reissue_ready_p50: Number(reissues.get_quantile_ms(0.5)),
+                reissue_ready_p99: Number(reissues.get_quantile_ms(0.99)),
                 recovery_s: Number(metrics.recoveries.get(&Disturbance::Fault(index)).copied()),
             }
         };
@@ -152,7 +162,7 @@ fn format_scope(scope: Scope) -> Option<String> {
         Scope::BeforeGiverKill => "before_giver_kill".to_owned(),
         Scope::AfterGiverKill => "after_giver_kill".to_owned(),
         Scope::DuringFaults => "during_faults".to_owned(),
-        Scope::Fault(_) | Scope::Second(_) => return None,
+        Scope::Fault(_) | Scope::UnaffectedInFault(_) | Scope::Second(_) => return None,
     })
 }
 

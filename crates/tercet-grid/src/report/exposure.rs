@@ -62,6 +62,11 @@ impl<'a> Exposure<'a> {
         })
     }
 
+    /// Returns the last fault to start that affects `nodes` during `life`.
+    pub fn find_latest_fault(&self, nodes: &[NodeIndex], life: &Range<Duration>) -> Option<&'a FaultRecord> {
+        self.list_overlapping_faults(nodes, life).max_by_key(|fault| fault.start)
+    }
+
     /// Returns when `node` was next killed, from `time` on.
     pub fn find_kill_time(&self, node: NodeIndex, time: Duration) -> Option<Duration> {
         self.list_faults(&[node]).find(|fault| is_kill(fault.kind) && fault.start >= time).map(|fault| fault.start)

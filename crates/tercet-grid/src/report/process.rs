@@ -13,6 +13,7 @@ use super::{
     summary::{Counter, Quantity, Scope},
 };
 use crate::{
+    fault::Cause,
     measure::{AssignmentOutcome, AssignmentStart, Class, Gauges, Record, ReferenceStart},
     plan::NodeIndex,
 };
@@ -146,6 +147,9 @@ impl<'a, 'b> Process<'a, 'b> {
                 self.holdings.apply_event(&mut self.scorer.summary, (host, object), event, time);
             }
             Record::FailedJob => self.scorer.summary.add_count(Counter::FailedJobs, 1),
+            Record::ReissueEnd { failed, failure_time, is_ready, time } => {
+                self.score_reissue(failed, failure_time, is_ready.then_some(time));
+            }
             Record::Probe(probe) => self.scorer.summary.probes.push(probe),
             Record::Gauges { gauges, payload_bytes, unscored_call_count, time } => {
                 self.score_totals(Totals { time, gauges, payload_bytes, unscored_call_count });
@@ -213,6 +217,17 @@ impl<'a, 'b> Process<'a, 'b> {
         }
         if class == Class::Base {
             record_recovery_job(self.scorer, &nodes, &life, all_ready);
+        }
+    }
+
+    fn score_reissue(&mut self, failed: AssignmentStart, failure_time: Duration, ready_time: Option<Duration>) {
+        let nodes = [&[self.node, failed.worker], failed.hosts.as_slice()].concat();
+        let fault = self.scorer.exposure.find_latest_fault(&nodes, &(failed.scheduled..failure_time));
+        let start = fault.map_or(failure_time, |fault| fault.start.max(failed.scheduled));
+        let latency = ready_time.map(|time| time.saturating_sub(start));
+        self.scorer.summary.record_latency(Scope::Reissue, Quantity::ReissueReady, latency);
+        if let Some(&Cause::Fault(index)) = fault.map(|fault| &fault.cause) {
+            self.scorer.summary.record_latency(Scope::Fault(index), Quantity::ReissueReady, latency);
         }
     }
 

@@ -57,8 +57,11 @@ impl<'a> Scorer<'a> {
                 if active_faults.peek().is_some() {
                     record_in(Scope::DuringFaults);
                 }
-                if quantity == Quantity::AllReady {
-                    active_faults.map(Scope::Fault).for_each(record_in);
+                for index in active_faults.filter(|_| quantity == Quantity::AllReady) {
+                    record_in(Scope::Fault(index));
+                    if !operation.is_affected {
+                        record_in(Scope::UnaffectedInFault(index));
+                    }
                 }
             }
             Class::Resident(first_index) if !operation.is_affected => {

@@ -36,6 +36,8 @@ pub enum Quantity {
     /// From the scheduled time of an assignment or a burst until the driver started it.
     Lateness,
     RoundTrip,
+    /// From the start of a fault, or of the job if that is later, until the job's reissue is ready.
+    ReissueReady,
 }
 
 /// Which operations a histogram holds.
@@ -61,6 +63,8 @@ pub enum Scope {
     Fault(usize),
     /// Base operations, affected or not, that were scheduled in one second of run time.
     Second(u64),
+    /// Unaffected base jobs that were scheduled during one planned fault.
+    UnaffectedInFault(usize),
 }
 
 /// A total over the scored period.

@@ -55,9 +55,31 @@ impl Report {
         let rows = self.faults.iter().map(|row| {
             let kind = format!("{}{}", row.kind, if row.external { " (external)" } else { "" });
             let at_s = Number(Some(row.at_s));
-            format_row![kind, at_s, row.length_s, row.target_count, row.job_success, row.all_ready_p99, row.recovery_s]
+            format_row![
+                kind,
+                at_s,
+                row.length_s,
+                row.target_count,
+                row.job_success,
+                row.all_ready_p99,
+                row.unaffected_p99,
+                row.reissue_ready_p50,
+                row.reissue_ready_p99,
+                row.recovery_s
+            ]
         });
-        let header = &["kind", "at_s", "length_s", "targets", "job_success", "all_ready_p99", "recovery_s"];
+        let header = &[
+            "kind",
+            "at_s",
+            "length_s",
+            "targets",
+            "job_success",
+            "all_ready_p99",
+            "unaffected_p99",
+            "reissue_ready_p50",
+            "reissue_ready_p99",
+            "recovery_s",
+        ];
         Table { title: "Faults", header, label_count: 1, rows: rows.collect() }
     }
 

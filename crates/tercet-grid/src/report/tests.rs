@@ -106,6 +106,38 @@ fn missing_result_is_infinitely_slow_and_warmup_is_not_scored() {
 }
 
 #[test]
+fn reissue_time_counts_from_the_fault_or_the_later_start_of_the_job() {
+    let create_record = |(scheduled_s, ready_s)| Record::ReissueEnd {
+        failed: AssignmentStart {
+            class: Class::Base,
+            scheduled: Duration::from_secs(scheduled_s),
+            worker: WORKER,
+            hosts: vec![SHARD],
+        },
+        failure_time: Duration::from_secs(8),
+        is_ready: true,
+        time: Duration::from_secs(ready_s),
+    };
+    let report = judge_logs(&create_plan(&[]), vec![(SCHEDULER, [(2, 10), (7, 9)].map(create_record).into())]);
+    let [p50_s, p99_s] = [report.faults[0].reissue_ready_p50, report.faults[0].reissue_ready_p99]
+        .map(|milliseconds| (milliseconds.0.unwrap() / 1e3).round());
+    assert_eq!((p50_s, p99_s), (2.0, 4.0));
+}
+
+#[test]
+fn unaffected_p99_of_a_fault_omits_the_jobs_of_its_targets() {
+    let plan = create_plan(&["fault=[{ at_s = 5, kind = 'pause', target = 'workers', share = 0.5, length_s = 2 }]"]);
+    let (targets, time) = (&plan.faults[0].targets, Duration::from_secs(7));
+    let other_worker = (WORKER..).find(|worker| !targets.contains(worker)).unwrap();
+    let logs = vec![
+        create_job_log(targets[0], [(time, AssignmentOutcome::Unanswered)]),
+        create_job_log(other_worker, [(time, create_ready_outcome(time))]),
+    ];
+    let fault = &judge_logs(&plan, logs).faults[0];
+    assert_eq!((fault.all_ready_p99.0, fault.unaffected_p99.0), (Some(f64::INFINITY), Some(0.06)));
+}
+
+#[test]
 fn unmeasured_metric_fails_its_limit() {
     let report = judge_logs(&create_plan(&["pass={ stampede_memory_mib = 32 }"]), Vec::new());
     assert_eq!(report.verdict, Verdict::Fail);

@@ -18,7 +18,11 @@ pub use self::{
     assignments::draw_assignments,
     work::{Operation, WorkRates},
 };
-use crate::{measure::Class, plan::NodeIndex, workload::Calls};
+use crate::{
+    measure::{AssignmentStart, Class},
+    plan::NodeIndex,
+    workload::Calls,
+};
 
 /// The time between two calls of a resident of a stampeded shard.
 pub const RESIDENT_CALL_INTERVAL: Duration = Duration::from_millis(50);
@@ -32,6 +36,11 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    pub fn describe_start(&self) -> AssignmentStart {
+        let hosts = self.handoffs.iter().map(|handoff| handoff.shard).collect();
+        AssignmentStart { class: self.job.class, scheduled: self.job.start(), worker: self.worker, hosts }
+    }
+
     pub fn count_used_references(&self) -> usize {
         self.handoffs.iter().filter(|handoff| handoff.is_used).count()
     }

@@ -30,7 +30,7 @@ use crate::{
         driver::Driver,
         schedule::{Assignment, WorkRates, draw_assignments},
     },
-    measure::{AssignmentOutcome, AssignmentStart, Class},
+    measure::{AssignmentOutcome, Class},
     plan::NodeIndex,
     workload::Trigger,
 };
@@ -103,9 +103,8 @@ impl Scheduler {
 
     /// Sends `assignment` and waits for its first calls. With `awaits_completion`, also asks for the job's end.
     pub async fn assign_job(&self, assignment: &Assignment, awaits_completion: bool) -> Attempt {
-        let (meter, &Assignment { job, worker, ref handoffs }) = (self.driver.meter(), assignment);
-        let hosts = handoffs.iter().map(|handoff| handoff.shard).collect();
-        let token = meter.start_assignment(AssignmentStart { class: job.class, scheduled: job.start(), worker, hosts });
+        let (meter, worker) = (self.driver.meter(), assignment.worker);
+        let token = meter.start_assignment(assignment.describe_start());
         let attempt = self.send_assignment(assignment, awaits_completion).await.unwrap_or_else(|node| {
             self.driver.log(format_args!("an assignment to node {worker} failed: node {node} is unreachable"));
             Attempt {
@@ -125,15 +124,22 @@ impl Scheduler {
     async fn run_job(&self, mut assignment: Assignment) {
         let driver = self.driver;
         let Some(reissue) = &driver.workload().reissue else { return drop(self.assign_job(&assignment, false).await) };
-        let mut failure_count = 0;
+        let (mut failure_count, mut first_failure) = (0, None);
         loop {
             let mut attempt = self.assign_job(&assignment, true).await;
+            let is_ready = matches!(attempt.outcome, AssignmentOutcome::Ready(_));
+            if let Some((failed, failure_time)) = first_failure.take_if(|_| is_ready) {
+                driver.meter().end_reissue(failed, failure_time, true);
+            }
             if attempt.wait_for_completion().await {
                 return;
             }
             // A job that outlasts a shard's drain was preempted, which says nothing about its next attempt.
             failure_count += u32::from(!attempt.drain_flags.iter().any(|flag| flag.load(Ordering::Relaxed)));
+            let (failed, failure_time) =
+                first_failure.get_or_insert_with(|| (assignment.describe_start(), driver.now()));
             if failure_count > reissue.attempts {
+                driver.meter().end_reissue(failed.clone(), *failure_time, false);
                 return driver.meter().record_failed_job();
             }
             // The first worker may be alive, and must not write after its replacement has started.
