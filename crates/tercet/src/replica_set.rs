@@ -247,11 +247,11 @@ fn mix_hash(hash: u64, word: u64) -> u64 {
 
 /// Returns whether `error` is a failure of the host rather than of the call.
 fn is_transient(error: &CallError) -> bool {
-    use RejectReason::{BrokenReference, Expired, Overloaded, ShuttingDown};
+    use RejectReason::{BrokenReference, Expired, Overloaded, ShuttingDown, Throttled};
     use UnknownReason::{Cancelled, HandlerPanicked, InvalidResult};
     match error {
         CallError::NotExecuted(reason) => {
-            matches!(reason, BrokenReference(_) | ShuttingDown | Expired { .. } | Overloaded { .. })
+            matches!(reason, BrokenReference(_) | ShuttingDown | Expired { .. } | Overloaded { .. } | Throttled { .. })
         }
         CallError::OutcomeUnknown(reason) => !matches!(reason, Cancelled | HandlerPanicked(_) | InvalidResult(_)),
     }

@@ -63,7 +63,11 @@ impl Application {
         let call = self.calls.remove(&id).expect("a call ends once");
         let detached_deadline = self.detached_calls.remove(&call);
         assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
-        if result.is_ok() {
+        if let Err(CallError::NotExecuted(RejectReason::Throttled { .. })) = result {
+            assert!(!world.ledger.refused_calls.is_empty(), "{call} is throttled, but no host has refused a call");
+            world.ledger.permit_failure(Operation::Call(call));
+            world.ledger.permit_failure(Operation::Start(call));
+        } else if result.is_ok() {
             world.record_progress(call);
         } else if detached_deadline.is_some() && world.ledger.refused_calls.contains(&call) {
             // No later call or gift may run without a detached call that the host has refused.

@@ -123,6 +123,11 @@ impl Call {
         self.has_channels
     }
 
+    /// Whether its outcome has yet to be reported.
+    pub fn is_pending(&self) -> bool {
+        self.outcome == Outcome::Pending
+    }
+
     pub fn is_ignored(&self) -> bool {
         self.is_ignored
     }
@@ -164,7 +169,7 @@ impl Call {
         self.has_own_timeout && !self.has_streams && !self.is_ignored && self.outcome == Outcome::Pending
     }
 
-    pub(super) fn deadline(&self) -> Time {
+    pub fn deadline(&self) -> Time {
         self.progress_at + self.timeout
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct CallList {
     unread_drop_count: usize,
     /// The end of the latest gift's fence.
     last_fence: Position,
+    /// The position after the last call that was removed unsent.
+    gap_end: Position,
     has_drops: bool,
     /// The last answer, or the last progress of a channel that has ended.
     progress_at: Time,
@@ -48,7 +50,10 @@ impl CallList {
     pub fn remove(&mut self, spare: &mut SpareBuffers<Entry>, call: &Call) {
         let Some(index) = self.find_index(call.position) else { return };
         self.entries.remove(index);
-        self.sent_count -= usize::from(index < self.sent_count);
+        match index < self.sent_count {
+            true => self.sent_count -= 1,
+            false => self.gap_end = self.gap_end.max(call.position.next()),
+        }
         self.byte_count -= call.charge;
         self.required_count -= usize::from(call.waiver.is_none());
         // A giver holds many references that it rarely calls.
@@ -152,8 +157,13 @@ impl CallList {
         self.first_pending
     }
 
-    pub fn precedes_gift(&self, position: Position) -> bool {
-        position < self.last_fence
+    pub fn last_fence(&self) -> Position {
+        self.last_fence
+    }
+
+    /// Whether a call after the latest gift was never sent.
+    pub fn has_gap(&self) -> bool {
+        self.last_fence < self.gap_end
     }
 
     pub fn set_blocker(&mut self, blocker: Option<(Position, MethodName)>) {

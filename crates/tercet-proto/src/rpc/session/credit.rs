@@ -1,27 +1,23 @@
 //! Flow control of calls. Each import has a credit within its session's, and queues for the latter.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::Context;
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
-use crate::{ReferenceId, Time};
+use crate::ReferenceId;
 
 /// The credit of an import that is not open, and half that of a session in its handshake. It is small, so that calls
 /// which wait for a fence cannot starve the calls of that fence.
 const UNOPENED_CREDIT_BYTES: usize = 32 * KIB;
 /// An import is heavy if it uses more than one part in this many of its session's credit.
 const HEAVY_DIVISOR: usize = 1024;
-/// The longest time for which calls to an overloaded host are collected, so that they share packets.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct SessionCredit {
     used_bytes: usize,
     waiters: LazyBox<BTreeMap<Rank, ReferenceId>>,
     wait_count: u64,
-    paused_until: Option<Time>,
     /// Something has changed that may let the first waiter proceed.
     is_wake_due: bool,
 }
@@ -69,8 +65,7 @@ impl SessionCredit {
         let (is_heavy, size_class) = (import.used_bytes > limit / HEAVY_DIVISOR, charge.ilog2());
         let sequence = import.rank.map_or(self.wait_count, |rank| rank.sequence);
         let rank = Rank { is_unopened, is_heavy, size_class, sequence };
-        let has_session_credit = self.paused_until.is_none()
-            && fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
+        let has_session_credit = fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
             && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == reference));
         if has_session_credit || !has_own_credit {
             self.cancel_request(import);
@@ -110,19 +105,9 @@ impl SessionCredit {
         self.release(import, import.used_bytes);
     }
 
-    /// Holds calls back after the host has refused one that waited for `host_delay`.
-    pub fn pause(&mut self, now: Time, host_delay: Duration) {
-        self.paused_until.get_or_insert(now + (host_delay / 2).min(MAX_BATCH_DELAY));
-    }
-
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.paused_until
-    }
-
     /// Returns only the first waiter. If that one proceeds, the next is due.
     #[inline]
-    pub fn poll_waiter(&mut self, now: Time) -> Option<ReferenceId> {
-        self.is_wake_due |= self.paused_until.take_if(|end| *end <= now).is_some();
+    pub fn poll_waiter(&mut self) -> Option<ReferenceId> {
         std::mem::take(&mut self.is_wake_due).then(|| self.waiters.values().next().copied())?
     }
 }

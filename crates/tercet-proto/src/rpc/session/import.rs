@@ -111,7 +111,7 @@ impl Import {
             credit.cancel_request(&mut self.credit);
         }
         if context.tables.references[self.reference].is_confirmed() {
-            self.skip_to(context, context.tables.calls.next_send_position(self.reference));
+            self.skip_to(context, context.tables.calls.find_skip_position(self.reference));
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod active;
 mod admission;
+mod backoff;
 mod call_expiry;
 mod call_queue;
 mod context;

@@ -1,5 +1,6 @@
 //! Tests that need exact times, or frames that no correct peer sends.
 
+mod backoff;
 mod bulk_calls;
 mod closed_ports;
 mod frames;

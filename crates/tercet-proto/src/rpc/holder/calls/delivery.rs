@@ -20,10 +20,10 @@ impl Calls {
         Some(self.lists.get(reference)?.first_unsent()?.1)
     }
 
-    /// Returns the position of the next call that will be sent.
-    pub fn next_send_position(&self, reference: ReferenceId) -> Position {
+    /// Returns the position before which the host must not wait for a call, because a gift would wait with it.
+    pub fn find_skip_position(&self, reference: ReferenceId) -> Position {
         let find_position = |list: &CallList| list.first_unsent().map_or(list.next_position(), |entry| entry.0);
-        self.lists.get(reference).map(find_position).unwrap_or_default()
+        self.lists.get(reference).map(|list| find_position(list).min(list.last_fence())).unwrap_or_default()
     }
 
     #[inline]
@@ -145,9 +145,19 @@ impl Calls {
 
     pub fn fail_unsent(&mut self, outbox: &mut Outbox, reference: ReferenceId, error: &ReferenceError) {
         while let Some((_, id)) = self.lists.get(reference).and_then(|list| list.unsent().next_back()) {
-            self.unlist(outbox, id);
-            self.end(outbox, id, Err(CallError::NotExecuted(RejectReason::BrokenReference(error.clone()))));
+            self.refuse_unsent(outbox, id, RejectReason::BrokenReference(error.clone()));
         }
+    }
+
+    /// Whether no later call or gift depends on the call.
+    pub fn is_refusable(&self, id: CallId) -> bool {
+        let call = &self.entries[id];
+        !call.is_detached() && self.lists[call.reference].last_fence() <= call.position
+    }
+
+    pub fn refuse_unsent(&mut self, outbox: &mut Outbox, id: CallId, reason: RejectReason) {
+        self.unlist(outbox, id);
+        self.end(outbox, id, Err(CallError::NotExecuted(reason)));
     }
 
     /// Takes back the calls that were sent to a callee which is not the host. Appends their promises to `promises`.

@@ -6,7 +6,7 @@ use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Delivery, Outcome};
 use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::time::Timer;
-use crate::{CallError, CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
+use crate::{CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
 use std::time::Duration;
 
 impl Calls {
@@ -49,9 +49,8 @@ impl Calls {
             return Some(call.deadline());
         }
         let blocked_by = list.find_blocker(position);
-        if is_unsent && !call.is_detached() && !list.precedes_gift(position) {
-            self.unlist(outbox, id);
-            self.end(outbox, id, Err(CallError::NotExecuted(RejectReason::Expired { timeout, blocked_by })));
+        if is_unsent && self.is_refusable(id) {
+            self.refuse_unsent(outbox, id, RejectReason::Expired { timeout, blocked_by });
             return None;
         }
         let reason =

@@ -274,8 +274,8 @@ impl Calls {
     /// Fixes the position of a gift that is made now.
     pub fn create_fence(&mut self, outbox: &mut Outbox, reference: ReferenceId) -> Fence {
         let Some(list) = self.lists.get_mut(reference) else { return Fence::default() };
-        let (next_position, fence) = (list.next_position(), list.create_fence());
-        if fence.end > next_position {
+        let (next_position, has_gap, fence) = (list.next_position(), list.has_gap(), list.create_fence());
+        if has_gap || fence.end > next_position {
             outbox.schedule_reference(reference);
         }
         fence

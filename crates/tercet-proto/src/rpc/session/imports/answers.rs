@@ -94,6 +94,7 @@ impl Imports {
         resolves_promise: bool,
         mut message: Message<'_>,
     ) {
+        self.backoff.iter_mut().for_each(|backoff| backoff.record_result());
         let mut admission = Limit::MessageBytes.check(message.payload.len(), context.config().max_message_bytes);
         if message.stream_count > 0 {
             admission = admission.and(context.peer.account.check(compute_charge(0, 0, message.stream_count)));
@@ -140,8 +141,12 @@ impl Imports {
             context.send(&ExportFrame::Decide { call, is_skipped: false, waiver: Waiver::NONE });
             return;
         };
-        if let RejectReason::Overloaded { delay } = reason {
-            self.credit.pause(context.now(), delay);
+        // A call that has only come too close to its own deadline says nothing about the others.
+        let (now, refused) = (context.now(), &context.tables.calls[id]);
+        if let RejectReason::Overloaded { delay } = reason
+            && delay / 4 < refused.deadline() - now
+        {
+            self.backoff.get_or_insert_default().record_refusal(now, delay.min(now - refused.progress_at()));
         }
         let tables = &mut *context.tables;
         let (reference, waiver) = (tables.calls[id].reference(), tables.calls.waive_drop(id));

@@ -7,6 +7,7 @@ mod failure;
 use std::collections::BTreeMap;
 
 pub(super) use self::answers::refuse_message;
+use super::backoff::Backoff;
 use super::credit::SessionCredit;
 use super::import::Import;
 use super::wormholes::Wormholes;
@@ -35,6 +36,8 @@ pub(in crate::rpc) struct Imports {
     awaits_resolve: bool,
     wormholes: Wormholes,
     credit: SessionCredit,
+    /// Present while the peer is overloaded.
+    backoff: Option<Box<Backoff>>,
     pub(super) issuer: CertificateIssuer,
     /// What the holders of the references were last told.
     is_suspect: bool,
@@ -96,7 +99,10 @@ impl Imports {
     ) -> Option<Vec<FencedGift>> {
         let (mut promise_number, mut import) = (self.next_number(), self.entries.get_mut(&number)?);
         let id = import.reference;
-        while let Some(call) = context.tables.calls.first_unsent(id) {
+        while let Some(call) = match &mut self.backoff {
+            Some(backoff) if descriptors.is_none() => backoff.admit_next_call(context.tables, id),
+            _ => context.tables.calls.first_unsent(id),
+        } {
             if descriptors.is_none() {
                 if !import.request_credit(context, &mut self.credit, call) {
                     break;
@@ -106,6 +112,7 @@ impl Imports {
                 }
             }
             let descriptors = descriptors.take().unwrap_or_default();
+            self.backoff.iter_mut().for_each(|backoff| backoff.record_send(context.now()));
             if let Some(promise) = import.send_call(context, &mut self.credit, call, descriptors, promise_number) {
                 let sent_offset = import.sent_offset;
                 self.insert(context, promise, promise_number).sent_offset = sent_offset;
@@ -244,7 +251,7 @@ impl Imports {
     }
 
     pub(super) fn next_deadline(&self) -> Option<Time> {
-        self.credit.next_deadline()
+        self.backoff.as_deref().map(Backoff::next_deadline)
     }
 
     pub fn complete_first_message(&mut self, context: &mut Context<'_>) {
@@ -258,9 +265,11 @@ impl Imports {
 
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context<'_>) {
-        if let Some(reference) = self.credit.poll_waiter(context.now()) {
+        let throttled = self.backoff.as_mut().and_then(|backoff| backoff.poll_waiter(context.now()));
+        for reference in self.credit.poll_waiter().into_iter().chain(throttled) {
             context.tables.outbox.schedule_reference(reference);
         }
+        self.backoff.take_if(|backoff| backoff.has_ended(context.now()));
         if context.peer.info().is_some() {
             self.wormholes
                 .send_if(context, |number| self.entries.get(&number).is_some_and(|import| !import.is_settled));

@@ -1,0 +1,81 @@
+//! A caller sends an overloaded host little more than it serves.
+
+use super::*;
+
+const HOST_DELAY: Duration = Duration::from_millis(500);
+
+/// Makes a call with `timeout`, which the host refuses after `HOST_DELAY`.
+fn overload_host(timeout: Option<Duration>) -> (Network, ReferenceId) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let call = OutgoingCall { timeout, ..OutgoingCall::default() };
+    network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+    network.run_for(HOST_DELAY);
+    let request = network.requests[HOST].pop_front().unwrap();
+    network.endpoints[HOST].request(request.id).finish(Err(RequestError::Overloaded { delay: HOST_DELAY }));
+    network.run_for(Duration::from_millis(1));
+    (network, reference)
+}
+
+fn start_calls(network: &mut Network, holder: usize, reference: ReferenceId, call_count: usize) -> Vec<CallId> {
+    let start_call = |_| network.endpoints[holder].reference(reference).start_call(OutgoingCall::default()).unwrap().0;
+    (0..call_count).map(start_call).collect()
+}
+
+/// Answers each request within a millisecond for `duration_ms`, and returns their number.
+fn serve_requests(network: &mut Network, duration_ms: u32) -> usize {
+    let serve_request = |_: &u32| {
+        network.run_for(Duration::from_millis(1));
+        let request = network.requests[HOST].pop_front();
+        request.map(|request| network.endpoints[HOST].request(request.id).finish(Ok(Default::default()))).is_some()
+    };
+    (0..duration_ms).filter(serve_request).count()
+}
+
+fn count_throttled_calls(network: &Network) -> usize {
+    let expected = CallError::NotExecuted(RejectReason::Throttled { delay: HOST_DELAY });
+    let events = network.events[CALLER].iter();
+    events.filter(|event| matches!(event, Event::CallEnded { result: Err(error), .. } if *error == expected)).count()
+}
+
+#[test]
+fn refuse_excess_calls_without_a_packet_and_let_a_later_gift_pass_them() {
+    let (mut network, reference) = overload_host(None);
+    network.run_for(Duration::from_millis(200));
+    let initial_bytes = network.endpoints[CALLER].statistics().counters.bytes_sent;
+    start_calls(&mut network, CALLER, reference, 50);
+    assert_eq!((serve_requests(&mut network, 101), count_throttled_calls(&network)), (0, 50));
+    assert_eq!(network.endpoints[CALLER].statistics().counters.bytes_sent, initial_bytes);
+
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    start_calls(&mut network, CALLEE, gift, 1);
+    assert_eq!(serve_requests(&mut network, 50), 1);
+}
+
+#[test]
+fn send_all_calls_again_once_the_host_serves_them() {
+    let (mut network, reference) = overload_host(None);
+    network.run_for(HOST_DELAY);
+    start_calls(&mut network, CALLER, reference, 50);
+    assert_eq!(serve_requests(&mut network, 200), 50);
+}
+
+#[test]
+fn never_refuse_a_call_that_is_detached_or_cancelled_or_precedes_a_gift() {
+    let (mut network, reference) = overload_host(None);
+    start_calls(&mut network, CALLER, reference, 2);
+    network.issue_certificate(reference);
+    let ids = start_calls(&mut network, CALLER, reference, 2);
+    network.endpoints[CALLER].call(ids[0]).detach();
+    network.endpoints[CALLER].call(ids[1]).cancel();
+    network.run_for(Duration::from_millis(200));
+    assert_eq!(serve_requests(&mut network, 20), 4);
+}
+
+#[test]
+fn ignore_the_refusal_of_a_call_that_was_close_to_its_deadline() {
+    let (mut network, reference) = overload_host(Some(HOST_DELAY + Duration::from_millis(50)));
+    start_calls(&mut network, CALLER, reference, 50);
+    assert_eq!(serve_requests(&mut network, 200), 50);
+}
