@@ -71,8 +71,9 @@ impl<T: Transport> Scheduler<T> {
 
     pub async fn run(&'static self) {
         for assignment in draw_assignments(self.driver.plan(), self.driver.index()) {
-            self.driver.sleep_until(assignment.job.start()).await;
-            self.driver.spawn(self.assign_job(assignment));
+            if self.driver.wait_for_assignment(&assignment).await {
+                self.driver.spawn(self.assign_job(assignment));
+            }
         }
     }
 

@@ -20,16 +20,19 @@ use tokio::{
 };
 use tokio_util::task::TaskTracker;
 
-use super::timer::Timer;
+use super::{schedule::Assignment, timer::Timer};
 use crate::{
     launch::{NodeProcess, RunClock, StopReason},
-    measure::{Gauges, Meter},
+    measure::{AssignmentOutcome, Gauges, Meter},
     plan::{NodeIndex, Plan, Role},
     workload::{Trigger, Workload},
 };
 
 /// The time that the node gets to transmit a gift before `kill_giver` ends the process.
 const TRANSMIT_DELAY: Duration = Duration::from_micros(20);
+/// An operation of an overload that cannot start within this time is scored as failed. Otherwise the load would not fall
+/// when the overload ends.
+const MAX_LATENESS: Duration = Duration::from_secs(2);
 
 /// The recorders and the clock of this process. It lives as long as the process.
 pub struct Driver {
@@ -150,6 +153,12 @@ impl Driver {
         self.started.get().map_or(Duration::ZERO, |(clock, _)| clock.now())
     }
 
+    /// Returns whether it is too late to start an operation that was due at `scheduled`.
+    pub fn is_overdue(&self, scheduled: Duration) -> bool {
+        self.now() > scheduled + MAX_LATENESS
+            && self.workload().list_overloads().iter().any(|overload| overload.contains(&scheduled))
+    }
+
     /// Waits until this process has the run's clock. A peer can get it first.
     pub async fn wait_for_start(&self) -> RunClock {
         self.started.wait().await.0
@@ -157,6 +166,17 @@ impl Driver {
 
     pub async fn sleep_until(&self, run_time: Duration) {
         self.timer.sleep_until(self.wait_for_start().await.to_instant(run_time)).await;
+    }
+
+    /// Waits until `assignment` is due. If it is overdue, scores it as failed and returns false.
+    pub async fn wait_for_assignment(&self, assignment: &Assignment) -> bool {
+        self.sleep_until(assignment.job.start()).await;
+        let is_overdue = self.is_overdue(assignment.job.start());
+        if is_overdue {
+            let token = self.meter().start_assignment(assignment.describe_start());
+            self.meter().end_assignment(token, AssignmentOutcome::Unanswered);
+        }
+        !is_overdue
     }
 
     pub async fn sleep_for(&self, duration: Duration) {

@@ -71,6 +71,9 @@ impl<R: ObjectReference> RunningJob<R> {
             let reference = &self.used_references[work.reference_index];
             match work.operation {
                 _ if reference.recorded.is_superseded(self.group.has_failed()) => {}
+                Operation::Burst { call_count } if driver.is_overdue(job.start() + work.offset) => {
+                    reference.fail_burst(job.start() + work.offset, call_count)
+                }
                 Operation::Burst { call_count } => reference.start_burst(scheduled, call_count, &mut self.rng),
                 Operation::Transfer(transfer) => drop(reference.start_transfer(scheduled, transfer)),
             }

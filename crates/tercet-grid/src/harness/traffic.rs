@@ -101,6 +101,13 @@ impl<R: ObjectReference> ScoredReference<R> {
         }));
     }
 
+    /// Scores `call_count` calls as failed without making them.
+    pub fn fail_burst(&self, scheduled: Duration, call_count: u32) {
+        let meter = self.group.driver.meter();
+        let burst = meter.start_burst(self.token, scheduled, call_count);
+        (0..call_count).for_each(|_| meter.end_call(burst, Duration::ZERO, false));
+    }
+
     /// Starts an upload or a download.
     pub fn start_transfer(&self, scheduled: Duration, transfer: Transfer) -> JoinHandle<()> {
         let meter = self.group.driver.meter();

@@ -134,7 +134,7 @@ fn list_outages(plan: &Plan, origin_ns: i64) -> Vec<tercet_check::Outage> {
     // Each path that a network fault affects has a target at one end.
     let faults = plan.faults.iter().filter(|fault| fault.spec.kind.needs_namespace());
     let faults = faults.map(|fault| (fault.targets.clone(), fault.start..fault.end));
-    let overloads = recovery::list_overloads(&plan.workload).into_iter();
+    let overloads = plan.workload.list_overloads().into_iter();
     let overloads = overloads.map(|period| ((0..plan.get_node_count()).collect(), period));
     let recovery_time = exposure::get_recovery_time(&plan.workload);
     let list_node_outages = |(nodes, period): (Vec<_>, Range<Duration>)| {

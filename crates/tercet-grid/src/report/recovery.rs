@@ -8,7 +8,6 @@ use super::{histogram::Latency, score::Scorer, summary::Summary};
 use crate::{
     fault::Cause,
     plan::{NodeIndex, Plan},
-    workload::Workload,
 };
 
 /// How long jobs must meet the limits.
@@ -21,7 +20,7 @@ const MEASURABLE_EXCESS: Duration = Duration::from_secs(25);
 pub enum Disturbance {
     /// An index into `Plan::faults`.
     Fault(usize),
-    /// An index into the result of [`list_overloads`].
+    /// An index into the result of `Workload::list_overloads`.
     Overload(usize),
 }
 
@@ -37,22 +36,6 @@ pub struct RecoveryJob {
 pub struct JobLimits {
     pub all_ready_p99_ms: f64,
     pub success_share: f64,
-}
-
-/// Returns the periods during which consecutive steps raise a rate.
-pub fn list_overloads(workload: &Workload) -> Vec<Range<Duration>> {
-    let mut overloads = Vec::new();
-    let mut start = None;
-    for step in &workload.steps {
-        let time = workload.to_run_time(step.at_s);
-        if step.handoff_factor > 1.0 || step.call_factor > 1.0 {
-            start.get_or_insert(time);
-        } else {
-            overloads.extend(start.take().map(|start| start..time));
-        }
-    }
-    overloads.extend(start.map(|start| start..workload.get_scored_range().end));
-    overloads
 }
 
 /// Records a job on `nodes` for each recent disturbance of those nodes, unless something else affected it.
@@ -86,7 +69,7 @@ pub fn record_recovery_job(scorer: &mut Scorer, nodes: &[NodeIndex], life: &Rang
 
 /// Returns the recovery time in seconds of each disturbance that enough of the run follows.
 pub fn measure_recoveries(plan: &Plan, summary: &Summary, limits: JobLimits) -> BTreeMap<Disturbance, f64> {
-    let overloads = list_overloads(&plan.workload);
+    let overloads = plan.workload.list_overloads();
     let measure_recovery = |(&disturbance, jobs): (&Disturbance, &Vec<RecoveryJob>)| {
         let end = match disturbance {
             Disturbance::Fault(index) => plan.faults.get(index)?.end,

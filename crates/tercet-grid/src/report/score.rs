@@ -5,7 +5,6 @@ use std::{ops::Range, time::Duration};
 use super::{
     exposure::Exposure,
     histogram::Latency,
-    recovery::list_overloads,
     summary::{Counter, Quantity, Scope, Summary},
 };
 use crate::measure::Class;
@@ -29,7 +28,7 @@ pub struct Scorer<'a> {
 impl<'a> Scorer<'a> {
     pub fn new(exposure: &'a Exposure<'a>) -> Self {
         let workload = &exposure.plan.workload;
-        let (scored_range, overloads) = (workload.get_scored_range(), list_overloads(workload));
+        let (scored_range, overloads) = (workload.get_scored_range(), workload.list_overloads());
         Self { exposure, summary: Summary::default(), scored_range, overloads }
     }
 

@@ -63,6 +63,22 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Returns the periods during which consecutive steps raise a rate.
+    pub fn list_overloads(&self) -> Vec<Range<Duration>> {
+        let mut overloads = Vec::new();
+        let mut start = None;
+        for step in &self.steps {
+            let time = self.to_run_time(step.at_s);
+            if step.handoff_factor > 1.0 || step.call_factor > 1.0 {
+                start.get_or_insert(time);
+            } else {
+                overloads.extend(start.take().map(|start| start..time));
+            }
+        }
+        overloads.extend(start.map(|start| start..self.get_scored_range().end));
+        overloads
+    }
+
     /// Converts an `at_s` value to run time, which counts from the start of the warmup.
     pub fn to_run_time(&self, at_s: f64) -> Duration {
         Duration::from_secs_f64(self.warmup_s + at_s)

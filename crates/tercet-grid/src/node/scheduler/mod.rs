@@ -95,8 +95,9 @@ impl Scheduler {
         }
         let assignments = draw_assignments(driver.plan(), driver.index());
         for assignment in assignments.skip_while(move |assignment| assignment.job.start() < resume_time) {
-            driver.sleep_until(assignment.job.start()).await;
-            driver.spawn(self.run_job(assignment));
+            if driver.wait_for_assignment(&assignment).await {
+                driver.spawn(self.run_job(assignment));
+            }
         }
         volume_pair::measure_volume_pair(self).await;
     }
