@@ -26,7 +26,7 @@ impl DatagramSocket for UdpSocket {
         self.port.lock().datagrams[self.partition].poll_arrival(context)
     }
 
-    fn receive(&self, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+    fn receive(&self, _: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
         let arrivals = std::iter::from_fn(|| self.port.lock().datagrams[self.partition].pop());
         let mut arrivals: Vec<_> = arrivals.take(BATCH_SIZE).collect();
         let batch = arrivals.iter_mut().map(|(time, (source, contents))| Datagram {

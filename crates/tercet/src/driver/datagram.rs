@@ -8,27 +8,11 @@ use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 use super::platform::{Datagram, DatagramSocket};
 use crate::shared::Shared;
 
-/// The most sends between two reads of the socket.
 const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
-/// The result of reading a socket.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reception {
-    /// The runtime does not know of any datagram.
-    Nothing,
-    Drained,
-    /// The socket may have more.
-    Partial,
-}
-
-/// Passes up to `max_batch_count` batches to the endpoint.
-pub(super) fn receive_datagrams(shared: &Shared, socket: &dyn DatagramSocket, max_batch_count: usize) -> Reception {
-    let mut reception = Reception::Nothing;
-    let mut deliver = |datagrams: &mut [Datagram<'_>]| {
-        reception = Reception::Drained;
-        deliver_batch(shared, datagrams);
-    };
-    if (0..max_batch_count).all(|_| socket.receive(&mut deliver)) { Reception::Partial } else { reception }
+/// Passes one batch to the endpoint, and returns whether the socket may have more.
+pub(super) fn receive_batch(shared: &Shared, socket: &dyn DatagramSocket, ignores_readiness: bool) -> bool {
+    socket.receive(ignores_readiness, &mut |datagrams| deliver_batch(shared, datagrams))
 }
 
 fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
@@ -93,12 +77,14 @@ impl SendQueue {
         self.transmits.is_empty()
     }
 
-    /// Takes a batch from `endpoint`, unless the previous one has not been sent.
-    pub fn fill(&mut self, endpoint: &mut Endpoint, max_segments: usize) {
-        if self.is_empty() {
-            let poll_datagram = || endpoint.poll_datagram(&mut self.contents, max_segments);
-            self.transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_TRANSMITS_PER_BATCH));
+    /// Takes a batch from `endpoint`, unless the previous one has not been sent. Returns whether it took a full one.
+    pub fn fill(&mut self, endpoint: &mut Endpoint, max_segments: usize) -> bool {
+        if !self.is_empty() {
+            return false;
         }
+        let poll_datagram = || endpoint.poll_datagram(&mut self.contents, max_segments);
+        self.transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_TRANSMITS_PER_BATCH));
+        self.len() == MAX_TRANSMITS_PER_BATCH
     }
 
     /// Sends datagrams until none remains or the socket's send buffer is full. Silent peers get only half of that buffer,

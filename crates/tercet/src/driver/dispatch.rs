@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use super::event::{Notification, convert_event};
 use super::overload::WaitingCall;
 use super::request::{self, BLOCKING_THRESHOLD, Continuation, Invocation, Outcome};
+use super::turn::Turn;
 use super::watchdog::Heartbeat;
 use crate::Node;
 use crate::node::WeakNode;
@@ -68,16 +69,16 @@ impl Dispatcher {
         &self.node
     }
 
-    /// Handles pending events and, if it `may_yield`, lets the tasks that they woke run, so that their calls share the
+    /// Handles pending events and lets the tasks that they woke run, so that their calls share the
     /// next packets. Returns whether calls or destructors remain.
-    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat, may_yield: bool) -> bool {
+    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat, turn: &mut Turn) -> bool {
         let has_work = self.run_time_slice(shared, heartbeat);
         let yield_count = std::mem::take(&mut self.yield_count);
-        if yield_count == 0 || !may_yield {
+        if yield_count == 0 {
             return has_work;
         }
         for _ in 0..yield_count {
-            shared.runtime.reschedule_task().await;
+            turn.yield_to_woken_tasks(&shared.runtime).await;
         }
         let is_changed = shared.mailbox.is_notified();
         let has_work = if is_changed { self.run_time_slice(shared, heartbeat) } else { has_work };

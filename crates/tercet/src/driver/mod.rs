@@ -28,6 +28,7 @@ mod spare_keys;
 mod spin;
 mod supervisor;
 mod timer;
+mod turn;
 mod watchdog;
 
 use std::future::poll_fn;
@@ -42,7 +43,7 @@ use tokio::task::yield_now;
 pub(crate) use self::bulk::{Budget, Gates, QUANTUM_BYTES};
 use self::connection::Connection;
 pub(crate) use self::connection::ConnectionState;
-use self::datagram::{Reception, SendQueue, receive_datagrams};
+use self::datagram::{SendQueue, receive_batch};
 use self::dispatch::Dispatcher;
 pub(crate) use self::dispatch::unblock_queue;
 pub(crate) use self::event::deliver_final_events;
@@ -57,20 +58,17 @@ use self::spin::SpinBudget;
 pub use self::supervisor::ShutdownReport;
 pub(crate) use self::supervisor::Supervisor;
 use self::timer::Timer;
+use self::turn::Turn;
 use self::watchdog::Heartbeat;
 use crate::node::WeakNode;
 use crate::shared::{Phase, Shared, State};
 
 /// A timer that fires this late indicates that the process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
-/// Limits the socket reads after a stall, so that a flood cannot postpone timeouts indefinitely.
-const MAX_BATCHES_AFTER_STALL: usize = 256;
+/// Limits the socket reads after a stall, so that neither a flood nor a lack of CPU postpones timeouts.
+const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
 /// While calls or handshakes wait, more are read: the endpoint's queues are fair, and the socket's is not.
 const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
-/// A busy driver gets this many times as much of its thread as all other tasks together, however many they are.
-const THREAD_SHARE: u32 = 3;
-/// The longest that a busy driver runs without letting other tasks run.
-const MAX_RUN_DURATION: Duration = Duration::from_millis(20);
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 struct Driver {
@@ -85,8 +83,7 @@ struct Driver {
     /// When the next iteration is due without further input.
     deadline: Option<Time>,
     timer: Timer,
-    /// Until when a busy driver runs without yielding.
-    run_end: Time,
+    turn: Turn,
     spare_keys: SpareKeySchedule,
     spin_budget: SpinBudget,
 }
@@ -104,7 +101,7 @@ impl Driver {
             unsent: SendQueue::default(),
             deadline: None,
             timer: Timer::new(),
-            run_end: Time::ZERO,
+            turn: Turn::default(),
             spare_keys: SpareKeySchedule::start(shared.now()),
             spin_budget: SpinBudget::new(max_spin),
             shared,
@@ -124,19 +121,15 @@ impl Driver {
     async fn run_iterations(&mut self) -> Option<()> {
         let mut has_queued_work = false;
         while self.heartbeat.record_progress() {
-            let now = self.shared.now();
-            let lateness = self.deadline.filter(|&deadline| deadline <= now).map(|deadline| now - deadline);
-            let has_datagrams = self.receive_input(lateness, has_queued_work).await? == Reception::Partial;
-            // A long run queue makes the driver late, and each pass over it would delay its sends as much again.
-            let may_yield = lateness <= Some(STALL_THRESHOLD);
-            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
+            let has_datagrams = self.receive_input(has_queued_work)?;
+            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, &mut self.turn).await;
             let is_busy = has_datagrams || has_queued_work;
             let mut is_due = self.send_output(is_busy)?;
             if !self.offload.is_idle() {
                 is_due |= self.offload.send_share();
                 if self.offload.run_share() {
                     // The results leave before other tasks run.
-                    self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, may_yield).await;
+                    self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, &mut self.turn).await;
                     self.send_output(true)?;
                     (is_due, has_queued_work) = (true, true);
                 } else if self.offload.has_unsent_datagrams() {
@@ -144,7 +137,7 @@ impl Driver {
                 }
             }
             if is_due || is_busy {
-                self.share_thread().await;
+                self.turn.share_thread(&self.shared.runtime).await;
             } else {
                 self.wait_for_work().await;
             }
@@ -152,24 +145,24 @@ impl Driver {
         None
     }
 
-    /// Handles datagrams, and the timers if they are due, by `lateness`. Returns `None` if the socket is closed.
-    async fn receive_input(&mut self, lateness: Option<Duration>, has_queued_work: bool) -> Option<Reception> {
-        let has_stalled = lateness > Some(STALL_THRESHOLD);
-        let batch_count = match (has_stalled, has_queued_work) {
-            (true, _) => MAX_BATCHES_AFTER_STALL,
-            (false, true) => MAX_BATCHES_WITH_QUEUED_WORK,
-            (false, false) => 1,
-        };
-        let mut reception = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
+    /// Handles datagrams, and the timers if they are due. Returns whether the socket may have more datagrams, or `None` if
+    /// it is closed.
+    fn receive_input(&mut self, has_queued_work: bool) -> Option<bool> {
+        let (socket, now) = (self.socket.upgrade()?, self.shared.now());
+        let due_at = self.deadline.filter(|&deadline| deadline <= now);
+        self.turn.start_iteration(due_at.unwrap_or(now));
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
-        if has_stalled && reception == Reception::Nothing {
-            yield_now().await;
-            reception = receive_datagrams(&self.shared, &*self.socket.upgrade()?, batch_count);
-        }
-        if lateness.is_some() {
+        let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
+        let has_time = |&batch_index: &usize| match has_stalled {
+            _ if batch_index == 0 => true,
+            true => self.shared.now() < now + MAX_READ_AFTER_STALL,
+            false => has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
+        };
+        let has_datagrams = (0..).take_while(has_time).all(|_| receive_batch(&self.shared, &*socket, has_stalled));
+        if due_at.is_some() {
             self.shared.lock_and_set_time().0.endpoint.handle_timeout();
         }
-        Some(reception)
+        Some(has_datagrams)
     }
 
     /// Sends datagrams and performs the endpoint's I/O requests. Returns whether the endpoint has work left, or `None` if
@@ -179,7 +172,7 @@ impl Driver {
         let mut tasks = Vec::new();
         let (mut state, now) = self.shared.lock_and_set_time();
         let jobs = self.offload.poll_jobs(&mut state.endpoint);
-        self.unsent.fill(&mut state.endpoint, socket.max_segments());
+        let mut has_more_datagrams = self.unsent.fill(&mut state.endpoint, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
@@ -200,6 +193,14 @@ impl Driver {
             self.shared.runtime.share_woken_task();
         }
         self.offload.submit(jobs, &mut self.unsent, &*socket);
+        // A driver that read faster than it answers would make its peers retransmit.
+        for _ in 1..MAX_BATCHES_WITH_QUEUED_WORK {
+            if has_more_datagrams {
+                has_more_datagrams =
+                    self.unsent.fill(&mut self.shared.lock_and_set_time().0.endpoint, socket.max_segments());
+                self.offload.submit(Vec::new(), &mut self.unsent, &*socket);
+            }
+        }
         tasks.into_iter().for_each(|task| drop(self.shared.spawn(task)));
         if phase == Phase::Draining {
             self.dispatcher.node().supervisor().report_progress();
@@ -209,16 +210,6 @@ impl Driver {
         }
         let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
         (is_due || !is_closed || !self.offload.is_idle()).then_some(is_due)
-    }
-
-    /// Yields once the driver has had its share. That also makes the runtime poll the socket.
-    async fn share_thread(&mut self) {
-        let start = self.shared.now();
-        if start >= self.run_end || self.shared.runtime.is_simulated() {
-            yield_now().await;
-            let now = self.shared.now();
-            self.run_end = now + (THREAD_SHARE * (now - start)).min(MAX_RUN_DURATION);
-        }
     }
 
     /// Suspends at least once, so that the driver does not starve other tasks.

@@ -29,5 +29,6 @@ mod random_faults;
 mod refusals;
 mod replays;
 mod resolver;
+mod starvation;
 mod store;
 mod wormhole;

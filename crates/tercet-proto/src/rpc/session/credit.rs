@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Context;
+use crate::ReferenceId;
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
-use crate::ReferenceId;
 
 /// The credit of an import that is not open, and half that of a session in its handshake. It is small, so that calls
 /// which wait for a fence cannot starve the calls of that fence.

@@ -78,8 +78,9 @@ pub trait DatagramSocket: Send + Sync {
     /// Ready when `receive` may deliver a datagram. Only the most recent waker is woken.
     fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()>;
 
-    /// Passes at most one batch to `deliver`, and returns whether the socket may have more.
-    fn receive(&self, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool;
+    /// Passes at most one batch to `deliver`, and returns whether the socket may have more. With `ignores_readiness`, also
+    /// reads datagrams that the runtime has not noticed yet.
+    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool;
 
     /// Sends or drops a prefix of `transmits`, whose bytes are consecutive in `contents`, and returns its length. The
     /// length is zero only if the send buffer is full.

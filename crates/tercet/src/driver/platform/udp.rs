@@ -134,12 +134,14 @@ impl DatagramSocket for UdpSocket {
         self.socket.poll_read_ready(context).map(drop)
     }
 
-    fn receive(&self, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
-        let result = self.socket.try_io(Interest::READABLE, |_| {
+    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+        let mut read = || {
             let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, deliver))?;
             // A partial batch shows that the socket is empty, without another system call.
             if slot_count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
+        };
+        let result: io::Result<()> =
+            if ignores_readiness { read() } else { self.socket.try_io(Interest::READABLE, |_| read()) };
         // Any other error reports an ICMP message, and datagrams may wait behind it.
         !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
@@ -230,7 +232,7 @@ mod tests {
         peer.send_to(b"call", dialled_address).await.unwrap();
         poll_fn(|context| socket.poll_readable(context)).await;
         let mut reply = None;
-        socket.receive(&mut |datagrams| {
+        socket.receive(false, &mut |datagrams| {
             reply.insert(Transmit::new(datagrams[0].source, 1)).source_ip = datagrams[0].local_ip;
         });
         for count in [1, 3] {

@@ -1,0 +1,121 @@
+//! A call ends soon after its timeout although its process lacks CPU time. Work advances the node's clock explicitly.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tercet::platform::{BoxFuture, Datagram, DatagramSocket, Platform, Sockets, StreamSocket};
+use tercet::{Config, Node, Remote};
+use tercet_proto::{Entropy, Transmit};
+use tokio::time::Instant;
+
+const TIMEOUT: Duration = Duration::from_millis(5500);
+
+#[derive(Clone, Debug, Default)]
+struct StarvedPlatform {
+    elapsed: Arc<Mutex<Duration>>,
+    /// If present, the socket never drains, and each batch takes this long.
+    batch_duration: Option<Duration>,
+}
+
+impl StarvedPlatform {
+    fn advance_clock(&self, duration: Duration) {
+        *self.elapsed.lock().unwrap() += duration;
+    }
+}
+
+impl Platform for StarvedPlatform {
+    fn bind(&self, _: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
+        Ok(Sockets { datagram_sockets: vec![Box::new(self.clone())], listener: None, local_address: None })
+    }
+
+    fn dial(&self, _: SocketAddr, _: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>> {
+        unimplemented!()
+    }
+
+    fn resolve(&self, _: &str) -> BoxFuture<io::Result<Vec<IpAddr>>> {
+        unimplemented!()
+    }
+
+    fn create_entropy(&self) -> Entropy {
+        Entropy::from_seed([0; 32])
+    }
+
+    fn descriptor_limit(&self) -> usize {
+        1024
+    }
+
+    fn now(&self) -> Instant {
+        Instant::now() + *self.elapsed.lock().unwrap()
+    }
+}
+
+impl DatagramSocket for StarvedPlatform {
+    fn poll_readable(&self, _: &mut Context<'_>) -> Poll<()> {
+        Poll::Pending
+    }
+
+    fn receive(&self, _: bool, _: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+        self.batch_duration.map(|duration| self.advance_clock(duration)).is_some()
+    }
+
+    fn send(&self, transmits: &[Transmit], _: &[u8]) -> usize {
+        transmits.len()
+    }
+}
+
+#[tercet::interface(concurrent)]
+trait Service {
+    async fn wait_forever(&self);
+    async fn accept_reference(&self, reference: ServiceRef);
+}
+
+impl Service for () {
+    async fn wait_forever(&self) {
+        std::future::pending().await
+    }
+
+    async fn accept_reference(&self, _: ServiceRef) {}
+}
+
+async fn start_service(platform: &StarvedPlatform) -> ServiceRef {
+    ServiceRef::new(&Node::builder().platform(Arc::new(platform.clone())).start().await.unwrap(), ())
+}
+
+async fn measure_lateness(platform: &StarvedPlatform, service: ServiceRef, timeout: Duration) -> Duration {
+    let platform = platform.clone();
+    let task = tokio::spawn(async move {
+        let start = platform.now();
+        service.with_timeout(timeout).wait_forever().await.unwrap_err();
+        platform.now() - start - timeout
+    });
+    task.await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_does_not_wait_for_a_socket_that_never_drains() {
+    let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(50)), ..Default::default() };
+    let lateness = measure_lateness(&platform, start_service(&platform).await, TIMEOUT).await;
+    assert!(lateness <= Duration::from_secs(1), "the timeout was {lateness:?} late");
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_takes_one_pass_over_the_run_queue_to_the_driver_and_one_to_the_caller() {
+    const PASS_DURATION: Duration = Duration::from_secs(1);
+    let platform = StarvedPlatform::default();
+    let service = start_service(&platform).await;
+    let (clock, target) = (platform.clone(), service.clone());
+    tokio::spawn(async move {
+        loop {
+            clock.advance_clock(PASS_DURATION);
+            target.accept_reference(target.clone()).detach().unwrap();
+            tokio::task::yield_now().await;
+        }
+    });
+    for pass_count in 0..6 {
+        let lateness = measure_lateness(&platform, service.clone(), TIMEOUT + pass_count * PASS_DURATION).await;
+        assert!(lateness <= 2 * PASS_DURATION, "timeout {pass_count} was {lateness:?} late");
+    }
+}
