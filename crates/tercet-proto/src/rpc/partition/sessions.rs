@@ -112,12 +112,14 @@ impl Sessions {
     #[inline]
     pub fn select_runnable(&mut self, now: Time) -> Option<SessionKey> {
         loop {
-            let key = self.run_queue.current().or_else(|| self.run_queue.select(now))?;
+            let get_exports = |key| self.entries.get(key).map(|entry| &entry.session.exports);
+            // A session without calls leaves the queue even if its quantum has ended, so that it stays new.
+            let is_idle = |&key: &_| get_exports(key).is_none_or(|exports| !exports.is_runnable());
+            let count_gifts = |key| get_exports(key).map_or(0, |exports| exports.count_waiting_gifts());
+            let key = self.run_queue.current().filter(is_idle).or_else(|| self.run_queue.select(now, count_gifts))?;
             match self.entries.get_mut(key) {
-                // A session without calls leaves the queue even if its quantum has ended, so that it stays new.
-                Some(entry) if !entry.session.exports.is_runnable() => entry.is_in_run_queue = false,
-                Some(_) if self.run_queue.select(now) == Some(key) => return Some(key),
-                Some(_) => continue,
+                Some(entry) if entry.session.exports.is_runnable() => return Some(key),
+                Some(entry) => entry.is_in_run_queue = false,
                 None => {}
             }
             self.run_queue.remove_current();

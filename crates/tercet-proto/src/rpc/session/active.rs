@@ -238,7 +238,9 @@ impl ActiveSession<'_> {
         self.update_account();
 
         let Context { link, tables, peer, streams } = &mut self.context;
-        link.set_awaiting(self.imports.is_awaiting_peer() || streams.len() > 0 || self.exports.is_delaying_gifts());
+        link.set_awaiting(
+            self.imports.is_awaiting_peer() || streams.len() > 0 || self.exports.count_waiting_gifts() > 0,
+        );
         link.set_may_give(self.imports.len() > 0);
         let wake_at = tables
             .calls

@@ -12,6 +12,8 @@ use crate::{CallId, ReferenceId, RejectReason, Time};
 const MAX_WAIT: Duration = Duration::from_millis(100);
 /// The tokens that a result earns beyond the one for its own call, and that a refusal costs.
 const EXCESS_TOKENS: f32 = 0.25;
+/// A call needs no token after this time without a send or a refusal, since no result may be due.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The backoff ends after this time, and after two of the host's delays, without a refusal.
 const MIN_DURATION: Duration = Duration::from_secs(2);
 
@@ -20,7 +22,6 @@ pub(super) struct Backoff {
     token_count: f32,
     /// How long the last refused call had waited at the host.
     host_delay: Duration,
-    /// From when a call needs no token, since the results that would earn one may never come.
     next_probe: Time,
     end: Time,
     /// The references whose next call lacks a token, by the end of that call's wait.
@@ -30,7 +31,7 @@ pub(super) struct Backoff {
 impl Backoff {
     pub fn record_refusal(&mut self, now: Time, host_delay: Duration) {
         self.token_count = (self.token_count - EXCESS_TOKENS).max(0.0);
-        (self.host_delay, self.next_probe) = (host_delay, now + host_delay);
+        (self.host_delay, self.next_probe) = (host_delay, now + PROBE_INTERVAL);
         self.end = now + MIN_DURATION.max(host_delay.saturating_mul(2));
     }
 
@@ -56,7 +57,7 @@ impl Backoff {
     }
 
     pub fn record_send(&mut self, now: Time) {
-        (self.token_count, self.next_probe) = ((self.token_count - 1.0).max(0.0), now + self.host_delay);
+        (self.token_count, self.next_probe) = ((self.token_count - 1.0).max(0.0), now + PROBE_INTERVAL);
     }
 
     /// Returns only the first waiter. The session advances again after it.

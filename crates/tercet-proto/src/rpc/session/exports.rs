@@ -335,8 +335,9 @@ impl Exports {
         self.gifts.has_sent_placeholder
     }
 
-    pub(super) fn is_delaying_gifts(&self) -> bool {
-        !self.table.delaying_gifts().is_empty()
+    /// Counts at most one for each export.
+    pub fn count_waiting_gifts(&self) -> usize {
+        self.table.delaying_gifts().len()
     }
 
     pub(super) fn update<'a>(
