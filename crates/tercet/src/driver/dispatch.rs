@@ -71,7 +71,7 @@ impl Dispatcher {
 
     /// Handles pending events and lets the tasks that they woke run, so that their calls share the
     /// next packets. Returns whether calls or destructors remain.
-    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat, turn: &mut Turn) -> bool {
+    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &Heartbeat, turn: &mut Turn) -> bool {
         let has_work = self.run_time_slice(shared, heartbeat);
         let yield_count = std::mem::take(&mut self.yield_count);
         if yield_count == 0 {
@@ -87,7 +87,7 @@ impl Dispatcher {
     }
 
     /// Returns whether work remains.
-    fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &mut Heartbeat) -> bool {
+    fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &Heartbeat) -> bool {
         let (mut node, mut slice_start) = (None, None);
         let mut outcome: Option<Outcome> = None;
         let mut running: Option<(Invocation, Time)> = None;
@@ -194,7 +194,7 @@ impl Dispatcher {
         self.node.shared().spawn(async move {
             let _permit = permit;
             loop {
-                let has_work = helper.run_time_slice(&shared, &mut Heartbeat::unmonitored());
+                let has_work = helper.run_time_slice(&shared, &Heartbeat::default());
                 shared.update(|_| {});
                 if !has_work || !helper.has_slow_handlers() {
                     return;
@@ -219,7 +219,7 @@ pub(crate) fn unblock_queue(node: &Node, id: RequestId) {
     if has_ready_request && Handle::try_current().is_err() {
         let _runtime_guard = shared.runtime.handle().enter();
         let mut dispatcher = Dispatcher::with_role(node.downgrade(), Role::External, Duration::ZERO);
-        dispatcher.run_time_slice(shared, &mut Heartbeat::unmonitored());
+        dispatcher.run_time_slice(shared, &Heartbeat::default());
     }
     shared.update(|_| {});
 }

@@ -75,7 +75,7 @@ struct Driver {
     shared: Arc<Shared>,
     /// Weak, so that a driver which user code blocks does not keep the port of a stopped node.
     socket: Weak<dyn DatagramSocket>,
-    heartbeat: Heartbeat,
+    heartbeat: Arc<Heartbeat>,
     dispatcher: Dispatcher,
     offload: Arc<Offload>,
     /// Datagrams remain here after an iteration only if the socket or the backlog was full.
@@ -89,7 +89,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(node: WeakNode, socket: &Arc<dyn DatagramSocket>, offload: Arc<Offload>, heartbeat: Heartbeat) -> Self {
+    fn new(node: WeakNode, socket: &Arc<dyn DatagramSocket>, offload: Arc<Offload>, heartbeat: Arc<Heartbeat>) -> Self {
         let shared = node.shared().clone();
         let max_spin =
             if shared.runtime.is_simulated() { Duration::ZERO } else { shared.settings.config.max_spin_duration };
@@ -122,14 +122,14 @@ impl Driver {
         let mut has_queued_work = false;
         while self.heartbeat.record_progress() {
             let has_datagrams = self.receive_input(has_queued_work)?;
-            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, &mut self.turn).await;
+            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &self.heartbeat, &mut self.turn).await;
             let is_busy = has_datagrams || has_queued_work;
             let mut is_due = self.send_output(is_busy)?;
             if !self.offload.is_idle() {
                 is_due |= self.offload.send_share();
                 if self.offload.run_share() {
                     // The results leave before other tasks run.
-                    self.dispatcher.dispatch_events(&self.shared, &mut self.heartbeat, &mut self.turn).await;
+                    self.dispatcher.dispatch_events(&self.shared, &self.heartbeat, &mut self.turn).await;
                     self.send_output(true)?;
                     (is_due, has_queued_work) = (true, true);
                 } else if self.offload.has_unsent_datagrams() {

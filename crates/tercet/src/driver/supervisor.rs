@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tercet_proto::Endpoint;
 use tokio::sync::{Notify, SetOnce};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinError, JoinHandle, JoinSet};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -14,11 +14,13 @@ use super::listener::accept_connections;
 use super::offload::{Offload, ThreadBudget};
 use super::platform::{DatagramSocket, Sockets};
 use super::request::{BLOCKING_THRESHOLD, log_blocking};
-use super::watchdog::{Heartbeat, Monitor};
+use super::watchdog::Heartbeat;
 use crate::node::WeakNode;
 use crate::shared::{Phase, Shared, State};
 use crate::{Node, Statistics};
 
+/// Each blocked driver keeps a thread. While a partition has this many replaced drivers, its current one stays.
+const MAX_REPLACED_DRIVERS: usize = 32;
 /// More than the datagrams that a driver sends between two turns of other tasks.
 const MAX_ERRORS_PER_TURN: usize = 4096;
 
@@ -67,7 +69,9 @@ impl Supervisor {
                 let (_guard, socket) = (guard, Arc::from(socket));
                 tokio::select! {
                     biased;
-                    () = run_drivers(&node, &socket, thread_budget) => {}
+                    result = run_drivers(&node, &socket, thread_budget) => if result.is_err_and(|error| error.is_panic()) {
+                        tracing::error!("the node's driver panicked; the node stops");
+                    },
                     () = report_datagram_errors(node.supervisor(), &*socket) => {}
                 }
             })
@@ -185,46 +189,46 @@ impl Drop for StopGuard {
 }
 
 /// Keeps one driver running for the partition of `node`, until its endpoint has closed.
-async fn run_drivers(node: &WeakNode, socket: &Arc<dyn DatagramSocket>, thread_budget: Arc<ThreadBudget>) {
+async fn run_drivers(
+    node: &WeakNode,
+    socket: &Arc<dyn DatagramSocket>,
+    thread_budget: Arc<ThreadBudget>,
+) -> Result<(), JoinError> {
     let shared = node.shared();
     let offload = Offload::new(shared.clone(), Arc::downgrade(socket), thread_budget);
-    let spawn_driver = |heartbeat| shared.spawn(Driver::new(node.clone(), socket, offload.clone(), heartbeat).run());
-    let Some(monitor) = Monitor::start(shared.clone()) else {
-        return join_driver(spawn_driver(Heartbeat::unmonitored())).await;
-    };
-    for generation in 0.. {
-        let driver = spawn_driver(monitor.create_heartbeat(generation));
+    let mut replaced_drivers = JoinSet::new();
+    loop {
+        let heartbeat = Arc::<Heartbeat>::default();
+        let mut driver = shared.spawn(Driver::new(node.clone(), socket, offload.clone(), heartbeat.clone()).run());
+        let retirement = async {
+            if replaced_drivers.len() == MAX_REPLACED_DRIVERS {
+                replaced_drivers.join_next().await;
+            }
+            heartbeat.retire_when_blocked(shared).await;
+        };
         tokio::select! {
-            () = join_driver(driver) => {}
-            () = monitor.wait_until_vacant() => {}
-        }
-        if !monitor.is_vacant() {
-            return;
-        }
-        watch_blocked_handler(node);
+            biased;
+            result = &mut driver => return result,
+            () = retirement => replaced_drivers.spawn(join_replaced_driver(node.clone(), driver)),
+        };
     }
 }
 
-async fn join_driver(driver: JoinHandle<()>) {
-    if driver.await.is_err_and(|error| error.is_panic()) {
-        tracing::error!("the node's driver panicked; the node stops");
+/// Logs the handler that `driver` runs if it stays blocked, since it may never return.
+async fn join_replaced_driver(node: WeakNode, mut driver: JoinHandle<()>) {
+    let handler = node.shared().lock().handlers.starting().last().cloned();
+    if tokio::time::timeout(BLOCKING_THRESHOLD, &mut driver).await.is_ok() {
+        return;
     }
-}
-
-/// Logs the handler that a replaced driver runs if it stays blocked, since it may never return.
-fn watch_blocked_handler(node: &WeakNode) {
-    let Some(handler) = node.shared().lock().handlers.starting().last().cloned() else { return };
-    let (shared, node) = (node.shared(), node.clone());
-    shared.spawn(async move {
-        tokio::time::sleep(BLOCKING_THRESHOLD).await;
+    let object = handler.as_ref().and_then(|handler| {
         let mut state = node.shared().lock();
-        let is_blocked = state.handlers.starting().iter().any(|starting| starting.id == handler.id);
-        let object = if is_blocked { state.objects.find(handler.object) } else { None };
-        drop(state);
-        if let Some(object) = object {
-            log_blocking(&node.upgrade(), object.interface_name(), &handler.method, BLOCKING_THRESHOLD);
-        }
+        state.handlers.starting().iter().find(|starting| starting.id == handler.id)?;
+        state.objects.find(handler.object)
     });
+    if let Some((object, handler)) = object.zip(handler) {
+        log_blocking(&node.upgrade(), object.interface_name(), &handler.method, BLOCKING_THRESHOLD);
+    }
+    _ = driver.await;
 }
 
 /// The kernel reports an error on any socket of the port, so every partition learns of it.
