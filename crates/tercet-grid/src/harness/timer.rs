@@ -13,8 +13,6 @@ use rustix::time::{
 };
 use tokio::{net::unix::pipe, sync::oneshot};
 
-const MAX_LATENESS_WITHOUT_YIELD: Duration = Duration::from_millis(100);
-
 /// Any number of concurrent sleeps on one `timerfd`.
 pub struct Timer {
     /// Only its readiness is used. Unlike `AsyncFd`, this type can be created without `unsafe`.
@@ -32,14 +30,11 @@ impl Timer {
         Ok(timer)
     }
 
-    /// Waits until `deadline`. A task that is far behind yields, so that it does not fill the run queue with its backlog.
+    /// Waits until `deadline`. If it has passed, yields only now and then, so that a late task cannot starve others.
     pub async fn sleep_until(&self, deadline: Instant) {
-        let now = Instant::now();
-        if deadline > now {
+        if deadline > Instant::now() {
             // Dropping the sender is the signal.
             let _ = self.add_sleeper(deadline).await;
-        } else if now - deadline > MAX_LATENESS_WITHOUT_YIELD {
-            tokio::task::yield_now().await;
         } else {
             tokio::task::coop::consume_budget().await;
         }

@@ -28,19 +28,32 @@ use crate::{
 pub(super) struct PlannedGift<'a> {
     handoff: &'a Handoff,
     pub connection: Arc<Connection>,
+    reference: Arc<RecordedReference>,
     is_output: bool,
 }
 
 impl Scheduler {
-    /// Lists the gifts of `assignment`. Fails with the index of an unreachable shard.
-    pub(super) fn plan_gifts<'a>(&self, assignment: &'a Assignment) -> Result<Vec<PlannedGift<'a>>, NodeIndex> {
+    /// Lists the gifts of `assignment`, and creates its fresh objects. Fails with the index of an unreachable shard.
+    pub(super) async fn plan_gifts<'a>(&self, assignment: &'a Assignment) -> Result<Vec<PlannedGift<'a>>, NodeIndex> {
         let used_count = assignment.count_used_references();
         let mut outputs = self.rates.find_outputs(self.driver.workload(), assignment.job, used_count).into_iter();
-        let plan_gift = |handoff: &'a Handoff| {
-            let connection = self.links[&handoff.shard].get_connection().ok_or(handoff.shard)?;
-            Ok(PlannedGift { handoff, connection, is_output: handoff.is_used && outputs.next() == Some(true) })
+        let find_connection = |handoff: &Handoff| self.links[&handoff.shard].get_connection().ok_or(handoff.shard);
+        let connections = assignment.handoffs.iter().map(find_connection).collect::<Result<Vec<_>, _>>()?;
+        let plan_gift = |(handoff, connection): (&'a Handoff, Arc<Connection>)| {
+            let reference = match handoff.object_index {
+                Some(index) => connection.objects[&index].clone(),
+                None => create_fresh_object(self.driver, &connection),
+            };
+            PlannedGift { handoff, connection, reference, is_output: handoff.is_used && outputs.next() == Some(true) }
         };
-        assignment.handoffs.iter().map(plan_gift).collect()
+        let gifts = Vec::from_iter(assignment.handoffs.iter().zip(connections).map(plan_gift));
+        // A certificate needs a confirmed reference, and must be issued at the time at which its gift is recorded.
+        if behavior::needs_certificates(self.driver.plan(), assignment.worker) {
+            for gift in &gifts {
+                Box::pin(gift.reference.remote.ready()).await.or(Err(gift.handoff.shard))?;
+            }
+        }
+        Ok(gifts)
     }
 
     /// Makes the giver's calls and the `planned_gifts`. With `revocations`, the gifts are revocable.
@@ -54,21 +67,17 @@ impl Scheduler {
     ) -> Vec<Gift> {
         let (driver, mut gifts) = (self.driver, Vec::with_capacity(planned_gifts.len()));
         let mut giver_calls = Vec::new();
-        for &PlannedGift { handoff, ref connection, is_output } in planned_gifts {
-            let reference = match handoff.object_index {
-                Some(index) => connection.objects[&index].clone(),
-                None => create_fresh_object(driver, connection),
-            };
+        for &PlannedGift { handoff, ref reference, is_output, .. } in planned_gifts {
             for _ in 0..handoff.giver_call_count {
                 giver_calls.push(reference.query_unscored(CallShape::draw(&driver.workload().calls, rng)));
             }
-            let hops = self.draw_chain(assignment, &reference, rng);
+            let hops = self.draw_chain(assignment, reference, rng);
             let gift = reference.give(worker.name);
-            let mut remote = if is_output { reference.remote.clone() } else { make_read_only(&reference, gift.id) };
+            let mut remote = if is_output { reference.remote.clone() } else { make_read_only(reference, gift.id) };
             if let Some(revocations) = &mut revocations {
                 let revoker;
                 (remote, revoker) = remote.revocable();
-                revocations.push(Revocation { gift: gift.id, revoker, reference: Arc::downgrade(&reference) });
+                revocations.push(Revocation { gift: gift.id, revoker, reference: Arc::downgrade(reference) });
             }
             gifts.push(Gift { capability: Capability::Reference(remote), is_used: handoff.is_used, hops, ..gift });
         }

@@ -160,7 +160,7 @@ impl Scheduler {
         self.wait_for_shards(assignment).await;
         let worker = self.find_peer(assignment.worker).ok_or(assignment.worker)?;
         let is_revocable = awaits_completion && driver.workload().reissue.is_some();
-        let planned_gifts = self.plan_gifts(assignment)?;
+        let planned_gifts = self.plan_gifts(assignment).await?;
         let (mut rng, mut revocations) = (job.create_rng("scheduler"), Vec::new());
         let gifts =
             self.prepare_gifts(assignment, &planned_gifts, &worker, &mut rng, is_revocable.then_some(&mut revocations));
