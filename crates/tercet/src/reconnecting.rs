@@ -6,6 +6,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::{Fuse, FusedFuture};
 use tercet_proto::log_limited;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -90,12 +92,7 @@ impl<R: Remote> Reconnecting<R> {
                 }
             }
         };
-        let wait = {
-            // The caller may be outside any runtime.
-            let _entered = self.node.shared().runtime.handle().enter();
-            timeout(self.node.config().handoff_timeout, wait)
-        };
-        wait.await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
+        apply_handoff_timeout(&self.node, wait).await.ok_or_else(|| self.last_error.lock().clone())
     }
 
     /// Waits for a reference that this handle has not returned from this method: the first, or the latest replacement.
@@ -150,7 +147,8 @@ impl Connector {
     /// A handshake repeats itself, so another attempt starts beside it only if the host may have moved. A slow host must
     /// have all of `handoff_timeout`, so the oldest attempt runs to its end, and each further one replaces the one before it.
     async fn connect<R: Remote>(&self, schedule: &mut Schedule) -> R {
-        let (mut oldest, mut newest, mut logged_error, mut is_unanswered) = (None, None, None, false);
+        let (mut oldest, mut newest, mut logged_error, mut is_unanswered) =
+            (Fuse::terminated(), Fuse::terminated(), None, false);
         loop {
             let next_attempt = async {
                 if is_unanswered {
@@ -161,12 +159,12 @@ impl Connector {
             };
             let (uri, result) = tokio::select! {
                 biased;
-                result = finish_attempt(&mut oldest) => result,
-                result = finish_attempt(&mut newest) => result,
+                result = &mut oldest => result,
+                result = &mut newest => result,
                 () = next_attempt => {
                     (schedule.uri, is_unanswered) = ((self.find_uri)(), true);
                     let attempt = Box::pin(self.make_attempt::<R>(schedule.uri.clone()));
-                    *(if oldest.is_none() { &mut oldest } else { &mut newest }) = Some(attempt);
+                    *(if oldest.is_terminated() { &mut oldest } else { &mut newest }) = attempt.fuse();
                     continue;
                 }
             };
@@ -253,12 +251,14 @@ fn add_jitter(delay: Duration) -> Instant {
     Instant::now() + rand::random_range(delay / 2..delay)
 }
 
-/// Empties `attempt` when it ends, and never returns if it is empty.
-async fn finish_attempt<F: Future + Unpin>(attempt: &mut Option<F>) -> F::Output {
-    let Some(future) = attempt else { return pending().await };
-    let output = future.await;
-    *attempt = None;
-    output
+/// Returns the output of `wait`, or `None` after the `handoff_timeout` of `node`.
+pub(crate) fn apply_handoff_timeout<T>(
+    node: &Node,
+    wait: impl Future<Output = Option<T>>,
+) -> impl Future<Output = Option<T>> {
+    // The caller may be outside any runtime.
+    let _entered = node.shared().runtime.handle().enter();
+    timeout(node.config().handoff_timeout, wait).map(Result::unwrap_or_default)
 }
 
 async fn wait_until_healthy(reference: Option<&impl Remote>) {

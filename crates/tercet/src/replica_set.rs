@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
 use tokio::sync::watch;
 
+use crate::reconnecting::apply_handoff_timeout;
 use crate::{CallError, Node, NodeId, Reconnecting, RejectReason, Remote, UnknownReason, Uri};
 
 const MAX_ATTEMPTS: usize = 3;
@@ -201,12 +202,7 @@ impl<R: Remote> ReplicaSet<R> {
                 }
             }
         };
-        let wait = {
-            // The caller may be outside any runtime.
-            let _entered = self.node.shared().runtime.handle().enter();
-            tokio::time::timeout(self.node.config().handoff_timeout, wait)
-        };
-        wait.await.ok().flatten().ok_or(ReplicaError::Unavailable)
+        apply_handoff_timeout(&self.node, wait).await.ok_or(ReplicaError::Unavailable)
     }
 }
 
