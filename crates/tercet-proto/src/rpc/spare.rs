@@ -1,34 +1,21 @@
 //! Buffers of idle references, kept for the next one that has a call.
 
-use std::collections::VecDeque;
-
-pub(super) const MAX_BUFFER_COUNT: usize = 64;
-pub(super) const MAX_BUFFER_CAPACITY: usize = 128;
+const MAX_BUFFER_COUNT: usize = 64;
+const MAX_BUFFER_CAPACITY: usize = 128;
 
 /// A reused buffer does not grow again for each batch of calls, and is usually still in the CPU's cache.
-pub(super) struct SpareBuffers<T>(Vec<VecDeque<T>>);
+#[derive(Default)]
+pub(super) struct SpareBuffers<T>(Vec<T>);
 
-impl<T> Default for SpareBuffers<T> {
-    fn default() -> Self {
-        Self(Vec::new())
-    }
-}
-
-impl<T> SpareBuffers<T> {
-    /// Gives `deque` a spare buffer if it has none.
-    pub fn supply<'a>(&mut self, deque: &'a mut VecDeque<T>) -> &'a mut VecDeque<T> {
-        if deque.capacity() == 0 {
-            *deque = self.0.pop().unwrap_or_default();
-        }
-        deque
+impl<T: Default> SpareBuffers<T> {
+    pub fn take_buffer(&mut self) -> T {
+        self.0.pop().unwrap_or_default()
     }
 
-    /// Takes the buffer of the empty `deque`.
-    pub fn reclaim(&mut self, deque: &mut VecDeque<T>) {
-        let mut buffer = std::mem::take(deque);
-        if (1..=MAX_BUFFER_CAPACITY).contains(&buffer.capacity()) && self.0.len() < MAX_BUFFER_COUNT {
-            // This moves the head to the start of the buffer.
-            buffer.clear();
+    /// Takes an empty buffer that has room for `capacity` elements.
+    pub fn reclaim_buffer(&mut self, buffer: &mut T, capacity: usize) {
+        let buffer = std::mem::take(buffer);
+        if capacity <= MAX_BUFFER_CAPACITY && self.0.len() < MAX_BUFFER_COUNT {
             self.0.push(buffer);
         }
     }

@@ -7,7 +7,8 @@ use crate::rpc::ids::{Fence, Position, Waiver};
 use crate::rpc::spare::SpareBuffers;
 use crate::{CallId, MethodName, Time};
 
-pub(super) type Entry = (Position, CallId);
+type Entry = (Position, CallId);
+pub(super) type SpareLists = SpareBuffers<VecDeque<Entry>>;
 
 /// A position without an entry belongs to a call that was answered or dropped.
 #[derive(Default)]
@@ -38,8 +39,12 @@ pub(super) struct CallList {
 
 impl CallList {
     #[inline]
-    pub fn push(&mut self, spare: &mut SpareBuffers<Entry>, id: CallId, charge: usize) {
-        spare.supply(&mut self.entries).push_back((self.next_position, id));
+    pub fn push(&mut self, spare: &mut SpareLists, id: CallId, charge: usize) {
+        if self.entries.capacity() == 0 {
+            self.entries = spare.take_buffer();
+            self.entries.clear();
+        }
+        self.entries.push_back((self.next_position, id));
         self.next_position = self.next_position.next();
         self.byte_count += charge;
         self.required_count += 1;
@@ -47,7 +52,7 @@ impl CallList {
     }
 
     #[inline]
-    pub fn remove(&mut self, spare: &mut SpareBuffers<Entry>, call: &Call) {
+    pub fn remove(&mut self, spare: &mut SpareLists, call: &Call) {
         let Some(index) = self.find_index(call.position) else { return };
         self.entries.remove(index);
         match index < self.sent_count {
@@ -58,7 +63,8 @@ impl CallList {
         self.required_count -= usize::from(call.waiver.is_none());
         // A giver holds many references that it rarely calls.
         if self.entries.is_empty() {
-            spare.reclaim(&mut self.entries);
+            let capacity = self.entries.capacity();
+            spare.reclaim_buffer(&mut self.entries, capacity);
         }
     }
 

@@ -8,9 +8,10 @@ use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{Event, ReferenceError, Time};
 
+#[derive(Default)]
 pub(in crate::rpc) struct Revokers {
     entries: BTreeMap<RevokerId, Revoker>,
-    last_id: RevokerId,
+    last_number: u64,
 }
 
 struct Revoker {
@@ -25,15 +26,11 @@ struct Revoker {
 }
 
 impl Revokers {
-    pub fn new() -> Self {
-        Self { entries: BTreeMap::new(), last_id: RevokerId(0) }
-    }
-
     pub fn create(&mut self) -> RevokerId {
-        self.last_id.0 += 1;
-        let (hosts, timer) = Default::default();
-        self.entries.insert(self.last_id, Revoker { handle_count: 1, hosts, is_revoked: false, result: Ok(()), timer });
-        self.last_id
+        self.last_number += 1;
+        let (id, (hosts, timer)) = (RevokerId(self.last_number), Default::default());
+        self.entries.insert(id, Revoker { handle_count: 1, hosts, is_revoked: false, result: Ok(()), timer });
+        id
     }
 
     pub fn len(&self) -> usize {

@@ -70,7 +70,7 @@ impl Tables {
         Self {
             references: References::default(),
             calls: Calls::new(),
-            revokers: Revokers::new(),
+            revokers: Revokers::default(),
             streams: StreamTable::default(),
             bulk_methods: BulkMethods::default(),
             timers: TimerSet::new(),

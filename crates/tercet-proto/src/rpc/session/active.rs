@@ -65,7 +65,7 @@ impl ActiveSession<'_> {
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id(), "session established");
         self.context.peer.info = Some(info);
         self.imports.handle_established(&mut self.context);
-        self.exports.handle_established(&mut self.context);
+        self.exports.table.update_all(&mut self.context, |export, context| export.send_confirmation(context));
         self.wake_handshake_waiters();
     }
 
@@ -91,13 +91,15 @@ impl ActiveSession<'_> {
         let context = &mut self.context;
         match message {
             SessionMessage::Export(number, message) => self.exports.handle_message(context, number, message),
-            SessionMessage::Redeem(redemption) => self.exports.redeem(context, redemption),
+            SessionMessage::Redeem(redemption) => {
+                self.exports.redeemer.redeem(context, &mut self.exports.table, redemption)
+            }
             SessionMessage::Wormhole { fence, serial, bytes } => {
                 self.exports.receive_wormhole(context, fence, serial, bytes)
             }
             SessionMessage::Revoked(revoker) => self.exports.acknowledge_revocation(context, revoker),
             SessionMessage::Resolve(placeholder, offer) => {
-                self.exports.resolve_placeholder(context, placeholder, *offer)
+                self.exports.gifts.resolve_placeholder(context, &mut self.exports.table, placeholder, *offer)
             }
             SessionMessage::RemoveImport(number) => self.imports.remove(context, number),
             SessionMessage::RemovePlaceholder(number) => drop(self.imports.remove_placeholder(number)),
@@ -183,9 +185,10 @@ impl ActiveSession<'_> {
     /// Breaks the references to this node's objects and ends the streams, because the node shuts down.
     pub fn stop_serving(&mut self) {
         let reason = if self.context.is_loopback() { SessionError::LocalShutdown } else { SessionError::Shutdown };
-        self.exports.fail_all(&mut self.context, &ReferenceError::Session(reason.clone()));
+        let error = ReferenceError::Session(reason);
+        self.exports.table.update_all(&mut self.context, |export, context| export.fail(context, error.clone()));
         if self.context.is_loopback() {
-            self.fail_streams(&ReferenceError::Session(reason));
+            self.fail_streams(&error);
         }
     }
 
@@ -285,7 +288,7 @@ impl ActiveSession<'_> {
 
     /// Compares the counters and the account with what the session holds. Valid after [`Self::advance`].
     pub fn audit(&mut self) -> Result<(), String> {
-        self.imports.audit(&self.context).and(self.exports.audit())?;
+        self.imports.audit(&self.context).and(self.exports.table.audit())?;
         let (account, usage) = (&self.context.peer.account, self.exports.usage());
         let unsent_bytes = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
         compare_counts("Category::OutgoingCalls", account.get(Category::OutgoingCalls), unsent_bytes)?;
@@ -379,7 +382,7 @@ impl ActiveSession<'_> {
                 };
                 calls.end(outbox, call, result);
             }
-            StreamOwner::Export(number) => self.exports.update(context, number, |export, _| export.remove_stream()),
+            StreamOwner::Export(number) => self.exports.update(context, number, |export, _| export.stream_count -= 1),
             StreamOwner::Arguments(call) => {
                 self.exports.update(context, call.reference, |export, context| match payload {
                     Some(payload) => export.complete_payload(context, call.position, payload),
@@ -447,7 +450,7 @@ impl ActiveSession<'_> {
         let linger = match (context.peer.info(), &self.control.dial) {
             _ if !is_idle => None,
             // A call in the first message may run, and its placeholders then need their `Resolve` frames.
-            (None, _) => (!self.exports.has_sent_placeholder()).then_some(Duration::ZERO),
+            (None, _) => (!self.exports.gifts.has_sent_placeholder).then_some(Duration::ZERO),
             _ if context.link.buffer_usage().message_bytes > 0 => None,
             (Some(info), Some(_)) => Some(context.config().session_linger.min(info.lease_duration / 2)),
             // Only the initiator closes promptly, since a responder's close could cross a redemption.

@@ -39,7 +39,7 @@ pub(super) fn receive_call(
         if frame.flags.contains(CallFlags::ACCEPTS) {
             export.accept();
         }
-        let position = export.queue_mut().allocate_position();
+        let position = export.queue.allocate_position();
         match check_call(context, export, usage, frame) {
             Ok(charge) => {
                 promise = frame.promise.map(|number| (number, export.quota().cloned()));

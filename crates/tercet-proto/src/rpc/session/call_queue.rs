@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
-use crate::rpc::spare::{MAX_BUFFER_CAPACITY, MAX_BUFFER_COUNT};
+use crate::rpc::spare::SpareBuffers;
 use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
@@ -90,9 +90,7 @@ impl QueuedCall {
     }
 }
 
-/// The buffers of a partition's idle queues. A reused one does not grow again, and is usually in the CPU's cache.
-#[derive(Default)]
-pub(in crate::rpc) struct SpareQueues(Vec<LazyBox<Calls>>);
+pub(in crate::rpc) type SpareQueues = SpareBuffers<LazyBox<Calls>>;
 
 #[derive(Default)]
 pub(super) struct CallQueue {
@@ -103,7 +101,7 @@ pub(super) struct CallQueue {
 }
 
 #[derive(Default)]
-struct Calls {
+pub(in crate::rpc) struct Calls {
     queued: VecDeque<QueuedCall>,
     incomplete: BTreeSet<Position>,
     running: VecDeque<IncomingCall>,
@@ -158,10 +156,6 @@ impl CallQueue {
         self.calls.running.back().filter(|_| self.calls.head != Head::Passed)
     }
 
-    pub fn blocking_call_mut(&mut self) -> Option<&mut IncomingCall> {
-        if self.calls.head == Head::Passed { None } else { self.calls.running.back_mut() }
-    }
-
     pub fn is_starting(&self) -> bool {
         self.calls.head == Head::Starting
     }
@@ -206,7 +200,7 @@ impl CallQueue {
     #[inline]
     pub fn push(&mut self, spare: &mut SpareQueues, queued: QueuedCall) {
         if self.calls.queued.capacity() == 0 {
-            self.calls = spare.0.pop().unwrap_or_default();
+            self.calls = spare.take_buffer();
             // This moves the head to the start of the buffer.
             self.calls.queued.clear();
         }
@@ -287,10 +281,7 @@ impl CallQueue {
     pub fn free_if_idle(&mut self, spare: &mut SpareQueues) -> bool {
         let is_idle = self.calls.queued.is_empty() && self.calls.running.is_empty();
         if let (true, capacity @ 1..) = (is_idle, self.calls.queued.capacity().max(self.calls.running.capacity())) {
-            let calls = take(&mut self.calls);
-            if capacity <= MAX_BUFFER_CAPACITY && spare.0.len() < MAX_BUFFER_COUNT {
-                spare.0.push(calls);
-            }
+            spare.reclaim_buffer(&mut self.calls, capacity);
         }
         is_idle
     }

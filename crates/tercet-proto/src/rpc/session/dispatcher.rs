@@ -121,7 +121,7 @@ impl Dispatcher {
         error: Option<RequestError>,
     ) -> Option<FinishedCall> {
         table.update(context, name.reference, |export, context| {
-            let call = export.queue_mut().finish(name.position)?;
+            let call = export.queue.finish(name.position)?;
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let mut finished = FinishedCall {
                 promise: call.promise,
@@ -218,7 +218,7 @@ impl Dispatcher {
         let numbers = table.delaying_gifts().iter().copied().take_while(|_| is_forcing || is_suspect);
         for reference in numbers.collect::<Vec<_>>() {
             if let Some(export) = table.get(reference).filter(|_| is_forcing) {
-                match export.queue().blocking_call().map(|call| call.position) {
+                match export.queue.blocking_call().map(|call| call.position) {
                     Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
                     None if export.is_ready() => self.forced.push(reference),
                     None => {}
@@ -259,7 +259,7 @@ fn admit_streams(context: &mut Context<'_>, export: &mut Export, streams: &[Stre
     if let Some(error) = error.or(context.peer.is_ended().then_some(StreamError::Stopped)) {
         streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
     }
-    export.add_streams(streams.len());
+    export.stream_count += streams.len();
 }
 
 /// Removes a payload that nobody will read, and refuses one that has no room.

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use smart_default::SmartDefault;
+
 use super::call_expiry::CallExpiry;
 use super::call_queue::{CallQueue, IncomingCall, QueuedCall, Schedule};
 use super::context::StreamOwner;
@@ -13,13 +15,15 @@ use super::{Context, Usage};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Permit, Quota};
 use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame, IssuedCertificates};
-use crate::rpc::ids::{CallName, ExportAddress, Position, ReferenceNumber, SessionAddress, Waiver};
+use crate::rpc::ids::{CallName, Position, ReferenceNumber, SessionAddress, Waiver};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, SessionMessage, TimerKey};
 use crate::time::Timer;
 use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, RevokerId, StreamError, Time};
 
-#[derive(Default)]
+const ACCEPTED: Option<Time> = Some(Time::MAX);
+
+#[derive(SmartDefault)]
 pub(super) struct Export {
     number: ReferenceNumber,
     state: State,
@@ -30,9 +34,11 @@ pub(super) struct Export {
     /// `None` for this node's own references, which have no limit.
     permit: Option<Permit>,
     parent: Option<Box<Parent>>,
-    acceptance: Acceptance,
+    /// From this time on, the holder can report its handoff as failed. `None` while its `Accept` is awaited.
+    #[default(ACCEPTED)]
+    start_deadline: Option<Time>,
 
-    queue: CallQueue,
+    pub queue: CallQueue,
     /// The reference is broken for its holder from the queue's next position on. Earlier calls and gifts proceed.
     is_truncated: bool,
     expiry: CallExpiry,
@@ -40,8 +46,8 @@ pub(super) struct Export {
     blocked_until: Time,
     is_blocker_reported: bool,
     drops: DropLog,
-    forks: Forks,
-    stream_count: usize,
+    pub forks: Forks,
+    pub stream_count: usize,
     /// Revocations that wait for the start of a handler.
     revocations: LazyBox<Vec<(SessionAddress, RevokerId)>>,
 
@@ -62,16 +68,6 @@ enum State {
     Confirmed,
     Open,
     Broken(Box<ReferenceError>),
-}
-
-/// Whether the holder can still report its handoff as failed, after which no call may start.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Acceptance {
-    /// Not before this time.
-    AssumedUntil(Time),
-    Awaited,
-    #[default]
-    Accepted,
 }
 
 /// How an export is requested.
@@ -96,7 +92,7 @@ impl Export {
 
     /// Calls start without an `Accept` until `start_deadline`.
     pub fn set_parent(&mut self, parent: Parent, start_deadline: Time) {
-        (self.parent, self.acceptance) = (Some(Box::new(parent)), Acceptance::AssumedUntil(start_deadline));
+        (self.parent, self.start_deadline) = (Some(Box::new(parent)), Some(start_deadline));
     }
 
     pub fn rights(&self) -> &Rights {
@@ -109,14 +105,6 @@ impl Export {
 
     pub fn quota(&self) -> Option<&Quota> {
         self.permit.as_ref().map(Permit::quota)
-    }
-
-    pub fn queue(&self) -> &CallQueue {
-        &self.queue
-    }
-
-    pub fn queue_mut(&mut self) -> &mut CallQueue {
-        &mut self.queue
     }
 
     pub fn error(&self) -> Option<&ReferenceError> {
@@ -138,15 +126,10 @@ impl Export {
     #[inline]
     pub fn is_ready(&self) -> bool {
         matches!(self.state, State::Open)
-            && self.acceptance != Acceptance::Awaited
+            && self.start_deadline.is_some()
             && !self.expiry.awaits_caller_time
             && self.queue.peek_startable().is_some()
             && self.drops.first_stop().is_none_or(|stop| self.queue.first_unstarted() < stop)
-    }
-
-    #[inline]
-    pub fn is_delaying_gift(&self) -> bool {
-        self.forks.has_confirmed()
     }
 
     #[inline]
@@ -174,7 +157,33 @@ impl Export {
         is_promise
     }
 
-    pub fn confirm(&mut self, context: &mut Context<'_>, Confirmation { object, rights, parent }: Confirmation) {
+    pub fn handle_message(&mut self, context: &mut Context<'_>, message: ExportMessage) {
+        match message {
+            ExportMessage::Confirm(confirmation) => self.confirm(context, confirmation),
+            ExportMessage::Open if matches!(self.state, State::Confirmed) => {
+                self.record_blocked_time(context.now());
+                (self.state, self.parent, self.is_blocker_reported) = (State::Open, None, false);
+                self.send_confirmation(context);
+            }
+            ExportMessage::Open => {}
+            ExportMessage::Refuse { error, is_proof: true } => self.fail(context, *error),
+            ExportMessage::Refuse { error, is_proof: false } => {
+                self.discard(context);
+                refuse_reference(context, self.number, *error, false);
+            }
+            ExportMessage::Discard => self.discard(context),
+            ExportMessage::RemoveFork { fence, fork } => {
+                self.forks.remove((fence, fork));
+                self.expiry.scan_at = Time::ZERO;
+            }
+            ExportMessage::Revoke { issuer, revoker } => {
+                self.fail(context, ReferenceError::Revoked);
+                self.revocations.push((issuer, revoker));
+            }
+        }
+    }
+
+    fn confirm(&mut self, context: &mut Context<'_>, Confirmation { object, rights, parent }: Confirmation) {
         self.record_blocked_time(context.now());
         (self.object, self.rights, self.parent) = (Some(object), rights, parent);
         if self.error().is_some() {
@@ -192,14 +201,6 @@ impl Export {
             Err(error) => self.fail(context, error),
         }
         self.send_confirmation(context);
-    }
-
-    pub fn open(&mut self, context: &mut Context<'_>) {
-        self.record_blocked_time(context.now());
-        if matches!(self.state, State::Confirmed) {
-            (self.state, self.parent, self.is_blocker_reported) = (State::Open, None, false);
-            self.send_confirmation(context);
-        }
     }
 
     /// Does nothing during the handshake: the holder could issue a certificate that arrives before the key to verify it.
@@ -225,7 +226,7 @@ impl Export {
     }
 
     pub fn accept(&mut self) {
-        self.acceptance = Acceptance::Accepted;
+        self.start_deadline = ACCEPTED;
     }
 
     /// Precedes a change that may let queued calls start, so that their wait is not taken for an overload. The round
@@ -302,12 +303,6 @@ impl Export {
         self.is_truncated = true;
     }
 
-    /// `issuer` gets an acknowledgement once no handler can start any more.
-    pub fn revoke(&mut self, context: &mut Context<'_>, issuer: SessionAddress, revoker: RevokerId) {
-        self.fail(context, ReferenceError::Revoked);
-        self.revocations.push((issuer, revoker));
-    }
-
     /// Does whatever the export's state and the time now allow, except to start a call. Returns false once the export
     /// has ended and must be removed.
     #[inline]
@@ -328,7 +323,7 @@ impl Export {
             self.handle_deadlines(context);
         }
         let retention = self.compute_retention(context);
-        if self.release.is_some() && retention.is_none() && self.acceptance != Acceptance::Accepted {
+        if self.release.is_some() && retention.is_none() && self.start_deadline != ACCEPTED {
             self.discard(context);
         }
         // No `Decide` follows a release.
@@ -402,8 +397,8 @@ impl Export {
     /// A holder that has not accepted may have reported a failure. Only its certificates can still prove otherwise.
     fn mark_released(&mut self, certificates: IssuedCertificates) {
         self.release.get_or_insert(certificates);
-        if self.acceptance != Acceptance::Accepted {
-            self.acceptance = Acceptance::Awaited;
+        if self.start_deadline != ACCEPTED {
+            self.start_deadline = None;
         }
     }
 
@@ -433,11 +428,6 @@ impl Export {
         } else {
             self.forks.insert_unconfirmed(request);
         }
-    }
-
-    pub fn remove_fork(&mut self, fence: Position, fork: ExportAddress) {
-        self.forks.remove((fence, fork));
-        self.expiry.scan_at = Time::ZERO;
     }
 
     fn advance_forks(&mut self, context: &mut Context<'_>) {
@@ -563,8 +553,8 @@ impl Export {
                 return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
             }
         }
-        if matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now) {
-            self.acceptance = Acceptance::Awaited;
+        if self.start_deadline.is_some_and(|deadline| deadline <= now) {
+            self.start_deadline = None;
             context.send(&ImportFrame::RequestAccept(self.number));
             return;
         }
@@ -617,10 +607,6 @@ impl Export {
         }
     }
 
-    pub fn add_streams(&mut self, count: usize) {
-        self.stream_count += count;
-    }
-
     /// See [`RequestHandle::check_start`](crate::RequestHandle::check_start).
     pub fn check_start(&self, position: Position, now: Time, is_late: bool) -> Result<(), RequestError> {
         if let Some(error @ (ReferenceError::Revoked | ReferenceError::GiftExpired)) = self.error() {
@@ -628,21 +614,17 @@ impl Export {
         }
         // Later calls and gifts may already have started behind a call that no longer blocks the queue.
         let Some(call) = self.queue.blocking_call().filter(|call| call.position == position) else { return Ok(()) };
-        let is_window_closed = matches!(self.acceptance, Acceptance::AssumedUntil(end) if end <= now);
+        let is_window_closed = self.start_deadline.is_some_and(|deadline| deadline <= now);
         if self.is_droppable(call) && (is_late || is_window_closed || self.error().is_some()) {
             return Err(RequestError::Overloaded { delay: now - call.arrived_at });
         }
         Ok(())
     }
 
-    pub fn remove_stream(&mut self) {
-        self.stream_count -= 1;
-    }
-
     /// Ends whatever the blocking handler may await from its caller, once that has been silent for `timeout`. Returns
     /// when to check again.
     pub fn interrupt_blocking_call(&mut self, context: &mut Context<'_>, timeout: Duration) -> Option<Time> {
-        let call = self.queue.blocking_call_mut()?;
+        let call = self.queue.blocking_call()?;
         // The call may have come through a wormhole, long after the caller's last packet.
         let deadline = context.link.last_arrival().max(call.arrived_at) + timeout;
         if context.now() < deadline {

@@ -81,7 +81,7 @@ impl ExportTable {
     #[inline]
     pub fn find_lone_call(&self) -> Option<(CallName, &IncomingCall)> {
         let reference = self.first_ready.filter(|_| self.usage.queued_count == 1 && self.delaying_gifts.is_empty())?;
-        let call = &self.get(reference)?.queue().peek_startable()?.call;
+        let call = &self.get(reference)?.queue.peek_startable()?.call;
         Some((CallName { reference, position: call.position }, call))
     }
 
@@ -128,7 +128,7 @@ impl ExportTable {
         change: impl FnOnce(&mut Export, &mut Context<'a>) -> T,
     ) -> Option<T> {
         let Entry { export, is_listed_as_ready, is_abandoned } = &mut **self.entries.get_mut(&number)?;
-        let (before, was_delaying_gift) = (export.usage(), export.is_delaying_gift());
+        let (before, was_delaying_gift) = (export.usage(), export.forks.has_confirmed());
         if let Some(last_expiry) = self.teardown.as_ref().and_then(|teardown| teardown.last_expiry)
             && !std::mem::replace(is_abandoned, true)
         {
@@ -143,7 +143,7 @@ impl ExportTable {
                 Some(_) => self.later_ready.push_back(number),
             }
         }
-        if export.is_delaying_gift() != was_delaying_gift && !self.delaying_gifts.insert(number) {
+        if export.forks.has_confirmed() != was_delaying_gift && !self.delaying_gifts.insert(number) {
             self.delaying_gifts.take_element(&number);
         }
         if !is_alive {
@@ -158,7 +158,7 @@ impl ExportTable {
         name: CallName,
         change: impl FnOnce(&mut IncomingCall) -> T,
     ) -> Option<T> {
-        self.update(context, name.reference, |export, _| export.queue_mut().find_running(name.position).map(change))?
+        self.update(context, name.reference, |export, _| export.queue.find_running(name.position).map(change))?
     }
 
     pub fn update_all<'a>(&mut self, context: &mut Context<'a>, change: impl Fn(&mut Export, &mut Context<'a>)) {
@@ -230,10 +230,10 @@ impl ExportTable {
     pub fn audit(&self) -> Result<(), String> {
         let mut usage = Usage::default();
         for (number, entry) in self.entries.iter() {
-            let (export, queue) = (&entry.export, entry.export.queue());
+            let (export, queue) = (&entry.export, &entry.export.queue);
             let calls = queue.queued().iter().map(|queued| &queued.call).chain(queue.running());
             compare_counts("bytes of an export's calls", queue.charged_bytes(), calls.map(|call| call.charge).sum())?;
-            compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.is_delaying_gift())?;
+            compare_counts("export delays a gift", self.delaying_gifts.contains(number), export.forks.has_confirmed())?;
             let is_listed = self.first_ready == Some(*number) || self.later_ready.contains(number);
             compare_counts("export is ready", is_listed && export.is_ready(), export.is_ready())?;
             usage = usage + export.usage();

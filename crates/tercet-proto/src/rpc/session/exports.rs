@@ -15,7 +15,7 @@ use super::{Context, Imports, Usage, admission};
 use crate::crypto::{self, Secret, Tag};
 use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, Violation};
 use crate::rpc::holder::{FencedGift, Offer};
-use crate::rpc::ids::{CallName, PlaceholderNumber, ReferenceNumber, Serial};
+use crate::rpc::ids::{CallName, ReferenceNumber, Serial};
 use crate::rpc::message::Descriptor;
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
@@ -23,10 +23,10 @@ use crate::{ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Exports {
-    table: ExportTable,
+    pub(super) table: ExportTable,
     dispatcher: Dispatcher,
-    redeemer: Redeemer,
-    gifts: GiftSender,
+    pub(super) redeemer: Redeemer,
+    pub(super) gifts: GiftSender,
     /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
     awaited_certificates: AwaitedCertificates,
     /// The peer can still revoke gifts, which it can do only in this session.
@@ -152,7 +152,7 @@ impl Exports {
 impl Exports {
     /// Applies a copy of the peer's bytes, unless the calls before `fence` have arrived.
     pub(super) fn receive_wormhole(&self, context: &mut Context<'_>, fence: CallName, serial: Serial, bytes: Vec<u8>) {
-        if self.table.get(fence.reference).is_none_or(|parent| parent.queue().next_position() < fence.position) {
+        if self.table.get(fence.reference).is_none_or(|parent| parent.queue.next_position() < fence.position) {
             context.link.receive_wormhole(serial.0, bytes);
         }
     }
@@ -180,16 +180,8 @@ impl Exports {
         result.ok_or(ReferenceError::NotLocal)
     }
 
-    pub(super) fn redeem(&mut self, context: &mut Context<'_>, redemption: Redemption) {
-        self.redeemer.redeem(context, &mut self.table, redemption);
-    }
-
     pub fn describe(&mut self, context: &mut Context<'_>, offer: Offer, rights: &Rights) -> Descriptor {
         self.gifts.describe(context, &mut self.table, offer, rights)
-    }
-
-    pub(super) fn resolve_placeholder(&mut self, context: &mut Context<'_>, number: PlaceholderNumber, offer: Offer) {
-        self.gifts.resolve_placeholder(context, &mut self.table, number, offer);
     }
 
     pub(super) fn handle_message(
@@ -198,25 +190,13 @@ impl Exports {
         number: ReferenceNumber,
         message: ExportMessage,
     ) {
-        let mut message = Some(message);
-        self.table.update(context, number, |export, context| match message.take() {
-            Some(ExportMessage::Confirm(confirmation)) => export.confirm(context, confirmation),
-            Some(ExportMessage::Open) => export.open(context),
-            Some(ExportMessage::Refuse { error, is_proof: true }) => export.fail(context, *error),
-            Some(ExportMessage::Refuse { error, is_proof: false }) => {
-                export.discard(context);
-                refuse_reference(context, number, *error, false);
-            }
-            Some(ExportMessage::Discard) => export.discard(context),
-            Some(ExportMessage::RemoveFork { fence, fork }) => export.remove_fork(fence, fork),
-            Some(ExportMessage::Revoke { issuer, revoker }) => export.revoke(context, issuer, revoker),
-            None => {}
-        });
         match message {
-            Some(ExportMessage::Refuse { error, is_proof }) => refuse_reference(context, number, *error, is_proof),
-            Some(ExportMessage::RemoveFork { fork, .. }) => self.redeemer.remove_early_fork(number, fork),
-            Some(message) => context.tables.discard_message(SessionMessage::Export(number, message)),
-            None => {}
+            _ if self.table.get(number).is_some() => {
+                self.update(context, number, |export, context| export.handle_message(context, message))
+            }
+            ExportMessage::Refuse { error, is_proof } => refuse_reference(context, number, *error, is_proof),
+            ExportMessage::RemoveFork { fork, .. } => self.redeemer.remove_early_fork(number, fork),
+            _ => context.tables.discard_message(SessionMessage::Export(number, message)),
         }
     }
 
@@ -243,7 +223,7 @@ impl Exports {
     }
 
     pub fn mark_started(&mut self, context: &mut Context<'_>, call: CallName, blocks_queue: bool) {
-        self.update(context, call.reference, |export, _| export.queue_mut().mark_started(call.position, blocks_queue));
+        self.update(context, call.reference, |export, _| export.queue.mark_started(call.position, blocks_queue));
     }
 
     pub fn check_start(&self, call: CallName, now: Time, is_late: bool) -> Option<Result<(), RequestError>> {
@@ -331,10 +311,6 @@ impl Exports {
         self.usage().unreleased_count == 0 && !self.is_busy() && !self.is_kept_open
     }
 
-    pub(super) fn has_sent_placeholder(&self) -> bool {
-        self.gifts.has_sent_placeholder
-    }
-
     /// Counts at most one for each export.
     pub fn count_waiting_gifts(&self) -> usize {
         self.table.delaying_gifts().len()
@@ -347,10 +323,6 @@ impl Exports {
         change: impl FnOnce(&mut Export, &mut Context<'a>),
     ) {
         self.table.update(context, number, change);
-    }
-
-    pub(super) fn handle_established(&mut self, context: &mut Context<'_>) {
-        self.table.update_all(context, |export, context| export.send_confirmation(context));
     }
 
     /// Returns when to call it again.
@@ -371,13 +343,5 @@ impl Exports {
         self.redeemer.limit_expiry(context);
         self.table.abandon_all(context, last_expiry);
         self.redeemer.attach_early_forks(context, &mut self.table);
-    }
-
-    pub(super) fn audit(&self) -> Result<(), String> {
-        self.table.audit()
-    }
-
-    pub(super) fn fail_all(&mut self, context: &mut Context<'_>, error: &ReferenceError) {
-        self.table.update_all(context, |export, context| export.fail(context, error.clone()));
     }
 }

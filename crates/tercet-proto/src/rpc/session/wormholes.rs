@@ -56,10 +56,7 @@ impl Wormholes {
 
 impl Wormhole {
     fn send(&self, context: &mut Context<'_>) {
-        context.send_data(&ExportFrame::Wormhole {
-            reference: self.reference,
-            serial: self.serial,
-            bytes: &self.bytes,
-        });
+        let Self { reference, serial, ref bytes } = *self;
+        context.send_data(&ExportFrame::Wormhole { reference, serial, bytes });
     }
 }

@@ -10,14 +10,13 @@ use slotmap::{SecondaryMap, SlotMap};
 
 use super::budget::{CallBudgets, Usage};
 use super::call::{Call, Content, Delivery, Outcome};
-use super::call_list::{CallList, Entry};
+use super::call_list::{CallList, SpareLists};
 use super::{Evidence, FencedGift};
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{CallFlags, CallUpdate, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::ids::Fence;
 use crate::rpc::message::{MAX_INLINE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{Outbox, Task};
-use crate::rpc::spare::SpareBuffers;
 use crate::time::Timer;
 use crate::transport::SessionKey;
 use crate::{
@@ -28,7 +27,7 @@ use crate::{
 pub(in crate::rpc) struct Calls {
     entries: SlotMap<CallId, Call>,
     lists: SecondaryMap<ReferenceId, CallList>,
-    spare_lists: SpareBuffers<Entry>,
+    spare_lists: SpareLists,
     budgets: CallBudgets,
     /// The references whose holders wait for capacity, and whether each is also listed in its peer's budget.
     capacity_waiters: SecondaryMap<ReferenceId, bool>,
