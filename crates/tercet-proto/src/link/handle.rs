@@ -19,6 +19,13 @@ pub(crate) struct BufferUsage {
     pub message_bytes: usize,
 }
 
+/// Each direction of a session numbers its own channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ChannelKey {
+    Send(ChannelId),
+    Recv(ChannelId),
+}
+
 /// One session's link, in any state.
 pub(crate) struct SessionLink {
     id: SessionId,
@@ -138,6 +145,22 @@ impl LinkHandle<'_> {
         if let Some((link, _)) = self.get_mut() {
             link.recovery.skip_slow_start();
         }
+    }
+
+    /// Opens a channel whose announcement was just written to, or read from, the message channel.
+    pub fn open_channel(&mut self, key: ChannelKey) {
+        _ = match key {
+            ChannelKey::Send(channel) => self.update_sender().map(|sender| sender.open(channel)),
+            ChannelKey::Recv(channel) => self.get_mut().map(|(link, _)| link.open_receive_channel(channel)),
+        };
+    }
+
+    /// Discards the channel, including bytes that were not delivered.
+    pub fn close_channel(&mut self, key: ChannelKey) {
+        _ = match key {
+            ChannelKey::Send(channel) => self.update_sender().map(|sender| sender.close(channel)),
+            ChannelKey::Recv(id) => self.schedule().map(|(link, context)| link.close_receive_channel(context, id)),
+        };
     }
 
     pub fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {

@@ -32,6 +32,8 @@ mod recovery;
 mod round_trip;
 mod send_channel;
 mod sender;
+#[cfg(test)]
+mod tests;
 mod token_bucket;
 mod transport;
 
@@ -41,7 +43,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub(crate) use self::event::LinkEvent;
-pub(crate) use self::handle::{LinkHandle, SessionLink};
+pub(crate) use self::handle::{ChannelKey, LinkHandle, SessionLink};
 pub(crate) use self::send_channel::Backlog;
 pub(crate) use self::sender::Sender;
 pub(crate) use self::token_bucket::MAX_SHORT_STREAM_BYTES;

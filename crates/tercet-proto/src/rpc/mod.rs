@@ -30,7 +30,7 @@ pub(crate) mod public;
 mod session;
 mod spare;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 /// Compares a counter with what a walk of its table has found.
 fn compare_counts<T: PartialEq + std::fmt::Debug>(name: &str, counted: T, actual: T) -> Result<(), String> {

@@ -150,7 +150,7 @@ impl<T: 'static> Channels<T> {
         self.recv.advance(context, path_window);
         context.account.set_promised_bytes(self.recv.promised_bytes() + self.recv_payloads.promised_bytes());
         self.send_payloads.write_admitted(context);
-        let mut backlog = context.link.stream_backlog();
+        let mut backlog = context.get_backlog();
         if self.send.len() > 0 {
             let held = self.send_payloads.count_stream_bytes(context);
             self.send.advance(context, held);

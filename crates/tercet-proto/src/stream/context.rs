@@ -6,11 +6,11 @@ use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
 use crate::config::KIB;
-use crate::link::{Backlog, LinkEvent, MAX_SHORT_STREAM_BYTES, Sender};
+use crate::link::{Backlog, MAX_SHORT_STREAM_BYTES, Sender};
 use crate::memory::MemoryAccount;
-use crate::transfer::{Direction, TransferScheduler, Transfers, Usage};
+use crate::transfer::{Direction, TransferScheduler, Usage};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
-use crate::{Config, Limit, LimitError, Time};
+use crate::{Limit, LimitError, Time};
 
 /// Credit that stays unused for this long, plus two round trips, is taken back.
 const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
@@ -19,7 +19,7 @@ const CREDIT_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_BULK_WRITE_BYTES: usize = 32 * KIB;
 
 pub(crate) struct StreamContext<'a, 'l> {
-    pub link: &'a mut (dyn StreamLink + 'l),
+    pub link: &'a mut LinkHandle<'l>,
     pub account: &'a mut MemoryAccount,
     pub table: &'a mut StreamTable,
     pub encode_frame: fn(StreamFrame, &mut Vec<u8>),
@@ -27,7 +27,12 @@ pub(crate) struct StreamContext<'a, 'l> {
 
 impl StreamContext<'_, '_> {
     pub(super) fn send_frame(&mut self, frame: StreamFrame) {
-        self.link.write_frame(frame, self.encode_frame);
+        self.link.write_message(|output| (self.encode_frame)(frame, output));
+    }
+
+    /// Returns what the link holds for all streams and payloads.
+    pub(super) fn get_backlog(&self) -> Backlog {
+        self.link.sender().map(Sender::stream_backlog).unwrap_or_default()
     }
 
     /// Returns how many bytes the session's streams of one direction may hold or be promised.
@@ -92,14 +97,14 @@ impl StreamContext<'_, '_> {
             && bytes.len() >= MIN_BULK_WRITE_BYTES
             && (self.link.is_peer_congested() || self.is_congested(Direction::Outgoing))
         {
-            self.link.expect_bulk_data();
+            _ = self.link.schedule().map(|(link, _)| link.expect_bulk_data());
         }
         self.update_scheduler(Direction::Outgoing, |scheduler, now, key| {
             scheduler.record_transfer(now, key, bytes.len())
         });
         self.link.write_channel(channel, bytes);
         if self.is_contended(Direction::Outgoing) {
-            self.link.request_ack();
+            _ = self.link.schedule().map(|(link, _)| link.request_ack());
         }
     }
 
@@ -114,114 +119,5 @@ impl StreamContext<'_, '_> {
 
     pub(super) fn compute_credit_lifetime(&self) -> Duration {
         CREDIT_LIFETIME + 2 * self.link.round_trip()
-    }
-}
-
-/// The part of a link that streams use.
-pub(crate) trait StreamLink {
-    fn key(&self) -> SessionKey;
-    fn now(&self) -> Time;
-    fn config(&self) -> &Config;
-    fn round_trip(&self) -> Duration;
-    fn min_round_trip(&self) -> Duration;
-    fn is_suspect(&self) -> bool;
-    fn channel_backlog(&self, channel: ChannelId) -> Backlog;
-    fn stream_backlog(&self) -> Backlog;
-    fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>));
-    fn write_channel(&mut self, channel: ChannelId, bytes: Bytes);
-    fn transfers(&mut self) -> Option<&mut Transfers>;
-    fn is_peer_congested(&self) -> bool;
-    fn expect_bulk_data(&mut self);
-    fn request_ack(&mut self);
-    fn mark_payload(&mut self, channel: ChannelId);
-    fn open_channel(&mut self, key: ChannelKey);
-    fn close_channel(&mut self, key: ChannelKey);
-}
-
-/// Each direction of a session numbers its own channels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum ChannelKey {
-    Send(ChannelId),
-    Recv(ChannelId),
-}
-
-impl StreamLink for LinkHandle<'_> {
-    fn key(&self) -> SessionKey {
-        self.key()
-    }
-
-    fn now(&self) -> Time {
-        self.now()
-    }
-
-    fn config(&self) -> &Config {
-        self.config()
-    }
-
-    fn round_trip(&self) -> Duration {
-        self.round_trip()
-    }
-
-    fn min_round_trip(&self) -> Duration {
-        self.min_round_trip()
-    }
-
-    fn is_suspect(&self) -> bool {
-        (**self).is_suspect()
-    }
-
-    fn channel_backlog(&self, channel: ChannelId) -> Backlog {
-        self.sender().map(|sender| sender.channel_backlog(channel)).unwrap_or_default()
-    }
-
-    fn stream_backlog(&self) -> Backlog {
-        self.sender().map(Sender::stream_backlog).unwrap_or_default()
-    }
-
-    fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>)) {
-        self.write_message(|output| encode(frame, output));
-    }
-
-    fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
-        self.write_channel(channel, bytes);
-    }
-
-    fn transfers(&mut self) -> Option<&mut Transfers> {
-        self.transfers()
-    }
-
-    fn is_peer_congested(&self) -> bool {
-        self.is_peer_congested()
-    }
-
-    fn expect_bulk_data(&mut self) {
-        _ = self.get_mut().map(|(link, _)| link.expect_bulk_data());
-    }
-
-    fn mark_payload(&mut self, channel: ChannelId) {
-        _ = self.update_sender().map(|sender| sender.mark_payload(channel));
-    }
-
-    fn request_ack(&mut self) {
-        _ = self.schedule().map(|(link, _)| link.request_ack());
-    }
-
-    fn open_channel(&mut self, key: ChannelKey) {
-        match key {
-            ChannelKey::Send(channel) => _ = self.update_sender().map(|sender| sender.open(channel)),
-            ChannelKey::Recv(channel) => _ = self.get_mut().map(|(link, _)| link.open_receive_channel(channel)),
-        }
-    }
-
-    fn close_channel(&mut self, key: ChannelKey) {
-        match key {
-            ChannelKey::Send(channel) => {
-                _ = self.update_sender().map(|sender| sender.close(channel));
-                _ = self.get_mut().map(|(_, context)| context.emit(LinkEvent::BacklogReduced));
-            }
-            ChannelKey::Recv(channel) => {
-                _ = self.schedule().map(|(link, context)| link.close_receive_channel(context, channel))
-            }
-        }
     }
 }

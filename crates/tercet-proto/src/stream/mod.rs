@@ -20,11 +20,12 @@ mod window;
 
 use std::time::Duration;
 
-pub(crate) use self::context::{ChannelKey, StreamContext, StreamLink};
+pub(crate) use self::context::StreamContext;
 pub(crate) use self::frame::StreamFrame;
 pub(crate) use self::session::Streams;
 pub(crate) use self::table::StreamTable;
 use crate::config::KIB;
+use crate::link::ChannelKey;
 use crate::{LimitError, StreamError, Time};
 
 /// An estimate of the table entries and the task behind one end of a stream.

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{ChannelKey, StreamContext, StreamFrame, StreamLink, StreamTerms};
+use super::{ChannelKey, StreamContext, StreamFrame, StreamTerms};
+use crate::link::LinkHandle;
 use crate::memory::RETRY_INTERVAL;
 use crate::small_map::SmallMap;
 use crate::time::{Timer, TimerSet};
@@ -148,7 +149,7 @@ impl ProgressTracker {
     /// Returns a channel that has timed out. `find_memory_limit` tells whether a channel waits for memory.
     pub fn pop_expired(
         &mut self,
-        link: &dyn StreamLink,
+        link: &LinkHandle,
         find_memory_limit: impl Fn(ChannelKey) -> Option<LimitError>,
     ) -> Option<(ChannelKey, StreamError)> {
         let (now, queue_timeout) = (link.now(), link.config().stream_queue_timeout);

@@ -191,7 +191,7 @@ impl SendStreams {
     pub fn advance(&mut self, context: &mut StreamContext, held: Backlog) {
         // A small share would otherwise be sent only once in each acknowledgement delay.
         if held.unacknowledged > MIN_WINDOW_BYTES / 2 && compute_free_share(context, 2 * held.unacknowledged) == 0 {
-            context.link.request_ack();
+            _ = context.link.schedule().map(|(link, _)| link.request_ack());
         }
         while let Some(&channel) = self.waiters.front()
             && let room @ 1.. = self.usage.compute_room(context, held)

@@ -40,7 +40,7 @@ impl SendPayloads {
     pub fn insert(&mut self, context: &mut StreamContext, channel: ChannelId, bytes: Bytes, kind: PayloadKind) {
         let length = bytes.len();
         self.byte_count += length;
-        context.link.mark_payload(channel);
+        _ = context.link.update_sender().map(|sender| sender.mark_payload(channel));
         context.account.add(Category::SendStreams, length);
         let uses_window = self.window_bytes + length <= INITIAL_PAYLOAD_WINDOW_BYTES + self.extra_window
             && !context.link.is_peer_congested();
@@ -91,8 +91,9 @@ impl SendPayloads {
 
     /// Returns what the link holds for the session's streams, without its payloads.
     pub fn count_stream_bytes(&self, context: &StreamContext) -> Backlog {
-        let mut total = context.link.stream_backlog();
-        self.payloads.keys().for_each(|&id| total.replace(context.link.channel_backlog(id), Backlog::default()));
+        let Some(sender) = context.link.sender() else { return Backlog::default() };
+        let mut total = sender.stream_backlog();
+        self.payloads.keys().for_each(|&id| total.replace(sender.channel_backlog(id), Backlog::default()));
         total
     }
 

@@ -39,7 +39,7 @@ const MAX_CLOCK_READS: u32 = 256;
 /// Dropping a received stream stops its sender.
 ///
 /// A stream fails once it has made no progress for its call's timeout. Time spent behind other streams of the same
-/// reference, or in the queue for a connection, does not count. For a stream that may stay quiet, such as a log, make
+/// reference, or in a node's queue of transfers, does not count. For a stream that may stay quiet, such as a log, make
 /// the call with `.timeout(Duration::MAX)`.
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or

@@ -5,7 +5,7 @@ mod bulk_calls;
 mod closed_ports;
 mod frames;
 mod limits;
-mod links;
+pub mod links;
 mod liveness;
 mod lying_giver;
 mod order;

@@ -8,7 +8,6 @@ use crate::config::{KIB, MIB};
 use crate::transfer::Direction::{self, Incoming, Outgoing};
 use crate::transfer::Usage;
 use crate::transfer::tests::{create_keys, fill_link, wait_for_grant};
-use crate::transport::SessionKey;
 
 fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
     match direction {
@@ -21,7 +20,7 @@ fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
 fn create_congested_pair(direction: Direction) -> Pair {
     let mut pair = Pair::new(&Config::default());
     pair.sender.link.is_peer_congested = matches!(direction, Incoming);
-    fill_link(select_end(&mut pair, direction).link.transfers.insert(Default::default()), direction);
+    fill_link(&mut select_end(&mut pair, direction).link.transfers, direction);
     pair
 }
 
@@ -37,7 +36,7 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
         assert!(pair.receiver.payload_lengths.is_empty() && pair.receiver.account.total() < 10_000);
 
         let link = &mut select_end(&mut pair, direction).link;
-        let transfers = link.transfers.as_mut().unwrap();
+        let transfers = &mut link.transfers;
         create_keys(100).into_iter().for_each(|key| transfers.remove_session(link.now, key));
         wait_for_grant(transfers, &mut link.now);
         pair.exchange_frames();
@@ -58,9 +57,9 @@ fn count_grants(direction: Direction, other_remainder: u64) -> (usize, usize) {
     let (mut grant_count, mut other_count) = (0, 0);
     while pair.receiver.payload_lengths.is_empty() && other_count < 10_000 {
         let link = &mut select_end(&mut pair, direction).link;
-        let transfers = link.transfers.as_mut().unwrap();
+        let transfers = &mut link.transfers;
         match wait_for_grant(transfers, &mut link.now) {
-            SessionKey::LOOPBACK => grant_count += 1,
+            key if key == link.key => grant_count += 1,
             key => {
                 other_count += 1;
                 transfers[direction].record_delivery(link.now, key, KIB);

@@ -1,14 +1,13 @@
 //! Two ends of a session, over a link that delivers everything in one step.
 
-use std::collections::BTreeSet;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::link::Backlog;
+use crate::link::LinkHandle;
 use crate::memory::{MemoryAccount, Quota};
-use crate::stream::context::{ChannelKey, StreamLink};
+use crate::rpc::tests::links::network::{CLIENT, HOST, Network};
 use crate::stream::{
     PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTable, StreamTerms, Streams,
 };
@@ -20,95 +19,37 @@ use crate::{Config, StreamError, Time};
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
-#[derive(Default)]
-pub struct MockLink {
+/// An established link whose state the test sets. Its network never runs again.
+pub struct TestLink {
+    pub key: SessionKey,
     pub now: Time,
     pub is_suspect: bool,
-    pub transfers: Option<Transfers>,
     pub is_peer_congested: bool,
-    config: Config,
-    channels: BTreeSet<ChannelKey>,
-    output: Vec<(ChannelId, Bytes)>,
+    pub transfers: Transfers,
+    network: Network,
 }
 
-impl MockLink {
-    fn count_bytes(&self, is_selected: impl Fn(ChannelId) -> bool) -> Backlog {
-        let unsent =
-            self.output.iter().filter(|(channel, _)| is_selected(*channel)).map(|(_, bytes)| bytes.len()).sum();
-        Backlog { unacknowledged: unsent, unsent, in_datagrams: 0 }
-    }
-}
-
-impl StreamLink for MockLink {
-    fn key(&self) -> SessionKey {
-        SessionKey::LOOPBACK
+impl TestLink {
+    fn new(config: &Config) -> Self {
+        let network = Network::create_star(config, 1);
+        let (now, is_suspect, is_peer_congested, transfers) = Default::default();
+        Self { key: network.nodes[HOST].keys[&CLIENT], now, is_suspect, is_peer_congested, transfers, network }
     }
 
-    fn now(&self) -> Time {
-        self.now
-    }
-
-    fn config(&self) -> &Config {
-        &self.config
-    }
-
-    fn round_trip(&self) -> Duration {
-        Duration::from_millis(1)
-    }
-
-    fn min_round_trip(&self) -> Duration {
-        self.round_trip()
-    }
-
-    fn is_suspect(&self) -> bool {
-        self.is_suspect
-    }
-
-    fn channel_backlog(&self, channel: ChannelId) -> Backlog {
-        self.count_bytes(|other| other == channel)
-    }
-
-    fn stream_backlog(&self) -> Backlog {
-        self.count_bytes(|channel| channel != ChannelId::MESSAGES)
-    }
-
-    fn write_frame(&mut self, frame: StreamFrame, encode: fn(StreamFrame, &mut Vec<u8>)) {
-        let mut bytes = Vec::new();
-        encode(frame, &mut bytes);
-        self.output.push((ChannelId::MESSAGES, bytes.into()));
-    }
-
-    fn write_channel(&mut self, channel: ChannelId, bytes: Bytes) {
-        assert!(self.channels.contains(&ChannelKey::Send(channel)));
-        self.output.push((channel, bytes));
-    }
-
-    fn transfers(&mut self) -> Option<&mut Transfers> {
-        self.transfers.as_mut()
-    }
-
-    fn is_peer_congested(&self) -> bool {
-        self.is_peer_congested
-    }
-
-    fn expect_bulk_data(&mut self) {}
-
-    fn mark_payload(&mut self, _: ChannelId) {}
-
-    fn request_ack(&mut self) {}
-
-    fn open_channel(&mut self, key: ChannelKey) {
-        assert!(self.channels.insert(key));
-    }
-
-    fn close_channel(&mut self, key: ChannelKey) {
-        assert!(self.channels.remove(&key));
-        self.output.retain(|&(channel, _)| key != ChannelKey::Send(channel));
+    fn apply<R>(&mut self, operation: impl FnOnce(&mut LinkHandle) -> R) -> R {
+        let mut handle = self.network.link(HOST, CLIENT);
+        let (link, context) = handle.get_mut().unwrap();
+        link.set_peer_state(self.now, self.is_suspect, self.is_peer_congested);
+        context.now = self.now;
+        std::mem::swap(&mut context.transfers, &mut self.transfers);
+        let output = operation(&mut handle);
+        std::mem::swap(&mut handle.get_mut().unwrap().1.transfers, &mut self.transfers);
+        output
     }
 }
 
 pub struct End {
-    pub link: MockLink,
+    pub link: TestLink,
     pub quota: Quota,
     pub account: MemoryAccount,
     pub table: StreamTable,
@@ -120,17 +61,15 @@ pub struct End {
 
 impl End {
     fn new(config: &Config) -> Self {
-        let (quota, link) = (Quota::new(config), MockLink { config: config.clone(), ..MockLink::default() });
+        let (quota, link) = (Quota::new(config), TestLink::new(config));
         let (table, streams, payload_lengths, errors) = Default::default();
         Self { link, account: MemoryAccount::new(&quota), quota, table, streams, payload_lengths, errors }
     }
 
     pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<()>, &mut StreamContext) -> R) -> R {
         let Self { link, account, table, streams, .. } = self;
-        operation(
-            streams,
-            &mut StreamContext { link, account, table, encode_frame: |frame, output| frame.encode(output) },
-        )
+        let encode_frame = |frame: StreamFrame, output: &mut Vec<u8>| frame.encode(output);
+        link.apply(|link| operation(streams, &mut StreamContext { link, account, table, encode_frame }))
     }
 
     pub fn poll_capacity(&mut self, id: StreamId) -> Poll<usize> {
@@ -166,13 +105,18 @@ impl End {
     /// Returns whether there was anything to deliver.
     pub fn deliver_to(&mut self, peer: &mut Self) -> bool {
         self.advance();
-        let has_output = !self.link.output.is_empty();
-        for (channel, bytes) in self.link.output.drain(..) {
-            let result = peer.apply(|streams, context| match channel {
-                ChannelId::MESSAGES => streams.handle_frame(context, StreamFrame::decode_exact(&bytes).unwrap()),
-                _ => streams.handle_data(context, channel, bytes),
-            });
-            result.unwrap();
+        let output = self.link.apply(|link| Vec::from_iter(std::iter::from_fn(|| link.get_mut()?.0.take_output())));
+        let has_output = !output.is_empty();
+        for (channel, bytes) in output {
+            if channel != ChannelId::MESSAGES {
+                peer.apply(|streams, context| streams.handle_data(context, channel, bytes)).unwrap();
+                continue;
+            }
+            let mut frames = &bytes[..];
+            while !frames.is_empty() {
+                let frame = StreamFrame::decode(&mut frames).unwrap();
+                peer.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
+            }
         }
         peer.advance();
         has_output

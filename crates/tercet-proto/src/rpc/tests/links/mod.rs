@@ -4,7 +4,7 @@ mod authentication;
 mod fallback;
 mod liveness;
 mod mtu;
-mod network;
+pub mod network;
 mod paths;
 mod raw_endpoint;
 mod recovery;

@@ -5,8 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use super::raw_endpoint::RawEndpoint;
+use crate::link::ChannelKey;
 use crate::link::LinkEvent;
-use crate::stream::{ChannelKey, StreamLink};
 use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{
     Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,

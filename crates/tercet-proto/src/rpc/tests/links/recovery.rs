@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::stream::{ChannelKey, StreamLink};
+use crate::link::ChannelKey;
 use crate::{Config, SessionError};
 
 #[test]
@@ -86,9 +86,10 @@ fn acknowledge_stream_bytes_at_once_on_request() {
         network.run_for(100);
         network.link(CLIENT, HOST).write_channel(channel, vec![0; 100_000].into());
         if is_requested {
-            network.link(CLIENT, HOST).request_ack();
+            network.link(CLIENT, HOST).schedule().unwrap().0.request_ack();
         }
-        let elapsed_ms = network.run_until(|network| network.link(CLIENT, HOST).stream_backlog().unacknowledged == 0);
+        let elapsed_ms = network
+            .run_until(|network| network.link(CLIENT, HOST).sender().unwrap().stream_backlog().unacknowledged == 0);
         assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
     }
 }
