@@ -3,7 +3,7 @@
 //! An [`Endpoint`] is one node. It owns no socket, clock or source of randomness: a driver feeds it
 //! time and packets, and polls it for events and packets. It has two layers:
 //!
-//! - `transport` turns datagrams and TCP connections into authenticated sessions with reliable,
+//! - `link` turns datagrams and TCP connections into authenticated sessions with reliable,
 //!   ordered channels.
 //! - `rpc` turns those channels into references, calls, handoffs and streams.
 

@@ -31,6 +31,7 @@ impl ConnectionHandle<'_> {
 
     /// Handles the complete packets in a connection's reader.
     pub fn handle_records(&mut self, reader: &mut RecordReader) {
+        self.partition.run_tasks();
         while self.handle_record(reader) {
             self.partition.run_tasks();
         }
@@ -82,6 +83,7 @@ impl ConnectionHandle<'_> {
     }
 
     fn remove_connection(&mut self, is_refused: bool) {
+        self.partition.run_tasks();
         if let Some(key) = self.partition.transport.context.pool.remove(self.id) {
             self.partition.update_link(key, |link| link.detach_connection(self.id, is_refused));
             self.partition.perform_handshake_actions();

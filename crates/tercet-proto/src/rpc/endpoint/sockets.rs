@@ -1,4 +1,6 @@
 //! The driver's operations on datagrams, handshakes and the listener.
+//!
+//! Queued effects are applied before and after each input that can deliver frames.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -19,6 +21,7 @@ impl Endpoint {
 
     /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`.
     pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, datagram: &mut [u8]) {
+        self.0.run_tasks();
         self.0.transport.context.counters.bytes_received += datagram.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
         if self.0.transport.context.config.paths == Paths::Auto && self.0.handle_packet(source, datagram).is_ok() {
@@ -82,6 +85,7 @@ impl Endpoint {
 
     /// Continues the handshake of a job. Jobs may finish in any order.
     pub fn finish_handshake(&mut self, output: HandshakeOutput) {
+        self.0.run_tasks();
         self.0.transport.handshakes.finish_job(self.0.transport.now(), output);
         self.0.perform_handshake_actions();
         self.0.run_tasks();

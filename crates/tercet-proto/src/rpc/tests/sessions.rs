@@ -240,3 +240,16 @@ fn resolve_a_placeholder_of_a_first_message_whose_reference_has_broken() {
     network.run_for(Duration::from_secs(1));
     assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Ok(())));
 }
+
+#[test]
+fn apply_earlier_operations_before_the_next_datagram() {
+    let mut network = Network::new(&Config::default());
+    let (reference, mut datagram) = (network.obtain_reference(CALLER, HOST), Vec::new());
+    let [caller, _, host] = &mut network.endpoints;
+    host.close();
+    host.poll_datagram(&mut datagram, 1).unwrap();
+    caller.reference(reference).start_refusal();
+    caller.reference(reference).end_refusal(false);
+    caller.handle_datagram(create_address(HOST), &mut datagram);
+    assert_eq!(caller.reference(reference).watch_state(), ReferenceState::Broken(ReferenceError::CallDropped));
+}
