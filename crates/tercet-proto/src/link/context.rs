@@ -2,25 +2,25 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 
 use super::event::LinkEvent;
-use super::fallback::ProbeBudget;
 use super::mapped_addresses::MappedAddresses;
 use super::round_trip::RoundTripEstimator;
-use super::timers::{INITIAL_TIMEOUT, MAX_ACK_DELAY, TIMER_GRANULARITY};
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::pool::Pool;
+use crate::timers::{DIAL_INTERVAL, INITIAL_TIMEOUT, MAX_ACK_DELAY, RateLimiter, TIMER_GRANULARITY};
 use crate::transfer::Transfers;
 use crate::{Config, Counters, DatagramError, Time};
 
 /// New links stop probing for jumbo frames after this many probes without a success.
 const MAX_JUMBO_PROBES: u8 = 32;
+const MAX_PROBE_TOKENS: u32 = 8;
 const MAX_DATAGRAM_ERRORS: usize = 16_384;
 
 pub(crate) struct Context {
@@ -31,7 +31,8 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub pool: Pool,
     pub transfers: Transfers,
-    pub probe_budget: ProbeBudget,
+    /// Limits the TCP probes of all partitions of the node.
+    pub probe_budget: Arc<Mutex<RateLimiter>>,
     /// Shared by the node's partitions.
     pub partition_count: Arc<AtomicUsize>,
     pub mapped_addresses: MappedAddresses,
@@ -64,7 +65,7 @@ impl Context {
             counters: Counters::default(),
             events: VecDeque::new(),
             transfers: Transfers::default(),
-            probe_budget: ProbeBudget::default(),
+            probe_budget: Arc::default(),
             partition_count: Arc::new(1.into()),
             mapped_addresses: MappedAddresses::default(),
             link_count: 0,
@@ -101,6 +102,11 @@ impl Context {
 
     pub(super) fn compute_probe_timeout(&self, round_trip: &RoundTripEstimator) -> Duration {
         round_trip.upper_bound().map_or_else(|| self.compute_initial_timeout(), |bound| self.add_ack_delay(bound))
+    }
+
+    pub(super) fn take_probe_token(&self) -> bool {
+        let mut budget = self.probe_budget.lock().unwrap_or_else(PoisonError::into_inner);
+        budget.take_token(self.now, DIAL_INTERVAL, MAX_PROBE_TOKENS)
     }
 
     /// Estimates the links of all partitions from those of this one.

@@ -4,29 +4,17 @@
 //! datagrams, and sends an occasional TCP probe. It moves to the connection only if that answers while a ping in a datagram
 //! still does not, and closes it again when datagrams work in both directions.
 
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use super::Context;
 use super::path_set::PathSet;
 use crate::Time;
-use crate::timers::{DIAL_INTERVAL, Jitter, PROBE_INTERVAL, RateLimiter, compute_max_backoff};
+use crate::timers::{Jitter, PROBE_INTERVAL, compute_max_backoff};
 
-const MAX_PROBE_TOKENS: u32 = 8;
 /// All peers of a node together send it this many TCP probes in a `PROBE_INTERVAL`.
 const PEER_PROBES_PER_INTERVAL: u32 = 1000;
 /// The spread for a peer that has not reported its link count.
 pub(super) const DEFAULT_LINK_COUNT_LOG2: u8 = 7;
-
-/// Limits the TCP probes of all partitions of a node.
-#[derive(Clone, Default)]
-pub(crate) struct ProbeBudget(Arc<Mutex<RateLimiter>>);
-
-impl ProbeBudget {
-    fn take_token(&self, now: Time) -> bool {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).take_token(now, DIAL_INTERVAL, MAX_PROBE_TOKENS)
-    }
-}
 
 /// A period in which datagrams get no answer, and no connection has replaced them.
 pub(super) struct Silence {
@@ -97,7 +85,7 @@ impl PathSet {
                 return self.datagram.set_blocked(true);
             }
             _ if is_urgent => (Step::TcpProbe, probe_timeout),
-            Step::Spread | Step::Backoff if self.connection.is_connected() || context.probe_budget.take_token(now) => {
+            Step::Spread | Step::Backoff if self.connection.is_connected() || context.take_probe_token() => {
                 (Step::DatagramPing, ping_timeout)
             }
             Step::DatagramPing => (Step::TcpProbe, probe_timeout),
@@ -108,7 +96,7 @@ impl PathSet {
         (silence.step, silence.step_end) = (step, now + duration);
         match step {
             Step::DatagramPing => self.datagram.request_ping(),
-            Step::TcpProbe if self.connection.is_validated() => self.connection.request_ping(),
+            Step::TcpProbe if self.connection.is_validated() => self.connection.activity_mut().is_ping_due = true,
             Step::Backoff => self.connection.cancel_fallback_dial(context, round_trip),
             _ => {}
         }
@@ -129,14 +117,6 @@ impl PathSet {
         let deadline = context.now + self.compute_ping_timeout(context, round_trip);
         let silence = self.silence.as_mut().filter(|silence| has_overdue_data && silence.step != Step::Comparison);
         silence.map(|silence| silence.step_end = silence.step_end.max(deadline)).is_none()
-    }
-
-    /// Records that datagrams reach the peer. Returns whether they had been failing.
-    pub fn restore_datagrams(&mut self) -> bool {
-        let was_failing = self.is_datagram_path_failing();
-        self.silence = None;
-        self.datagram.set_blocked(false);
-        was_failing
     }
 
     /// A ping can wait behind a datagram from each peer of either node.

@@ -219,7 +219,7 @@ impl LinkHandle<'_> {
     #[inline]
     pub fn set_unused(&mut self, is_unused: bool) {
         if let Some((link, _)) = self.get_mut() {
-            link.liveness.set_unused(is_unused && link.is_initiator);
+            link.liveness.is_unused = is_unused && link.is_initiator;
         }
     }
 

@@ -11,7 +11,7 @@ use crate::timers::{
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
-pub(crate) struct Liveness {
+pub(super) struct Liveness {
     lease_nanos: u64,
     /// The silence after which an idle link pings.
     renewal_interval: Millis,
@@ -28,7 +28,7 @@ pub(crate) struct Liveness {
     awaiting_since: Option<Time>,
     probe: Option<Box<Probe>>,
     /// The session has no references, so a pause that ends it loses nothing.
-    is_unused: bool,
+    pub(super) is_unused: bool,
 }
 
 /// A duration in a quarter of the space, rounded up.
@@ -49,7 +49,7 @@ impl Millis {
 
 /// A series of pings, which any fresh packet ends.
 #[derive(Default)]
-pub(crate) struct Probe {
+pub(super) struct Probe {
     started_at: Time,
     next_ping_at: Time,
     ping_count: u8,
@@ -129,10 +129,6 @@ impl Liveness {
     pub fn align_renewals(&mut self, context: &Context, peer_time: Time) {
         let [local, remote] = [context.now, peer_time].map(|time| (time - Time::ZERO).as_nanos() as u32);
         self.renewal_phase = if context.link_count < MIN_BATCHING_LINK_COUNT { remote.wrapping_sub(local) } else { 0 };
-    }
-
-    pub fn set_unused(&mut self, is_unused: bool) {
-        self.is_unused = is_unused;
     }
 
     pub fn set_keep_alive_interval(&mut self, interval: Option<Duration>) {

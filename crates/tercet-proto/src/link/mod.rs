@@ -11,6 +11,7 @@
 mod acks;
 mod cipher;
 mod clock;
+mod connection_activity;
 mod connection_path;
 mod context;
 mod datagram_path;
@@ -125,6 +126,9 @@ impl Link {
         };
         let is_directly_reachable = if is_initiator { !is_mapping_dialled() } else { is_source_advertised };
         let datagram_address = dial_address.filter(|_| is_initiator && context.config.paths == Paths::Auto);
+        let peer_address = datagram_address.unwrap_or(source.address);
+        let datagram = DatagramPath::new(context, peer_address, datagram_address.is_some(), has_connection);
+        let connection = ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection);
         let mut link = Self {
             key,
             node_id,
@@ -141,15 +145,7 @@ impl Link {
             acks: AckScheduler::new(!is_initiator),
             recovery: Recovery::new(),
             liveness: Liveness::new(context, info.lease_duration, is_initiator),
-            paths: PathSet::new(
-                DatagramPath::new(
-                    context,
-                    datagram_address.unwrap_or(source.address),
-                    datagram_address.is_some(),
-                    has_connection,
-                ),
-                ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
-            ),
+            paths: PathSet::new(datagram, connection),
             may_give: false,
             is_peer_congested: false,
             recent_message_count: 0,
@@ -247,7 +243,8 @@ impl Link {
     }
 
     pub fn request_ack(&mut self) {
-        self.paths.connection.request_ack(self.sender.has_stream_data());
+        let activity = self.paths.connection.activity_mut();
+        activity.is_ack_request_due |= activity.has_new_stream_bytes || self.sender.has_stream_data();
     }
 
     #[cfg(any(test, feature = "fuzzing"))]
@@ -359,7 +356,7 @@ impl Link {
             if self.paths.uses_datagrams() {
                 self.paths.datagram.request_ping()
             } else {
-                self.paths.connection.request_ping()
+                self.paths.connection.activity_mut().is_ping_due = true
             }
         }
         if let Some(id) = self.paths.connection.poll_stall(now) {

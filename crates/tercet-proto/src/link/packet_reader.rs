@@ -157,7 +157,7 @@ impl<'a> PacketReader<'a> {
             self.context.transfers[Direction::Outgoing].record_loss(self.context.now, self.link.key, ack.gap);
         }
         if after.on_connection() < before.on_connection() {
-            self.link.paths.connection.record_progress(after.unacknowledged == 0);
+            self.link.paths.connection.activity_mut().record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
             let byte_count = before.unacknowledged - after.unacknowledged;
@@ -190,31 +190,17 @@ impl<'a> PacketReader<'a> {
 
     fn handle_control_frame(&mut self, path: PathKind, frame: &Frame) {
         match *frame {
-            Frame::Ping(_) if path == PathKind::Connection => self.link.paths.connection.request_packet(),
-            Frame::Ping(token) => self.link.acks.record_ping(token),
-            Frame::Pong(token) => {
-                if let Some(address) = self.link.paths.datagram.select_alternative(token) {
-                    self.link.paths.connection.set_address(address);
-                }
-                let was_proven = self.link.paths.datagram.is_proven() && self.link.paths.silence.is_none();
-                if self.link.paths.datagram.handle_pong(self.context, token) && !was_proven {
-                    self.link.recovery.expire_backoff(self.context.now);
-                    if self.link.paths.record_pong(
-                        self.context,
-                        self.link.min_round_trip(),
-                        self.link.recovery.has_overdue_data(),
-                    ) {
-                        PathController::new(self.link, self.context).restore_datagrams(path);
-                    }
-                }
-                self.link.liveness.set_probe_interval(PROBE_INTERVAL);
+            Frame::Ping(_) if path == PathKind::Connection => {
+                self.link.paths.connection.activity_mut().is_packet_due = true
             }
+            Frame::Ping(token) => self.link.acks.record_ping(token),
+            Frame::Pong(token) => PathController::new(self.link, self.context).handle_pong(path, token),
             Frame::DeferAck => {
                 let deferral = self.link.compute_ack_deferral() * 7 / 8;
                 self.link.acks.defer_until(self.context.now + deferral);
             }
             Frame::SizeProbe(token) => self.link.acks.record_size_probe(token),
-            Frame::Progress => self.link.paths.connection.record_slow_progress(),
+            Frame::Progress => self.link.paths.connection.activity_mut().record_slow_progress(),
             Frame::LinkCount(log2) => self.link.paths.datagram.peer_link_count_log2 = log2,
             Frame::Congested => self.link.is_peer_congested = true,
             Frame::ImmediateAck => self.link.acks.mark_urgent(),

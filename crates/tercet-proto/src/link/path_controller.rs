@@ -1,10 +1,11 @@
-//! Changes a link's paths in response to arrivals, slots and the events of its connection.
+//! Changes a link's paths in response to arrivals and the events of its connection.
 
 use std::net::SocketAddr;
 
 use super::recovery::Recovery;
 use super::{Context, Link, LinkEvent};
 use crate::packet::{PathKind, Source};
+use crate::timers::PROBE_INTERVAL;
 use crate::{ConnectionId, PeerDescription, log_limited};
 
 pub(crate) struct PathController<'a> {
@@ -23,7 +24,7 @@ impl<'a> PathController<'a> {
 
     /// Records a read that ended after `length` bytes of a packet. Returns whether a packet is due.
     pub fn record_partial_packet(&mut self, length: usize) -> bool {
-        let is_slow = self.link.paths.connection.record_partial_packet(self.context.now, length);
+        let is_slow = self.link.paths.connection.activity_mut().record_partial_packet(self.context.now, length);
         if is_slow {
             self.link.acks.report_progress();
         }
@@ -40,8 +41,7 @@ impl<'a> PathController<'a> {
     /// A port that is closed on each path that has worked suggests that the peer's process has ended. A firewall reports the
     /// same for a live process, and nothing authenticates the report, so the session continues.
     pub fn handle_refused_dial(&mut self) {
-        let was_only_path =
-            self.link.paths.connection.is_address_proven() && self.link.paths.is_datagram_path_failing();
+        let was_only_path = self.link.paths.connection.is_address_proven && self.link.paths.is_datagram_path_failing();
         let is_udp_closed = self.link.is_directly_reachable && self.link.is_port_closed(self.context);
         if !(was_only_path || is_udp_closed) {
             return;
@@ -54,7 +54,7 @@ impl<'a> PathController<'a> {
         if self.context.now < deadline {
             self.link.paths.connection.limit_dial_backoff(deadline);
         } else {
-            let peer = PeerDescription::new(self.link.node_id, self.link.paths.connection.address());
+            let peer = PeerDescription::new(self.link.node_id, self.link.paths.connection.address);
             self.context.emit(LinkEvent::PortClosed(Box::new(peer)));
         }
     }
@@ -66,11 +66,8 @@ impl<'a> PathController<'a> {
             (Some(id), _) => {
                 self.attach_connection(id, source.address);
                 if self.link.paths.connection.is_validated() && self.link.paths.silence.is_some() {
-                    self.link.paths.compare_paths(
-                        self.context,
-                        self.link.min_round_trip(),
-                        self.link.is_port_closed(self.context),
-                    );
+                    let is_port_closed = self.link.is_port_closed(self.context);
+                    self.link.paths.compare_paths(self.context, self.link.min_round_trip(), is_port_closed);
                 }
             }
             _ if self.link.is_initiator && self.link.is_directly_reachable => {}
@@ -120,12 +117,9 @@ impl<'a> PathController<'a> {
                 self.detach_connection();
             }
             // The source of the first message, which a responder dials, may have been false.
-            if let Some(address) = self
-                .link
-                .paths
-                .connection
-                .address()
-                .filter(|_| !self.link.is_initiator && self.context.config.allows_dialing(source))
+            if let Some(address) = self.link.paths.connection.address
+                && !self.link.is_initiator
+                && self.context.config.allows_dialing(source)
             {
                 self.link.paths.connection.set_address(SocketAddr::new(source.ip(), address.port()));
             }
@@ -136,13 +130,30 @@ impl<'a> PathController<'a> {
         self.link.paths.connection.validate(id);
     }
 
+    pub(super) fn handle_pong(&mut self, path: PathKind, token: u64) {
+        let Link { paths, recovery, liveness, .. } = self.link;
+        liveness.set_probe_interval(PROBE_INTERVAL);
+        if let Some(address) = paths.datagram.select_alternative(token) {
+            paths.connection.set_address(address);
+        }
+        let was_proven = paths.datagram.is_proven() && paths.silence.is_none();
+        if paths.datagram.handle_pong(self.context, token) && !was_proven {
+            recovery.expire_backoff(self.context.now);
+            if paths.record_pong(self.context, recovery.round_trip().minimum(), recovery.has_overdue_data()) {
+                self.restore_datagrams(path);
+            }
+        }
+    }
+
     /// Records that datagrams reach the peer, and closes a connection that only replaced them. If `answer_path` is the
     /// connection, the peer's datagrams are blocked, so the peer closes it when they recover.
     pub(super) fn restore_datagrams(&mut self, answer_path: PathKind) {
-        let was_blocked = !self.link.paths.datagram.is_working();
-        let is_peer_blocked = answer_path == PathKind::Connection && self.link.paths.connection.is_validated();
-        if self.link.paths.restore_datagrams()
-            && let Some(id) = self.link.paths.connection.end_fallback(was_blocked)
+        let paths = &mut self.link.paths;
+        let was_blocked = !paths.datagram.is_working();
+        let is_peer_blocked = answer_path == PathKind::Connection && paths.connection.is_validated();
+        paths.datagram.set_blocked(false);
+        if (paths.silence.take().is_some() || was_blocked)
+            && let Some(id) = paths.connection.end_fallback(was_blocked)
             && !is_peer_blocked
         {
             self.context.pool.close(self.context.now, id);

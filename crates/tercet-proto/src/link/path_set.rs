@@ -95,7 +95,7 @@ impl PathSet {
         }
         let segment =
             self.connection.carries_bulk().then(|| sender.take_stream_segment(PathKind::Connection, max_length))?;
-        segment.inspect(|_| self.connection.record_stream_data())
+        segment.inspect(|_| self.connection.activity_mut().has_new_stream_bytes = true)
     }
 
     fn has_bulk_streams(&self, sender: &Sender) -> bool {

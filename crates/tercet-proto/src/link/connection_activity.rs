@@ -1,0 +1,73 @@
+//! What is in progress on one connection: the control frames that are due, and the detection of a stall.
+
+use std::time::Duration;
+
+use super::Context;
+use super::record_writer::RecordSizer;
+use crate::Time;
+use crate::packet::BASE_DATAGRAM_BYTES;
+use crate::pool::CONNECTION_TIMEOUT;
+use crate::timers::{CONTROL_RETRY_INTERVAL, compute_max_backoff};
+
+pub(super) struct Activity {
+    /// A packet must open the connection or answer a ping, even if there is nothing to send.
+    pub is_packet_due: bool,
+    pub is_ping_due: bool,
+    pub is_ping_unanswered: bool,
+    pub is_ack_request_due: bool,
+    /// Stream bytes were written after the latest `ImmediateAck`.
+    pub has_new_stream_bytes: bool,
+    pub record_sizer: RecordSizer,
+    /// When the connection is abandoned unless it makes progress.
+    pub stall_at: Time,
+    /// Bytes were seen to move, although too slowly for acknowledgements.
+    is_slow: bool,
+    /// The time and the received length of an incomplete packet, at its start or at the last report of its progress.
+    partial_packet: Option<(Time, usize)>,
+}
+
+impl Activity {
+    pub const INITIAL: Self = Self {
+        is_packet_due: false,
+        is_ping_due: false,
+        is_ping_unanswered: false,
+        is_ack_request_due: false,
+        has_new_stream_bytes: false,
+        record_sizer: RecordSizer::INITIAL,
+        stall_at: Time::MAX,
+        is_slow: false,
+        partial_packet: None,
+    };
+
+    pub fn start_stall_timer(&mut self, context: &Context, round_trip: Duration) {
+        let max_backoff = compute_max_backoff(context.config.lease_duration);
+        let timeout = if self.is_slow { 2 * max_backoff } else { CONNECTION_TIMEOUT.min(max_backoff) };
+        self.stall_at = self.stall_at.min(context.now + timeout + 2 * round_trip);
+    }
+
+    pub fn record_packet(&mut self) {
+        (self.is_ping_unanswered, self.partial_packet) = (false, None);
+    }
+
+    pub fn record_progress(&mut self, is_all_acknowledged: bool) {
+        self.stall_at = Time::MAX;
+        self.is_slow &= !is_all_acknowledged;
+    }
+
+    /// A slow connection is left to the kernel, whose retransmissions can take seconds.
+    pub fn record_slow_progress(&mut self) {
+        (self.stall_at, self.is_slow) = (Time::MAX, true);
+    }
+
+    /// Records that `length` bytes of an incomplete packet have arrived. Returns whether to tell the peer. A few bytes are
+    /// no progress, since they may be the pings that follow a corrupt length prefix.
+    pub fn record_partial_packet(&mut self, now: Time, length: usize) -> bool {
+        let (reported_at, reported_length) = *self.partial_packet.get_or_insert((now, length));
+        let is_slow = now - reported_at >= CONTROL_RETRY_INTERVAL && length >= reported_length + BASE_DATAGRAM_BYTES;
+        if is_slow {
+            self.partial_packet = Some((now, length));
+            self.record_slow_progress();
+        }
+        is_slow
+    }
+}
