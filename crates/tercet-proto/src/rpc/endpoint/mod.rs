@@ -326,7 +326,9 @@ impl Endpoint {
         statistics.outgoing_call_count = tables.calls.len();
         statistics.stream_count = tables.streams.len();
         statistics.certificate_record_count = tables.revokers.len();
-        tables.calls.add_counters(&mut statistics.counters);
+        statistics.counters.calls_completed += tables.calls.counts.completed;
+        statistics.counters.calls_not_executed += tables.calls.counts.not_executed;
+        statistics.counters.calls_unknown += tables.calls.counts.unknown;
         for (_, session) in self.0.sessions.iter() {
             statistics.retained_session_count += usize::from(session.peer.is_ended() && session.link.is_absent());
             statistics.hosted_reference_count += session.exports.len();
@@ -400,7 +402,7 @@ impl Endpoint {
 
     /// Whether no call, stream or placeholder is under way. False until [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
-        !self.0.tables.calls.has_pending_calls() && self.0.sessions.total_load().busy_count == 0 && !self.0.is_pending()
+        self.0.tables.calls.counts.pending == 0 && self.0.sessions.total_load().busy_count == 0 && !self.0.is_pending()
     }
 
     /// Releases and breaks every reference, and closes every session.

@@ -22,7 +22,7 @@ impl<'a> ReferenceHandle<'a> {
     pub fn start_call(&mut self, mut call: OutgoingCall) -> Result<(CallId, Option<ReferenceId>), RejectReason> {
         let peer = self.partition.tables.references[self.id].peer;
         let charge = self.admit_call(peer, &call).inspect_err(|_| {
-            self.partition.tables.calls.record_refusal();
+            self.partition.tables.calls.counts.not_executed += 1;
             call.message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
         })?;
         // Fences are taken first, so that they exclude the call that carries them.

@@ -6,8 +6,9 @@ use slotmap::SecondaryMap;
 
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
+use crate::rpc::partition::Outbox;
 use crate::transport::SessionKey;
-use crate::{Config, Limit, LimitError, ReferenceId};
+use crate::{Config, Event, Limit, LimitError, ReferenceId};
 
 /// A reference must leave this part of its own usage free for the peer's other references.
 const HEADROOM_DIVISOR: usize = 8;
@@ -15,7 +16,11 @@ const HEADROOM_DIVISOR: usize = 8;
 const WAKE_BATCH: usize = 16;
 
 #[derive(Default)]
-pub(super) struct CallBudgets(SecondaryMap<SessionKey, Budget>);
+pub(in crate::rpc) struct CallBudgets {
+    peers: SecondaryMap<SessionKey, Budget>,
+    /// The references whose holders wait for capacity, and whether each is also listed in its peer's budget.
+    waiters: SecondaryMap<ReferenceId, bool>,
+}
 
 #[derive(Default)]
 struct Budget {
@@ -25,25 +30,25 @@ struct Budget {
 
 /// The charges of calls without an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Usage {
+pub(in crate::rpc) struct Usage {
     pub total_bytes: usize,
     pub unsent_bytes: usize,
 }
 
 impl CallBudgets {
     pub fn insert(&mut self, peer: SessionKey) {
-        self.0.insert(peer, Budget::default());
+        self.peers.insert(peer, Budget::default());
     }
 
     #[inline]
     pub fn usage(&self, peer: SessionKey) -> Usage {
-        self.0.get(peer).map(|budget| budget.usage).unwrap_or_default()
+        self.peers.get(peer).map(|budget| budget.usage).unwrap_or_default()
     }
 
     /// Does nothing for a session whose slot was reused.
     #[inline]
-    pub fn update(&mut self, peer: SessionKey, change: impl FnOnce(&mut Usage)) {
-        if let Some(budget) = self.0.get_mut(peer) {
+    pub(super) fn update(&mut self, peer: SessionKey, change: impl FnOnce(&mut Usage)) {
+        if let Some(budget) = self.peers.get_mut(peer) {
             change(&mut budget.usage);
         }
     }
@@ -72,28 +77,63 @@ impl CallBudgets {
     }
 
     /// Whether a call of up to half of the limit passes [`Self::check`].
-    pub fn has_capacity(&self, config: &Config, peer: SessionKey, reference_bytes: usize) -> bool {
+    fn has_capacity(&self, config: &Config, peer: SessionKey, reference_bytes: usize) -> bool {
         self.check(config, peer, reference_bytes, config.max_buffered_bytes_per_peer / 2 + KIB).is_ok()
     }
 
-    pub fn add_waiter(&mut self, peer: SessionKey, reference: ReferenceId) {
-        if let Some(budget) = self.0.get_mut(peer) {
-            budget.waiters.push_back(reference);
+    pub fn poll_capacity(
+        &mut self,
+        config: &Config,
+        (reference, peer): (ReferenceId, SessionKey),
+        reference_bytes: usize,
+        has_memory: bool,
+    ) -> bool {
+        let has_capacity =
+            (has_memory || self.usage(peer).total_bytes == 0) && self.has_capacity(config, peer, reference_bytes);
+        if !has_capacity && self.waiters.get(reference) != Some(&true) {
+            // A reference with calls is woken by their answers.
+            self.waiters.insert(reference, reference_bytes == 0);
+            if let Some(budget) = self.peers.get_mut(peer).filter(|_| reference_bytes == 0) {
+                budget.waiters.push_back(reference);
+            }
+        }
+        has_capacity
+    }
+
+    #[inline]
+    pub fn wake_reference_waiter(
+        &mut self,
+        outbox: &mut Outbox,
+        (reference, peer): (ReferenceId, SessionKey),
+        count_bytes: impl Fn() -> usize,
+    ) {
+        if self.waiters.get(reference) == Some(&false)
+            && (count_bytes() == 0 || self.has_capacity(outbox.config(), peer, count_bytes()))
+        {
+            self.waiters.remove(reference);
+            outbox.emit(Event::ReferenceChanged(reference));
         }
     }
 
-    /// Returns the next references that may have capacity, and whether more of them may.
-    pub fn take_waiters(&mut self, config: &Config, peer: SessionKey) -> (Vec<ReferenceId>, bool) {
-        let Some(budget) = self.0.get_mut(peer).filter(|budget| !budget.waiters.is_empty()) else {
-            return Default::default();
-        };
+    pub fn remove_reference(&mut self, reference: ReferenceId) {
+        self.waiters.remove(reference);
+    }
+
+    /// Wakes the holders of idle references that wait for the calls on other references of `peer`. Returns whether
+    /// others may have capacity too, which must be woken later even if these make no call.
+    pub fn wake_peer_waiters(&mut self, outbox: &mut Outbox, peer: SessionKey) -> bool {
+        let Some(budget) = self.peers.get_mut(peer).filter(|budget| !budget.waiters.is_empty()) else { return false };
         let count = match budget.usage.total_bytes {
             0 => budget.waiters.len(),
-            byte_count if byte_count <= config.max_buffered_bytes_per_peer => budget.waiters.len().min(WAKE_BATCH),
+            byte_count if byte_count <= outbox.config().max_buffered_bytes_per_peer => {
+                budget.waiters.len().min(WAKE_BATCH)
+            }
             _ => 0,
         };
-        let waiters = budget.waiters.drain(..count).collect();
+        for reference in budget.waiters.drain(..count).filter(|&reference| self.waiters.remove(reference).is_some()) {
+            outbox.emit(Event::ReferenceChanged(reference));
+        }
         budget.waiters.free_if_empty();
-        (waiters, count > 0 && !budget.waiters.is_empty())
+        count > 0 && !budget.waiters.is_empty()
     }
 }

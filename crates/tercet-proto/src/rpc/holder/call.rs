@@ -7,46 +7,48 @@ use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::{Position, Waiver};
 use crate::time::Timer;
 use crate::transport::SessionKey;
-use crate::{CallId, MethodName, ReferenceId, StreamId, Time};
+use crate::{MethodName, ReferenceId, StreamId, Time};
 
+/// Only [`Calls`](super::Calls) changes it.
+#[derive(Default)]
 pub(in crate::rpc) struct Call {
-    pub(super) reference: ReferenceId,
-    pub(super) position: Position,
+    pub reference: ReferenceId,
+    pub position: Position,
     /// The session whose budget has the charge.
     pub(super) peer: SessionKey,
-    pub(super) charge: usize,
+    pub charge: usize,
     pub(super) delivery: Delivery,
+    /// It has let the earlier calls on its gifts go first, so that the wormhole can carry them.
+    pub(super) has_yielded: bool,
     pub(super) outcome: Outcome,
     /// The driver reports when the program has read an error.
     pub(super) tracks_error: bool,
     /// The program has polled it.
     pub(super) is_awaited: bool,
     /// The program never reads the outcome.
-    pub(super) is_ignored: bool,
-    pub(super) waiver: Option<Waiver>,
+    pub is_ignored: bool,
+    pub waiver: Option<Waiver>,
     /// Present until the call is sent, and while a callee that is not the host may return it.
     pub(super) content: Option<Content>,
     /// The pipelined reference to the result. The call holds one handle.
-    pub(super) promise: Option<ReferenceId>,
-    pub(super) flags: CallFlags,
+    pub promise: Option<ReferenceId>,
+    pub flags: CallFlags,
     /// It has streams or a large payload.
-    pub(super) has_channels: bool,
+    pub has_channels: bool,
     pub(super) has_streams: bool,
-    pub(super) timeout: Duration,
+    pub timeout: Duration,
     /// The program has chosen the timeout.
     pub(super) has_own_timeout: bool,
     /// The timeout changed after the call was sent, so the host may have answered with the earlier one.
     pub(super) has_late_timeout: bool,
-    pub(super) progress_at: Time,
+    pub progress_at: Time,
     pub(super) timer: Timer,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Delivery {
-    /// `has_yielded`: it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
-    Unsent {
-        has_yielded: bool,
-    },
+    #[default]
+    Unsent,
     /// `is_replayable`: it may be in the first handshake message, which anyone can replay.
     Sent {
         credit: usize,
@@ -57,8 +59,9 @@ pub(super) enum Delivery {
     Ended,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Outcome {
+    #[default]
     Pending,
     /// `CallEnded` is queued, so the ID must not be reused yet.
     Reported,
@@ -72,19 +75,6 @@ pub(in crate::rpc) struct Content {
     pub payload: Vec<u8>,
     pub streams: Vec<StreamId>,
     pub(super) gifts: Vec<FencedGift>,
-}
-
-/// What a session needs to send a call.
-pub(in crate::rpc) struct Transmission {
-    pub id: CallId,
-    pub position: Position,
-    pub credit: usize,
-    pub content: Content,
-    pub promise: Option<ReferenceId>,
-    pub flags: CallFlags,
-    pub waiver: Option<Waiver>,
-    pub timeout: Duration,
-    pub made_at: Time,
 }
 
 /// What is known about the calls that were sent on a reference that breaks.
@@ -103,33 +93,9 @@ impl Evidence {
 }
 
 impl Call {
-    pub fn reference(&self) -> ReferenceId {
-        self.reference
-    }
-
-    pub fn charge(&self) -> usize {
-        self.charge
-    }
-
-    pub fn timeout(&self) -> Duration {
-        self.timeout
-    }
-
-    pub fn progress_at(&self) -> Time {
-        self.progress_at
-    }
-
-    pub fn has_channels(&self) -> bool {
-        self.has_channels
-    }
-
     /// Whether its outcome has yet to be reported.
     pub fn is_pending(&self) -> bool {
         self.outcome == Outcome::Pending
-    }
-
-    pub fn is_ignored(&self) -> bool {
-        self.is_ignored
     }
 
     /// Whether the call must outlast its deadline: it is ignored, or it has expired unsent before a gift.
@@ -147,7 +113,7 @@ impl Call {
     }
 
     pub(super) fn is_unsent(&self) -> bool {
-        matches!(self.delivery, Delivery::Unsent { .. })
+        self.delivery == Delivery::Unsent
     }
 
     /// Returns the part of its session's credit that the call uses.

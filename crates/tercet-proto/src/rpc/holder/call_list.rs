@@ -25,16 +25,16 @@ pub(super) struct CallList {
     /// No call or conditional fence has followed the latest waiver.
     has_new_waiver: bool,
     /// The calls that never run and whose errors the program has not read.
-    unread_drop_count: usize,
+    pub unread_drop_count: usize,
     /// The end of the latest gift's fence.
-    last_fence: Position,
+    pub last_fence: Position,
     /// The position after the last call that was removed unsent.
     gap_end: Position,
-    has_drops: bool,
+    pub has_drops: bool,
     /// The last answer, or the last progress of a channel that has ended.
-    progress_at: Time,
+    pub progress_at: Time,
     /// The host's report that the calls from a position on wait for a call of a method.
-    blocker: Option<Box<(Position, MethodName)>>,
+    pub blocker: Option<Box<(Position, MethodName)>>,
 }
 
 impl CallList {
@@ -80,10 +80,6 @@ impl CallList {
         self.next_position
     }
 
-    pub fn progress_at(&self) -> Time {
-        self.progress_at
-    }
-
     pub fn sent(&self) -> impl DoubleEndedIterator<Item = Entry> {
         self.entries.range(..self.sent_count).copied()
     }
@@ -124,18 +120,6 @@ impl CallList {
         self.progress_at = self.progress_at.max(time);
     }
 
-    pub fn has_drops(&self) -> bool {
-        self.has_drops
-    }
-
-    pub fn add_unread_drop(&mut self) {
-        self.unread_drop_count += 1;
-    }
-
-    pub fn remove_unread_drop(&mut self) {
-        self.unread_drop_count -= 1;
-    }
-
     /// The caller must send the result to the host before any later call or fence.
     pub fn create_waiver(&mut self, is_listed: bool) -> Waiver {
         self.required_count -= usize::from(is_listed);
@@ -163,17 +147,9 @@ impl CallList {
         self.first_pending
     }
 
-    pub fn last_fence(&self) -> Position {
-        self.last_fence
-    }
-
     /// Whether a call after the latest gift was never sent.
     pub fn has_gap(&self) -> bool {
         self.last_fence < self.gap_end
-    }
-
-    pub fn set_blocker(&mut self, blocker: Option<(Position, MethodName)>) {
-        self.blocker = blocker.map(Box::new);
     }
 
     pub fn find_blocker(&self, position: Position) -> Option<String> {

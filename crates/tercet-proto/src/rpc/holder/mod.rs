@@ -11,7 +11,7 @@ mod reference;
 mod references;
 mod revokers;
 
-pub(super) use self::call::{Evidence, Transmission};
+pub(super) use self::call::{Call, Content, Evidence};
 pub(super) use self::calls::Calls;
 pub(super) use self::capability::{Capability, Dial, Origin};
 pub use self::gift::ForeignGift;

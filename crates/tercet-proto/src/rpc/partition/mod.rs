@@ -125,7 +125,7 @@ impl Partition {
     /// Checks that the node has memory for `byte_count` more bytes of calls that wait for `peer`.
     #[inline]
     pub fn check_memory(&self, peer: SessionKey, byte_count: usize) -> Result<(), LimitError> {
-        if self.tables.calls.count_unsent_bytes(peer) + byte_count <= MAX_UNCHARGED_BYTES {
+        if self.tables.calls.budgets.usage(peer).unsent_bytes + byte_count <= MAX_UNCHARGED_BYTES {
             return Ok(());
         }
         self.sessions.get(peer).map_or(Ok(()), |session| session.peer.account.check(byte_count))
@@ -133,7 +133,7 @@ impl Partition {
 
     #[inline]
     pub fn charge_outgoing_calls(&mut self, peer: SessionKey) {
-        match self.tables.calls.count_unsent_bytes(peer) {
+        match self.tables.calls.budgets.usage(peer).unsent_bytes {
             ..=MAX_UNCHARGED_BYTES => self.tables.outbox.schedule_session(peer),
             _ => drop(self.update_session(peer, |session| session.charge_outgoing_calls())),
         }

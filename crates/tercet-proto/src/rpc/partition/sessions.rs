@@ -74,7 +74,7 @@ impl Sessions {
         let (node_id, state) = (session.peer.node_id(), session.peer.state());
         let key =
             self.entries.insert(Box::new(Entry { session, load: Load::default(), state, is_in_run_queue: false }));
-        tables.calls.add_peer(key);
+        tables.calls.budgets.insert(key);
         if key != SessionKey::LOOPBACK {
             self.live.insert((node_id, key));
         }

@@ -69,7 +69,7 @@ impl Tables {
     pub(super) fn new(outbox: Outbox, node: Arc<NodeState>) -> Self {
         Self {
             references: References::default(),
-            calls: Calls::new(),
+            calls: Calls::default(),
             revokers: Revokers::default(),
             streams: StreamTable::default(),
             bulk_methods: BulkMethods::default(),

@@ -101,12 +101,12 @@ impl ActiveSession<'_> {
             SessionMessage::Resolve(placeholder, offer) => {
                 self.exports.gifts.resolve_placeholder(context, &mut self.exports.table, placeholder, *offer)
             }
-            SessionMessage::RemoveImport(number) => self.imports.remove(context, number),
-            SessionMessage::RemovePlaceholder(number) => drop(self.imports.remove_placeholder(number)),
-            SessionMessage::RequestResolve(number) => self.imports.request_resolve(context, number),
-            SessionMessage::ReleaseRevoker(revoker) => self.imports.issuer.remove_revoker(context, revoker),
+            SessionMessage::RemoveImport(number) => self.imports.table.remove(context, number),
+            SessionMessage::RemovePlaceholder(number) => drop(self.imports.gifts.remove_placeholder(number)),
+            SessionMessage::RequestResolve(number) => self.imports.gifts.request_resolve(context, number),
+            SessionMessage::ReleaseRevoker(revoker) => self.imports.table.issuer.remove_revoker(context, revoker),
             SessionMessage::SendRevocation { revoker, last_expiry } => {
-                self.imports.issuer.send_revocation(context, revoker, last_expiry);
+                self.imports.table.issuer.send_revocation(context, revoker, last_expiry);
             }
             SessionMessage::ReportHostFailure(host) => drop(context.send(&ExportFrame::HostFailed(host))),
         }
@@ -172,7 +172,7 @@ impl ActiveSession<'_> {
         fork: Fork,
         rights: &Rights,
     ) -> Result<(), ReferenceError> {
-        self.imports.issuer.bind_revokers(&mut self.context, &gift.gift.revokers, Time::ZERO);
+        self.imports.table.issuer.bind_revokers(&mut self.context, &gift.gift.revokers, Time::ZERO);
         self.exports.fork_local(&mut self.context, number, gift, fork, rights)
     }
 
@@ -247,6 +247,7 @@ impl ActiveSession<'_> {
         link.set_may_give(self.imports.len() > 0);
         let wake_at = tables
             .calls
+            .budgets
             .wake_peer_waiters(&mut tables.outbox, link.key())
             .then(|| tables.outbox.now() + RETRY_INTERVAL);
         let entry_count = self.imports.len() + self.exports.len() + self.exports.count_certificate_records();
@@ -282,15 +283,15 @@ impl ActiveSession<'_> {
     /// Charges the unsent calls that wait for the peer.
     #[inline]
     pub fn charge_outgoing_calls(&mut self) {
-        let byte_count = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
+        let byte_count = self.context.tables.calls.budgets.usage(self.context.link.key()).unsent_bytes;
         self.context.peer.account.set(Category::OutgoingCalls, byte_count);
     }
 
     /// Compares the counters and the account with what the session holds. Valid after [`Self::advance`].
     pub fn audit(&mut self) -> Result<(), String> {
-        self.imports.audit(&self.context).and(self.exports.table.audit())?;
+        self.imports.table.audit(&self.context).and(self.exports.table.audit())?;
         let (account, usage) = (&self.context.peer.account, self.exports.usage());
-        let unsent_bytes = self.context.tables.calls.count_unsent_bytes(self.context.link.key());
+        let unsent_bytes = self.context.tables.calls.budgets.usage(self.context.link.key()).unsent_bytes;
         compare_counts("Category::OutgoingCalls", account.get(Category::OutgoingCalls), unsent_bytes)?;
         compare_counts(
             "Category::IncomingCalls",

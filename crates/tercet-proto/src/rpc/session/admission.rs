@@ -5,7 +5,7 @@ use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::drop_log::UNDECIDED_DROP_BYTES;
 use super::export::{Export, Source};
 use super::export_table::ExportTable;
-use super::imports::refuse_message;
+use super::gift_receiver::refuse_message;
 use super::{Context, Imports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES, Violation};
@@ -107,7 +107,8 @@ fn open_call(
 ) -> QueuedCall {
     let CallFrame { reference, method, flags, timeout, made_at, promise, metadata, ref mut message } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
-    let references = imports.receive_references(context, std::mem::take(&mut message.references));
+    let references =
+        imports.gifts.receive_references(context, &mut imports.table, std::mem::take(&mut message.references));
     let mut streams = Vec::new();
     for _ in 0..message.stream_count {
         streams.push(

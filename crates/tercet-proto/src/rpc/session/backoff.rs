@@ -44,10 +44,10 @@ impl Backoff {
         loop {
             let (id, now) = (tables.calls.first_unsent(reference)?, tables.outbox.now());
             let call = &tables.calls[id];
-            if self.has_token(now) || !call.is_pending() || call.has_channels() || !tables.calls.is_refusable(id) {
+            if self.has_token(now) || !call.is_pending() || call.has_channels || !tables.calls.is_refusable(id) {
                 return Some(id);
             }
-            let wait_end = call.progress_at() + MAX_WAIT;
+            let wait_end = call.progress_at + MAX_WAIT;
             if now < wait_end {
                 self.waiters.insert((wait_end, reference));
                 return None;

@@ -4,7 +4,7 @@ use super::Context;
 use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::credit::{ImportCredit, SessionCredit};
 use crate::rpc::frame::{CallFlags, CallFrame, CallUpdate, ExportFrame, IssuedCertificates};
-use crate::rpc::holder::{Evidence, State, Transmission};
+use crate::rpc::holder::{Call, Content, Evidence, State};
 use crate::rpc::ids::{CallName, Position, ReferenceNumber, Route};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::stream::PayloadKind;
@@ -44,16 +44,16 @@ impl Import {
             State::Confirmed { .. } => false,
             // Gifts and streams cannot be taken back from a callee that turns out not to be the host.
             State::Promised | State::Unconfirmed { .. } if reference.is_recallable() => {
-                call.has_channels() || !call.gifts().is_empty()
+                call.has_channels || !call.gifts().is_empty()
             }
-            State::Unconfirmed { .. } => call.has_channels() && context.peer.info().is_none(),
+            State::Unconfirmed { .. } => call.has_channels && context.peer.info().is_none(),
             _ => true,
         };
         if must_wait {
             credit.cancel_request(&mut self.credit);
         }
         let is_unopened = !matches!(reference.state(), State::Confirmed { is_open: true });
-        !must_wait && credit.request(context, &mut self.credit, self.reference, call.charge(), is_unopened)
+        !must_wait && credit.request(context, &mut self.credit, self.reference, call.charge, is_unopened)
     }
 
     /// Sends the reference's first unsent call. Returns its promise, which has the name `promise_number`.
@@ -69,14 +69,15 @@ impl Import {
         let reference = &context.tables.references[self.reference];
         let (is_recallable, is_confirmed) = (reference.is_recallable(), reference.is_confirmed());
         let is_replayable = !is_confirmed && context.link.is_before_first_message();
-        let (tables, descriptor_bytes) = (&mut *context.tables, count_descriptor_bytes(&references));
-        let call = tables.calls.transmit(&mut tables.outbox, id, descriptor_bytes, is_recallable, is_replayable);
-        let promise = call.promise.filter(|&promise| tables.references[promise].is_promise());
-        credit.acquire(&mut self.credit, call.credit);
-        self.skip_to(context, call.position);
-        self.next_position = call.position.next();
+        let tables = &mut *context.tables;
+        let Call { position, charge, promise, mut flags, waiver, timeout, progress_at: made_at, .. } = tables.calls[id];
+        let promise = promise.filter(|&promise| tables.references[promise].is_promise());
+        let byte_count = charge + count_descriptor_bytes(&references);
+        let content = tables.calls.transmit(&mut tables.outbox, id, byte_count, is_recallable, is_replayable);
+        credit.acquire(&mut self.credit, byte_count);
+        self.skip_to(context, position);
+        self.next_position = position.next();
 
-        let Transmission { ref content, mut flags, timeout, made_at, .. } = call;
         flags.set(CallFlags::ACCEPTS, is_confirmed);
         // `request_credit` has let this call pass as one without channels.
         let is_inline_only = is_recallable || context.peer.info().is_none();
@@ -94,12 +95,11 @@ impl Import {
             metadata: &content.metadata,
             message,
         }));
-        if let Some(update) = call.waiver.map(CallUpdate::Waive) {
-            let call = CallName { reference: self.number, position: call.position };
-            context.send(&ExportFrame::UpdateCall { call, update });
+        if let Some(update) = waiver.map(CallUpdate::Waive) {
+            context.send(&ExportFrame::UpdateCall { call: CallName { reference: self.number, position }, update });
         }
         if has_channels {
-            self.open_channels(context, call, has_payload_channel);
+            self.open_channels(context, id, content, has_payload_channel);
         }
         promise
     }
@@ -131,7 +131,7 @@ impl Import {
         let tables = &mut *context.tables;
         let (id, byte_count) = tables.calls.take_answered(&mut tables.outbox, self.reference, position, is_dropped)?;
         credit.release(&mut self.credit, byte_count);
-        context.peer.outgoing_latency.add_sample(tables.outbox.now() - tables.calls[id].progress_at());
+        context.peer.outgoing_latency.add_sample(tables.outbox.now() - tables.calls[id].progress_at);
         Some(id)
     }
 
@@ -184,8 +184,8 @@ impl Import {
         }
     }
 
-    fn open_channels(&self, context: &mut Context<'_>, call: Transmission, has_payload_channel: bool) {
-        let Transmission { id, content, flags, timeout, .. } = call;
+    fn open_channels(&self, context: &mut Context<'_>, id: CallId, content: Content, has_payload_channel: bool) {
+        let Call { flags, timeout, .. } = context.tables.calls[id];
         let terms = create_stream_terms(self.number, false, timeout);
         for stream in content.streams {
             context.with_streams(|streams, context| streams.open_send(context, stream, terms, StreamOwner::Call(id)));
