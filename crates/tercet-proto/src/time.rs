@@ -61,40 +61,73 @@ impl Timer {
 ///
 /// A timer only moves earlier. Its owner recomputes the real deadline when it fires, so the common
 /// case of postponing a deadline costs nothing.
-pub(crate) struct TimerSet<K>(BTreeSet<(Time, K)>);
+pub(crate) struct TimerSet<K> {
+    /// Sorted. A few short-lived timers touch far less code and memory here than in a tree.
+    entries: Vec<(Time, K)>,
+    /// The timers that were armed while `entries` was full.
+    overflow: BTreeSet<(Time, K)>,
+}
 
 impl<K: Ord + Copy> TimerSet<K> {
+    const MAX_VECTOR_LENGTH: usize = 128;
+
     pub fn new() -> Self {
-        Self(BTreeSet::new())
+        Self::default()
     }
 
     pub fn arm(&mut self, timer: &mut Timer, key: K, deadline: Time) {
-        if timer.0.is_none_or(|armed| deadline < armed) {
-            self.disarm(timer, key);
-            self.0.insert((deadline, key));
-            timer.0 = Some(deadline);
+        if timer.0.is_some_and(|armed| armed <= deadline) {
+            return;
+        }
+        self.disarm(timer, key);
+        timer.0 = Some(deadline);
+        if self.entries.len() == Self::MAX_VECTOR_LENGTH {
+            self.overflow.insert((deadline, key));
+        } else if let Err(index) = self.entries.binary_search(&(deadline, key)) {
+            self.entries.insert(index, (deadline, key));
         }
     }
 
     pub fn disarm(&mut self, timer: &mut Timer, key: K) {
-        if let Some(armed) = timer.0.take() {
-            self.0.remove(&(armed, key));
+        let Some(armed) = timer.0.take() else { return };
+        match self.entries.binary_search(&(armed, key)) {
+            Ok(index) => _ = self.entries.remove(index),
+            Err(_) => _ = self.overflow.remove(&(armed, key)),
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.0.first().map(|&(deadline, _)| deadline)
+        self.find_earliest().map(|(deadline, _)| deadline)
     }
 
     /// Removes a key that is due. The caller must `disarm` its timer before arming it again.
     pub fn pop_expired(&mut self, now: Time) -> Option<K> {
-        self.next_deadline().filter(|&deadline| deadline <= now)?;
-        self.0.pop_first().map(|(_, key)| key)
+        let (deadline, key) = self.find_earliest().filter(|&(deadline, _)| deadline <= now)?;
+        self.disarm(&mut Timer(Some(deadline)), key);
+        Some(key)
+    }
+
+    fn find_earliest(&self) -> Option<(Time, K)> {
+        self.entries.first().into_iter().chain(self.overflow.first()).min().copied()
     }
 }
 
 impl<K> Default for TimerSet<K> {
     fn default() -> Self {
-        Self(BTreeSet::new())
+        Self { entries: Vec::new(), overflow: BTreeSet::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expire_in_order_across_the_vector_and_the_tree() {
+        let (mut set, count) = (TimerSet::new(), 3 * TimerSet::<u64>::MAX_VECTOR_LENGTH as u64);
+        let mut timers: Vec<_> = (0..count).map(|index| (index * 7 % count, Timer::default())).collect();
+        timers.iter_mut().for_each(|(key, timer)| set.arm(timer, *key, Time::ZERO + Duration::from_secs(*key)));
+        timers.iter_mut().filter(|(key, _)| key % 2 == 1).for_each(|(key, timer)| set.disarm(timer, *key));
+        assert!(std::iter::from_fn(|| set.pop_expired(Time::MAX)).eq((0..count).step_by(2)));
     }
 }
