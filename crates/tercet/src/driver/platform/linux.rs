@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use nix::libc;
@@ -122,12 +122,18 @@ fn decode_error(error: &libc::sock_extended_err, address: &SockaddrStorage) -> O
 /// Returns for how long the machine has been suspended since it booted.
 pub(super) fn read_suspended_time() -> Duration {
     static MAX_NANOSECONDS: AtomicI64 = AtomicI64::new(0);
-    // In this order, a delay between the readings can only lower the difference.
-    let [boot_time, monotonic_time] = [ClockId::Boottime, ClockId::Monotonic]
-        .map(clock_gettime)
-        .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec);
-    if boot_time - monotonic_time > MAX_NANOSECONDS.load(Relaxed) {
-        MAX_NANOSECONDS.fetch_max(boot_time - monotonic_time, Relaxed);
+    static CHECKED_AT: AtomicI64 = AtomicI64::new(0);
+    // A suspend advances the coarse wall clock, which is much cheaper to read than the other two.
+    let wall_time = read_nanoseconds(ClockId::RealtimeCoarse);
+    if CHECKED_AT.load(Acquire) != wall_time {
+        // In this order, a delay between the readings can only lower the difference.
+        MAX_NANOSECONDS.fetch_max(read_nanoseconds(ClockId::Boottime) - read_nanoseconds(ClockId::Monotonic), Relaxed);
+        CHECKED_AT.store(wall_time, Release);
     }
     Duration::from_nanos(MAX_NANOSECONDS.load(Relaxed).cast_unsigned())
+}
+
+fn read_nanoseconds(clock: ClockId) -> i64 {
+    let time = clock_gettime(clock);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
