@@ -26,7 +26,7 @@ impl DatagramSocket for UdpSocket {
         self.port.lock().datagrams[self.partition].poll_arrival(context)
     }
 
-    fn receive(&self, _: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+    fn receive(&self, _: bool, deliver: &mut dyn FnMut(Datagram<'_>)) -> bool {
         let arrivals = std::iter::from_fn(|| self.port.lock().datagrams[self.partition].pop());
         let mut arrivals: Vec<_> = arrivals.take(BATCH_SIZE).collect();
         let batch = arrivals.iter_mut().map(|(time, (source, contents))| Datagram {
@@ -36,11 +36,7 @@ impl DatagramSocket for UdpSocket {
             segment_size: contents.len(),
             contents,
         });
-        let mut batch: Vec<_> = batch.collect();
-        if !batch.is_empty() {
-            deliver(&mut batch);
-        }
-        batch.len() == BATCH_SIZE
+        batch.map(deliver).count() == BATCH_SIZE
     }
 
     fn send(&self, transmits: &[Transmit], mut contents: &[u8]) -> usize {

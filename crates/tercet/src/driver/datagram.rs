@@ -12,13 +12,10 @@ const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
 /// Passes one batch to the endpoint, and returns whether the socket may have more.
 pub(super) fn receive_batch(shared: &Shared, socket: &dyn DatagramSocket, ignores_readiness: bool) -> bool {
-    socket.receive(ignores_readiness, &mut |datagrams| deliver_batch(shared, datagrams))
-}
-
-fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
-    let (mut state, now) = shared.lock_and_set_time();
     let (own_index, partition_count) = (shared.mailbox.partition_index(), shared.mailbox.partition_count());
-    for &mut Datagram { source, local_ip, age, segment_size, ref mut contents } in datagrams {
+    let mut guard = None;
+    socket.receive(ignores_readiness, &mut |Datagram { source, local_ip, age, segment_size, contents }| {
+        let (state, now) = guard.get_or_insert_with(|| shared.lock_and_set_time());
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         for packet in contents.chunks_mut(segment_size.max(1)) {
             let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };
@@ -30,7 +27,7 @@ fn deliver_batch(shared: &Shared, datagrams: &mut [Datagram<'_>]) {
                 arrival.deliver(&mut state.endpoint, packet);
             }
         }
-    }
+    })
 }
 
 /// Where and when the kernel received a datagram.

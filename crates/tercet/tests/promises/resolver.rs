@@ -47,7 +47,7 @@ impl DatagramSocket for SilentSocket {
         Poll::Pending
     }
 
-    fn receive(&self, _: bool, _: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+    fn receive(&self, _: bool, _: &mut dyn FnMut(Datagram<'_>)) -> bool {
         false
     }
 

@@ -57,7 +57,7 @@ impl DatagramSocket for StarvedPlatform {
         Poll::Pending
     }
 
-    fn receive(&self, _: bool, _: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+    fn receive(&self, _: bool, _: &mut dyn FnMut(Datagram<'_>)) -> bool {
         self.batch_duration.map(|duration| self.advance_clock(duration)).is_some()
     }
 

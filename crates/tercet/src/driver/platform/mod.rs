@@ -80,7 +80,7 @@ pub trait DatagramSocket: Send + Sync {
 
     /// Passes at most one batch to `deliver`, and returns whether the socket may have more. With `ignores_readiness`, also
     /// reads datagrams that the runtime has not noticed yet.
-    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool;
+    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(Datagram<'_>)) -> bool;
 
     /// Sends or drops a prefix of `transmits`, whose bytes are consecutive in `contents`, and returns its length. The
     /// length is zero only if the send buffer is full.

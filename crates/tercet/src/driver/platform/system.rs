@@ -225,7 +225,7 @@ mod tests {
             sender.send_to(&packet, sockets.local_address.unwrap())?;
             let socket = &sockets.datagram_sockets[tercet_proto::select_partition(&packet, 3).unwrap()];
             tokio::time::timeout(Duration::from_secs(10), poll_fn(|context| socket.poll_readable(context))).await?;
-            socket.receive(false, &mut |datagrams| assert_eq!(datagrams[0].contents, packet));
+            socket.receive(false, &mut |datagram| assert_eq!(datagram.contents, packet));
         }
         Ok(())
     }

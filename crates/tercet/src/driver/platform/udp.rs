@@ -6,7 +6,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use arrayvec::ArrayVec;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -29,7 +28,7 @@ const MAX_QUEUED_SIZE_ERRORS: usize = 1024;
 
 thread_local! {
     /// Shared by the nodes of a thread. Only the pages that the kernel has written to are resident.
-    static RECEIVE_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES]);
+    static RECEIVE_BUFFER: RefCell<(Vec<u8>, Vec<RecvMeta>)> = RefCell::new((vec![0; BATCH_SIZE * RECEIVE_SLOT_BYTES], vec![RecvMeta::default(); BATCH_SIZE]));
 }
 
 pub(super) struct UdpSocket {
@@ -72,25 +71,29 @@ impl UdpSocket {
     }
 
     /// Returns the number of slots that the kernel filled.
-    fn receive_batch(&self, buffer: &mut [u8], deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> io::Result<usize> {
-        let mut slots: ArrayVec<_, BATCH_SIZE> =
-            buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES).map(IoSliceMut::new).collect();
-        let mut metadata = [RecvMeta::default(); BATCH_SIZE];
-        let slot_count = self.state.recv((&self.socket).into(), &mut slots, &mut metadata)?;
-        let reading = WallClockReading::now();
-        let now = reading.remove_steps_since(*self.drained_at.lock());
+    fn receive_batch(
+        &self,
+        (buffer, metadata): &mut (Vec<u8>, Vec<RecvMeta>),
+        deliver: &mut dyn FnMut(Datagram<'_>),
+    ) -> io::Result<usize> {
+        let mut chunks = buffer.chunks_exact_mut(RECEIVE_SLOT_BYTES);
+        let mut slots: [_; BATCH_SIZE] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let slot_count = self.state.recv((&self.socket).into(), &mut slots, metadata)?;
+        let (reading, mut drained_at) = (WallClockReading::now(), self.drained_at.lock());
+        let now = reading.remove_steps_since(*drained_at);
         if slot_count < BATCH_SIZE {
-            *self.drained_at.lock() = reading;
+            *drained_at = reading;
         }
-        let mut datagrams = ArrayVec::<_, BATCH_SIZE>::new();
-        datagrams.extend(slots.iter_mut().zip(&metadata[..slot_count]).map(|(slot, metadata)| Datagram {
-            source: metadata.addr,
-            local_ip: metadata.dst_ip.filter(|_| self.reports_local_ip).map(|ip| ip.to_canonical()),
-            age: now.saturating_sub(metadata.timestamp.unwrap_or(now)),
-            segment_size: metadata.stride,
-            contents: &mut slot[..metadata.len],
-        }));
-        deliver(&mut datagrams);
+        drop(drained_at);
+        for (slot, metadata) in slots.iter_mut().zip(&metadata[..slot_count]) {
+            deliver(Datagram {
+                source: metadata.addr,
+                local_ip: metadata.dst_ip.filter(|_| self.reports_local_ip).map(|ip| ip.to_canonical()),
+                age: now.saturating_sub(metadata.timestamp.unwrap_or(now)),
+                segment_size: metadata.stride,
+                contents: &mut slot[..metadata.len],
+            });
+        }
         Ok(slot_count)
     }
 
@@ -134,7 +137,7 @@ impl DatagramSocket for UdpSocket {
         self.socket.poll_read_ready(context).map(drop)
     }
 
-    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(&mut [Datagram<'_>])) -> bool {
+    fn receive(&self, ignores_readiness: bool, deliver: &mut dyn FnMut(Datagram<'_>)) -> bool {
         let mut read = || {
             let slot_count = RECEIVE_BUFFER.with_borrow_mut(|buffer| self.receive_batch(buffer, deliver))?;
             // A partial batch shows that the socket is empty, without another system call.
@@ -232,8 +235,8 @@ mod tests {
         peer.send_to(b"call", dialled_address).await.unwrap();
         poll_fn(|context| socket.poll_readable(context)).await;
         let mut reply = None;
-        socket.receive(false, &mut |datagrams| {
-            reply.insert(Transmit::new(datagrams[0].source, 1)).source_ip = datagrams[0].local_ip;
+        socket.receive(false, &mut |datagram| {
+            reply.insert(Transmit::new(datagram.source, 1)).source_ip = datagram.local_ip;
         });
         for count in [1, 3] {
             assert_eq!(socket.send(&vec![reply.unwrap(); count], b"abc"), count);
