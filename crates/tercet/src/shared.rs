@@ -4,7 +4,6 @@
 //! streams and calls, because they take it. Only a drain holds the locks of several partitions, in order of index.
 
 use std::net::SocketAddr;
-use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
@@ -106,7 +105,13 @@ impl Shared {
     /// Locks the state, advances the endpoint's clock and returns the time.
     #[inline]
     pub(crate) fn lock_and_set_time(&self) -> (StateGuard<'_>, Time) {
-        let mut state = self.lock();
+        self.relock(None)
+    }
+
+    /// Like [`Self::lock_and_set_time`], for a step of a driver whose previous step may have kept its `guard`.
+    #[inline]
+    pub(crate) fn relock<'a>(&'a self, guard: Option<StateGuard<'a>>) -> (StateGuard<'a>, Time) {
+        let mut state = guard.unwrap_or_else(|| self.lock());
         let now = self.now();
         state.endpoint.set_time(now);
         (state, now)
@@ -160,21 +165,10 @@ impl Shared {
 }
 
 /// The locked state. Its fields are dropped in order, so the endpoint's log lines reach the subscriber without the lock.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
 pub(crate) struct StateGuard<'a> {
+    #[deref(forward)]
+    #[deref_mut(forward)]
     state: MutexGuard<'a, State>,
     _log_deferral: LogDeferral<'a>,
-}
-
-impl Deref for StateGuard<'_> {
-    type Target = State;
-
-    fn deref(&self) -> &State {
-        &self.state
-    }
-}
-
-impl DerefMut for StateGuard<'_> {
-    fn deref_mut(&mut self) -> &mut State {
-        &mut self.state
-    }
 }

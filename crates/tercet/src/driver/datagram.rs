@@ -6,16 +6,26 @@ use bytes::Bytes;
 use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::platform::{Datagram, DatagramSocket};
-use crate::shared::Shared;
+use crate::shared::{Shared, StateGuard};
 
 const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
-/// Passes one batch to the endpoint, and returns whether the socket may have more.
-pub(super) fn receive_batch(shared: &Shared, socket: &dyn DatagramSocket, ignores_readiness: bool) -> bool {
+/// Passes one batch to the endpoint, and returns whether the socket may have more. The lock stays in `guard`.
+pub(super) fn receive_batch<'a>(
+    shared: &'a Shared,
+    guard: &mut Option<StateGuard<'a>>,
+    socket: &dyn DatagramSocket,
+    ignores_readiness: bool,
+) -> bool {
     let (own_index, partition_count) = (shared.mailbox.partition_index(), shared.mailbox.partition_count());
-    let mut guard = None;
+    let mut now = Time::ZERO;
+    *guard = None;
     socket.receive(ignores_readiness, &mut |Datagram { source, local_ip, age, segment_size, contents }| {
-        let (state, now) = guard.get_or_insert_with(|| shared.lock_and_set_time());
+        let state = guard.get_or_insert_with(|| {
+            let state;
+            (state, now) = shared.lock_and_set_time();
+            state
+        });
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };
         for packet in contents.chunks_mut(segment_size.max(1)) {
             let selected_index = if partition_count == 1 { Some(0) } else { select_partition(packet, partition_count) };

@@ -13,12 +13,11 @@ use tokio::sync::Semaphore;
 use super::event::{Notification, convert_event};
 use super::overload::WaitingCall;
 use super::request::{self, BLOCKING_THRESHOLD, Continuation, Invocation, Outcome};
-use super::turn::Turn;
 use super::watchdog::Heartbeat;
 use crate::Node;
 use crate::node::WeakNode;
 use crate::object::HostedObject;
-use crate::shared::{Shared, State};
+use crate::shared::{Shared, State, StateGuard};
 
 /// How long handlers may run before the driver sends their replies and reads the socket again.
 const TIME_SLICE: Duration = Duration::from_micros(500);
@@ -34,7 +33,7 @@ pub(super) struct Dispatcher {
     node: WeakNode,
     role: Role,
     notifications: Vec<Notification>,
-    /// How many passes over the run queue the tasks need that were woken since the driver last yielded.
+    /// How many passes over the run queue the tasks need that the latest time slice has woken.
     yield_count: usize,
     /// The moving average of the time that a handler runs before it first waits.
     mean_handler_duration: Duration,
@@ -69,30 +68,23 @@ impl Dispatcher {
         &self.node
     }
 
-    /// Handles pending events and lets the tasks that they woke run, so that their calls share the
-    /// next packets. Returns whether calls or destructors remain.
-    pub async fn dispatch_events(&mut self, shared: &Arc<Shared>, heartbeat: &Heartbeat, turn: &mut Turn) -> bool {
-        let has_work = self.run_time_slice(shared, heartbeat);
-        let yield_count = std::mem::take(&mut self.yield_count);
-        if yield_count == 0 {
-            return has_work;
-        }
-        for _ in 0..yield_count {
-            turn.yield_to_woken_tasks(&shared.runtime).await;
-        }
-        let is_changed = shared.mailbox.is_notified();
-        let has_work = if is_changed { self.run_time_slice(shared, heartbeat) } else { has_work };
-        self.yield_count = 0;
-        has_work
+    pub fn yield_count(&self) -> usize {
+        self.yield_count
     }
 
-    /// Returns whether work remains.
-    fn run_time_slice(&mut self, shared: &Arc<Shared>, heartbeat: &Heartbeat) -> bool {
+    /// Returns whether calls or destructors remain. Takes the lock from `guard`, and returns it there if nothing ran.
+    pub fn run_time_slice<'a>(
+        &mut self,
+        shared: &'a Shared,
+        guard: &mut Option<StateGuard<'a>>,
+        heartbeat: &Heartbeat,
+    ) -> bool {
+        self.yield_count = 0;
         let (mut node, mut slice_start) = (None, None);
         let mut outcome: Option<Outcome> = None;
         let mut running: Option<(Invocation, Time)> = None;
         loop {
-            let (mut state, now) = shared.lock_and_set_time();
+            let (mut state, now) = shared.relock(guard.take());
             let continuation = outcome.take().and_then(|outcome| outcome.submit(&mut state, &mut self.notifications));
             let is_current = heartbeat.record_progress();
             if is_current && matches!(self.role, Role::Driver(_)) && shared.mailbox.take_notification() {
@@ -120,6 +112,10 @@ impl Dispatcher {
             }
             let has_more_work = state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty();
             shared.reply_pressure.update(&state.endpoint);
+            if self.notifications.is_empty() && node.is_none() && admission.is_none() && released_object.is_none() {
+                *guard = Some(state);
+                return has_more_work;
+            }
             drop(state);
 
             let has_woken_tasks = !self.notifications.is_empty() || continuation.is_some();
@@ -194,7 +190,7 @@ impl Dispatcher {
         self.node.shared().spawn(async move {
             let _permit = permit;
             loop {
-                let has_work = helper.run_time_slice(&shared, &Heartbeat::default());
+                let has_work = helper.run_time_slice(&shared, &mut None, &Heartbeat::default());
                 shared.update(|_| {});
                 if !has_work || !helper.has_slow_handlers() {
                     return;
@@ -219,7 +215,7 @@ pub(crate) fn unblock_queue(node: &Node, id: RequestId) {
     if has_ready_request && Handle::try_current().is_err() {
         let _runtime_guard = shared.runtime.handle().enter();
         let mut dispatcher = Dispatcher::with_role(node.downgrade(), Role::External, Duration::ZERO);
-        dispatcher.run_time_slice(shared, &Heartbeat::default());
+        dispatcher.run_time_slice(shared, &mut None, &Heartbeat::default());
     }
     shared.update(|_| {});
 }

@@ -61,7 +61,7 @@ use self::timer::Timer;
 use self::turn::Turn;
 use self::watchdog::Heartbeat;
 use crate::node::WeakNode;
-use crate::shared::{Phase, Shared, State};
+use crate::shared::{Phase, Shared, State, StateGuard};
 
 /// A timer that fires this late indicates that the process was stalled.
 const STALL_THRESHOLD: Duration = Duration::from_millis(20);
@@ -82,6 +82,8 @@ struct Driver {
     unsent: SendQueue,
     /// When the next iteration is due without further input.
     deadline: Option<Time>,
+    /// Calls, destructors or handshakes may wait.
+    has_queued_work: bool,
     timer: Timer,
     turn: Turn,
     spare_keys: SpareKeySchedule,
@@ -100,6 +102,7 @@ impl Driver {
             offload,
             unsent: SendQueue::default(),
             deadline: None,
+            has_queued_work: false,
             timer: Timer::new(),
             turn: Turn::default(),
             spare_keys: SpareKeySchedule::start(shared.now()),
@@ -119,25 +122,21 @@ impl Driver {
     }
 
     async fn run_iterations(&mut self) -> Option<()> {
-        let mut has_queued_work = false;
+        let shared = self.shared.clone();
         while self.heartbeat.record_progress() {
-            let has_datagrams = self.receive_input(has_queued_work)?;
-            has_queued_work = self.dispatcher.dispatch_events(&self.shared, &self.heartbeat, &mut self.turn).await;
-            let is_busy = has_datagrams || has_queued_work;
-            let mut is_due = self.send_output(is_busy)?;
+            let mut is_due = self.serve_endpoint(&shared, true).await?;
             if !self.offload.is_idle() {
                 is_due |= self.offload.send_share();
                 if self.offload.run_share() {
                     // The results leave before other tasks run.
-                    self.dispatcher.dispatch_events(&self.shared, &self.heartbeat, &mut self.turn).await;
-                    self.send_output(true)?;
-                    (is_due, has_queued_work) = (true, true);
+                    is_due |= self.serve_endpoint(&shared, false).await? || !self.offload.is_idle();
+                    self.has_queued_work = true;
                 } else if self.offload.has_unsent_datagrams() {
-                    self.deadline = self.deadline.into_iter().chain([self.shared.now() + SEND_RETRY_DELAY]).min();
+                    self.deadline = self.deadline.into_iter().chain([shared.now() + SEND_RETRY_DELAY]).min();
                 }
             }
-            if is_due || is_busy {
-                self.turn.share_thread(&self.shared.runtime).await;
+            if is_due {
+                self.turn.share_thread(&shared.runtime).await;
             } else {
                 self.wait_for_work().await;
             }
@@ -145,9 +144,31 @@ impl Driver {
         None
     }
 
-    /// Handles datagrams, and the timers if they are due. Returns whether the socket may have more datagrams, or `None` if
-    /// it is closed.
-    fn receive_input(&mut self, has_queued_work: bool) -> Option<bool> {
+    /// Receives, dispatches and sends, with one lock unless user code intervenes. Returns whether work is left, or `None`
+    /// if the endpoint or the socket is closed.
+    async fn serve_endpoint(&mut self, shared: &Shared, reads_socket: bool) -> Option<bool> {
+        let has_datagrams = {
+            let mut guard = None;
+            let has_datagrams = reads_socket && self.receive_input(shared, &mut guard)?;
+            self.has_queued_work = self.dispatcher.run_time_slice(shared, &mut guard, &self.heartbeat);
+            if self.dispatcher.yield_count() == 0 {
+                return self.send_output(shared, guard, has_datagrams);
+            }
+            has_datagrams
+        };
+        // The calls of woken tasks share the next packets.
+        for _ in 0..self.dispatcher.yield_count() {
+            self.turn.yield_to_woken_tasks(&shared.runtime).await;
+        }
+        let mut guard = None;
+        if shared.mailbox.is_notified() {
+            self.has_queued_work = self.dispatcher.run_time_slice(shared, &mut guard, &self.heartbeat);
+        }
+        self.send_output(shared, guard, has_datagrams)
+    }
+
+    /// Handles datagrams, and the timers if they are due. Returns whether the socket may have more datagrams.
+    fn receive_input<'a>(&mut self, shared: &'a Shared, guard: &mut Option<StateGuard<'a>>) -> Option<bool> {
         let (socket, now) = (self.socket.upgrade()?, self.shared.now());
         let due_at = self.deadline.filter(|&deadline| deadline <= now);
         self.turn.start_iteration(due_at.unwrap_or(now));
@@ -156,27 +177,26 @@ impl Driver {
         let has_time = |&batch_index: &usize| match has_stalled {
             _ if batch_index == 0 => true,
             true => self.shared.now() < now + MAX_READ_AFTER_STALL,
-            false => has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
+            false => self.has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
         };
-        let has_datagrams = (0..).take_while(has_time).all(|_| receive_batch(&self.shared, &*socket, has_stalled));
+        let has_datagrams = (0..).take_while(has_time).all(|_| receive_batch(shared, guard, &*socket, has_stalled));
         if due_at.is_some() {
-            self.shared.lock_and_set_time().0.endpoint.handle_timeout();
+            shared.relock(guard.take()).0.endpoint.handle_timeout();
         }
         Some(has_datagrams)
     }
 
-    /// Sends datagrams and performs the endpoint's I/O requests. Returns whether the endpoint has work left, or `None` if
-    /// it or the socket is closed.
-    fn send_output(&mut self, is_busy: bool) -> Option<bool> {
+    /// Sends datagrams and performs the endpoint's I/O requests. Returns whether work is left.
+    fn send_output(&mut self, shared: &Shared, guard: Option<StateGuard<'_>>, has_datagrams: bool) -> Option<bool> {
         let socket = self.socket.upgrade()?;
         let mut tasks = Vec::new();
-        let (mut state, now) = self.shared.lock_and_set_time();
+        let (mut state, now) = shared.relock(guard);
         let jobs = self.offload.poll_jobs(&mut state.endpoint);
         let mut has_more_datagrams = self.unsent.fill(&mut state.endpoint, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
-        let is_busy = is_busy || !jobs.is_empty();
+        let is_busy = has_datagrams || self.has_queued_work || !jobs.is_empty();
         self.shared.gates.report_handshakes(!jobs.is_empty());
         state.endpoint.report_cpu_backlog(self.shared.gates.count_waiters());
         if is_busy {
@@ -189,7 +209,7 @@ impl Driver {
         let is_closed = phase == Phase::Stopped || (phase == Phase::Closing && state.endpoint.is_closed());
         drop(state);
 
-        if has_woken_partition && is_busy {
+        if has_woken_partition && (is_busy || !self.offload.is_idle()) {
             self.shared.runtime.share_woken_task();
         }
         self.offload.submit(jobs, &mut self.unsent, &*socket);
@@ -209,7 +229,7 @@ impl Driver {
             self.deadline = Some(now + SEND_RETRY_DELAY);
         }
         let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
-        (is_due || !is_closed || !self.offload.is_idle()).then_some(is_due)
+        (is_due || !is_closed || !self.offload.is_idle()).then_some(is_due || has_datagrams || self.has_queued_work)
     }
 
     /// Suspends at least once, so that the driver does not starve other tasks.
