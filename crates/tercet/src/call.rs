@@ -195,7 +195,7 @@ impl UntypedCall {
                 tracks_error: true,
             };
             let (id, pipelined) = state.endpoint.reference(target.id()).start_call(call)?;
-            Ok::<_, RejectReason>((id, state.waiters.calls.insert(id), pipelined))
+            Ok::<_, RejectReason>((id, state.calls.insert(id), pipelined))
         });
         if let Some(attachments) = attachments {
             attachments.start_streams(shared);
@@ -240,7 +240,7 @@ impl UntypedCall {
         if mem::take(is_unpolled) {
             state.endpoint.call(id).mark_awaited();
         }
-        let outcome = state.waiters.calls.take_outcome(slot_index, context.waker());
+        let outcome = state.calls.take_outcome(slot_index, context.waker());
         if matches!(outcome, Ok(Err(_))) {
             state.endpoint.call(id).mark_error_read();
         }
@@ -284,7 +284,7 @@ impl UntypedCall {
                         None if self.cancels_on_drop => state.endpoint.call(id).cancel(),
                         None => state.endpoint.call(id).detach(),
                     }
-                    (state.waiters.calls.remove(slot_index), refusal)
+                    (state.calls.remove(slot_index), refusal)
                 });
                 if let Ok(Ok(message)) = outcome {
                     drop(Received::new(&self.node, message));

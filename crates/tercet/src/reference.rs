@@ -173,7 +173,7 @@ impl Reference {
                 if let Poll::Ready(output) = poll(&mut state.endpoint, self.id()) {
                     return output;
                 }
-                state.waiters.references.entry(self.id()).or_default().clone().notified_owned()
+                state.reference_waiters.entry(self.id()).or_default().clone().notified_owned()
             };
             changed.await;
         }
@@ -200,7 +200,7 @@ impl Drop for Handle {
     fn drop(&mut self) {
         let waiters = self.node.shared().update(|state| {
             state.endpoint.reference(self.id).release();
-            state.waiters.references.remove(&self.id)
+            state.reference_waiters.remove(&self.id)
         });
         // A pipelined reference shares its ID with the call's result, whose waiters must register again.
         if let Some(waiters) = waiters {

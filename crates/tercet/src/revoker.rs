@@ -49,7 +49,7 @@ impl Revoker {
         let RevokerHandle { node, id } = &*self.handle;
         let (sender, receiver) = oneshot::channel();
         node.shared().update(|state| {
-            state.waiters.revocations.entry(*id).or_default().push(sender);
+            state.revocations.entry(*id).or_default().push(sender);
             state.endpoint.revoke(*id);
         });
         // The endpoint reports no confirmation for a released revoker.

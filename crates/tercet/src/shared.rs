@@ -9,7 +9,8 @@ use std::task::{Poll, Waker};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tercet_proto::{ConnectionId, Endpoint, LogDeferral, StreamId, Time};
+use tercet_proto::{ConnectionId, Endpoint, LogDeferral, ReferenceError, ReferenceId, RevokerId, StreamId, Time};
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -19,7 +20,7 @@ use crate::driver::{
 };
 use crate::node::WeakNode;
 use crate::telemetry::Telemetry;
-use crate::waiters::Waiters;
+use crate::waiters::CallTable;
 use crate::{Address, Config, NodeId};
 
 pub(crate) struct Shared {
@@ -30,7 +31,7 @@ pub(crate) struct Shared {
     pub reply_pressure: ReplyPressure,
     pub gates: Arc<Gates>,
     /// Notified when the connection pool has room again.
-    pub accept_ready: tokio::sync::Notify,
+    pub accept_ready: Notify,
     /// Cancelled when the node has closed its sockets.
     pub stopped: CancellationToken,
     /// The argument of `Node::set_unavailable`.
@@ -49,7 +50,9 @@ pub(crate) struct Settings {
 pub(crate) struct State {
     pub endpoint: Endpoint,
     pub phase: Phase,
-    pub waiters: Waiters,
+    pub calls: CallTable,
+    pub reference_waiters: FxHashMap<ReferenceId, Arc<Notify>>,
+    pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<Result<(), ReferenceError>>>>,
     pub objects: ObjectTable,
     pub handlers: Handlers,
     pub stream_wakers: FxHashMap<StreamId, Waker>,
@@ -75,7 +78,9 @@ impl Shared {
             let state = State {
                 endpoint,
                 phase: Phase::Running,
-                waiters: Waiters::default(),
+                calls: CallTable::default(),
+                reference_waiters: FxHashMap::default(),
+                revocations: FxHashMap::default(),
                 objects: objects.clone(),
                 handlers: Handlers::default(),
                 stream_wakers: FxHashMap::default(),
@@ -88,7 +93,7 @@ impl Shared {
                 runtime: runtime.clone(),
                 reply_pressure: ReplyPressure::default(),
                 gates: gates.clone(),
-                accept_ready: tokio::sync::Notify::new(),
+                accept_ready: Notify::new(),
                 stopped: stopped.clone(),
                 unavailable_reason: None.into(),
             })

@@ -1,64 +1,12 @@
-//! The tasks that wait for a call, a reference or a revocation.
+//! The tasks that wait for calls.
 
-use std::sync::Arc;
 use std::task::Waker;
 
-use rustc_hash::FxHashMap;
 use slab::Slab;
 use slotmap::SecondaryMap;
-use tercet_proto::{CallId, Event, IncomingMessage, ReferenceId, RevokerId};
-use tokio::sync::{Notify, oneshot};
-
-use crate::node::WeakNode;
-use crate::payload::Received;
-use crate::{CallError, ReferenceError};
+use tercet_proto::{CallError, CallId, IncomingMessage};
 
 type Outcome = Result<IncomingMessage, CallError>;
-type RevocationResult = Result<(), ReferenceError>;
-
-/// The part of a node's locked state that connects the endpoint's events to tasks.
-#[derive(Default)]
-pub(crate) struct Waiters {
-    pub calls: CallTable,
-    pub references: FxHashMap<ReferenceId, Arc<Notify>>,
-    pub revocations: FxHashMap<RevokerId, Vec<oneshot::Sender<RevocationResult>>>,
-}
-
-impl Waiters {
-    /// Records `event`, and returns what remains to be done without the node's lock.
-    #[inline]
-    pub(crate) fn handle_event(&mut self, event: Event) -> Option<Notification> {
-        match event {
-            Event::CallEnded { call, result } => self.calls.complete(call, result),
-            Event::ReferenceChanged(id) => self.references.remove(&id).map(Notification::ReferenceChanged),
-            Event::Revoked { revoker, result } => {
-                Some(Notification::Revoked(self.revocations.remove(&revoker)?, result))
-            }
-            _ => None,
-        }
-    }
-}
-
-pub(crate) enum Notification {
-    CallEnded(Waker),
-    /// The reply to a call whose [`Call`](crate::Call) was dropped.
-    UnclaimedReply(IncomingMessage),
-    ReferenceChanged(Arc<Notify>),
-    Revoked(Vec<oneshot::Sender<RevocationResult>>, RevocationResult),
-}
-
-impl Notification {
-    /// Must be called without the node's lock.
-    #[inline]
-    pub(crate) fn deliver(self, node: &WeakNode) {
-        match self {
-            Self::CallEnded(waker) => waker.wake(),
-            Self::UnclaimedReply(message) => drop(Received::new(&node.upgrade(), message)),
-            Self::ReferenceChanged(waiters) => waiters.notify_waiters(),
-            Self::Revoked(senders, result) => senders.into_iter().for_each(|sender| _ = sender.send(result.clone())),
-        }
-    }
-}
 
 /// Holds the waker, and then the outcome, of each call that has a [`Call`](crate::Call).
 ///
@@ -75,12 +23,12 @@ enum Slot {
 }
 
 impl CallTable {
-    fn complete(&mut self, id: CallId, outcome: Outcome) -> Option<Notification> {
-        let Some(slot_index) = self.slot_indexes.remove(id) else {
-            return outcome.ok().map(Notification::UnclaimedReply);
-        };
+    /// Returns the call's waker, or the reply if its `Call` was dropped.
+    #[inline]
+    pub(crate) fn complete(&mut self, id: CallId, outcome: Outcome) -> Result<Waker, Option<IncomingMessage>> {
+        let Some(slot_index) = self.slot_indexes.remove(id) else { return Err(outcome.ok()) };
         match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome)) {
-            Slot::Pending { waker, .. } => Some(Notification::CallEnded(waker)),
+            Slot::Pending { waker, .. } => Ok(waker),
             Slot::Ended(_) => unreachable!("`slot_indexes` contains only pending calls"),
         }
     }

@@ -1,20 +1,25 @@
 //! Splits the handling of an event into a table look-up with the lock, and a notification without it.
 
+use std::sync::Arc;
 use std::task::Waker;
 
-use tercet_proto::{Event, Time};
+use tercet_proto::{Event, IncomingMessage, ReferenceError, Time};
+use tokio::sync::{Notify, oneshot};
 
 use super::request::drop_object;
 use crate::context::CallLifetime;
 use crate::node::WeakNode;
+use crate::payload::Received;
 use crate::shared::{State, StateGuard};
-use crate::waiters;
 
 pub(super) enum Notification {
     Cancel(CallLifetime),
     SetDeadline(CallLifetime, Option<Time>),
     Wake(Waker),
-    Waiter(waiters::Notification),
+    WakeAll(Arc<Notify>),
+    /// The reply to a call whose [`Call`](crate::Call) was dropped.
+    DropReply(IncomingMessage),
+    Revoked(Vec<oneshot::Sender<Result<(), ReferenceError>>>, Result<(), ReferenceError>),
 }
 
 impl Notification {
@@ -24,7 +29,9 @@ impl Notification {
             Self::Cancel(lifetime) => lifetime.cancel(),
             Self::SetDeadline(lifetime, deadline) => lifetime.set_deadline(node.shared(), deadline),
             Self::Wake(waker) => waker.wake(),
-            Self::Waiter(notification) => notification.deliver(node),
+            Self::WakeAll(waiters) => waiters.notify_waiters(),
+            Self::DropReply(message) => drop(Received::new(&node.upgrade(), message)),
+            Self::Revoked(senders, result) => senders.into_iter().for_each(|sender| _ = sender.send(result.clone())),
         }
     }
 }
@@ -42,7 +49,13 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
             state.handlers.released_objects.extend(state.objects.remove(key));
             None
         }
-        event => state.waiters.handle_event(event).map(Notification::Waiter),
+        Event::CallEnded { call, result } => match state.calls.complete(call, result) {
+            Ok(waker) => Some(Notification::Wake(waker)),
+            Err(reply) => reply.map(Notification::DropReply),
+        },
+        Event::ReferenceChanged(id) => state.reference_waiters.remove(&id).map(Notification::WakeAll),
+        Event::Revoked { revoker, result } => Some(Notification::Revoked(state.revocations.remove(&revoker)?, result)),
+        _ => None,
     }
 }
 
