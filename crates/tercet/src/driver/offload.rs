@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tercet_proto::{Endpoint, HandshakeJob};
@@ -21,6 +22,8 @@ use crate::shared::Shared;
 const DRIVER_JOB_COUNT: usize = 4;
 /// This many jobs or transmits are finished before another thread could help.
 const ITEMS_PER_THREAD: usize = 8;
+/// After a job of an outgoing handshake, a thread polls this long for the sends and responses that follow.
+const POLL_DURATION: Duration = Duration::from_micros(500);
 /// Further jobs stay in the endpoint, which orders them fairly.
 const MAX_JOB_COUNT: usize = 64;
 /// Further data stays in the endpoint, which orders it fairly.
@@ -118,7 +121,7 @@ impl Offload {
     /// Runs the driver's share of the jobs. Returns whether there were any.
     pub fn run_share(&self) -> bool {
         let job_count = if self.state.lock().thread_count == 0 { DRIVER_JOB_COUNT } else { 1 };
-        (0..job_count).take_while(|_| self.run_job()).count() > 0
+        (0..job_count).map_while(|_| self.run_job()).count() > 0
     }
 
     /// Whether datagrams wait in the backlog.
@@ -148,16 +151,27 @@ impl Offload {
     fn run_thread(self: &Arc<Self>) {
         self.update(|state| (state.is_thread_starting, state.thread_count) = (false, state.thread_count + 1));
         self.start_thread();
-        while self.send_batch() || self.run_job() {}
+        let mut poll_end = Instant::now();
+        loop {
+            while self.send_batch() {}
+            match self.run_job() {
+                Some(false) => poll_end = Instant::now() + POLL_DURATION,
+                Some(true) => {}
+                None if Instant::now() < poll_end => std::thread::yield_now(),
+                None => break,
+            }
+        }
         self.update(|state| state.thread_count -= 1);
         // The driver retries what a full socket has refused, and ends only once the backlog is idle.
         self.shared.mailbox.notify();
     }
 
-    fn run_job(&self) -> bool {
-        let Some(job) = self.update(|state| state.backlog.pop_job()) else { return false };
+    /// Returns [`HandshakeJob::is_incoming`], or `None` without a job.
+    fn run_job(&self) -> Option<bool> {
+        let job = self.update(|state| state.backlog.pop_job())?;
+        let is_incoming = job.is_incoming();
         self.shared.mailbox.post_handshake(job.run());
-        true
+        Some(is_incoming)
     }
 
     fn send_batch(&self) -> bool {
