@@ -175,8 +175,10 @@ impl RecvStreams {
             if let Some(stream) = self.streams.get(&channel).filter(|stream| stream.needs_credit()) {
                 // Waiting for a large window costs less than the round trips and packets of small ones.
                 let others = self.usage - stream.compute_usage();
-                let deadline = self.budget_deadline.unwrap_or(now + BUDGET_WAIT + 2 * context.link.round_trip());
-                if now < deadline && others.compute_free_bytes(context) < others.promised.min(BULK_WINDOW_BYTES) / 4 {
+                let deadline = *self.budget_deadline.get_or_insert(now + BUDGET_WAIT + 2 * context.link.round_trip());
+                if others.compute_free_bytes(context) >= BULK_WINDOW_BYTES.min(others.promised / 2) {
+                    self.budget_deadline = None;
+                } else if now < deadline {
                     return Some(deadline);
                 }
                 if context.poll_allowance(Incoming, stream.find_remainder()) == 0 {

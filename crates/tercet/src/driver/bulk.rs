@@ -26,7 +26,6 @@ pub(crate) struct Gates {
     pub sources: BulkGate,
     /// For the first read of a source, which often is all of it.
     pub new_sources: BulkGate,
-    pub accepts: BulkGate,
     has_handshakes: Arc<AtomicBool>,
 }
 
@@ -39,13 +38,7 @@ impl Gates {
             byte_count: AtomicUsize::new(0),
             waiter_count: AtomicUsize::new(0),
         };
-        Self {
-            connections: create_gate(),
-            sources: create_gate(),
-            new_sources: create_gate(),
-            accepts: create_gate(),
-            has_handshakes,
-        }
+        Self { connections: create_gate(), sources: create_gate(), new_sources: create_gate(), has_handshakes }
     }
 
     /// Returns how many connections and sources wait for the CPU.

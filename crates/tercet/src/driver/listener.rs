@@ -30,7 +30,8 @@ pub(super) async fn accept_connections(supervisor: Arc<Supervisor>, listener: Bo
     let routing_permits = Arc::new(Semaphore::new(MAX_UNROUTED_CONNECTIONS));
     let mut is_failing = false;
     loop {
-        shared.gates.accepts.pass().await;
+        // A burst of dials must not delay the driver.
+        tokio::task::yield_now().await;
         match poll_fn(|context| listener.poll_accept(context)).await {
             Ok((socket, source)) => {
                 is_failing = false;

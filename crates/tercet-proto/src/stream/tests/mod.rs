@@ -99,6 +99,23 @@ fn bound_the_buffers_of_abandoned_streams_without_blocking_a_reader() {
 }
 
 #[test]
+fn grant_large_windows_in_order_while_earlier_ones_are_used() {
+    let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: 4 * MIB, ..Config::default() });
+    pair.sender.link.is_peer_congested = true;
+    let streams = [(); 40].map(|()| pair.open_stream(TIMEOUT));
+    for (writer, reader) in streams {
+        assert_eq!((pair.sender.poll_capacity(writer), pair.receiver.read(reader)), (Pending, Pending));
+        // A writer that does not wait claims no capacity.
+        pair.sender.table.wake(writer);
+    }
+    for (writer, _) in streams {
+        pair.advance_time(Duration::from_millis(5));
+        assert_eq!(pair.sender.poll_capacity(writer), Ready(256 * KIB));
+        pair.sender.apply(|streams, context| streams.close(context, writer));
+    }
+}
+
+#[test]
 fn keep_the_initial_credit_in_use_until_a_window_covers_its_bytes() {
     let mut pair = Pair::new(&Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() });
     for _ in 0..100 {
