@@ -44,8 +44,9 @@ impl Application {
     pub(super) fn record_dropped_call(&self, world: &mut World, payload: &[u8]) {
         let call = (!payload.is_empty()).then(|| find_description(world, payload).call);
         world.timeline.write_trace(self.node, format_args!("drops {call:?}"));
+        let is_copy = call.is_some_and(|call| world.ledger.replayable_runs.contains(&call));
         if self.endpoint.statistics().counters.calls_refused > 0 {
-            world.ledger.refused_calls.extend(call);
+            world.ledger.refused_calls.extend(call.filter(|_| !is_copy));
             world.ledger.has_unnamed_refusal |= call.is_none();
         }
     }
@@ -67,6 +68,9 @@ impl Application {
         world.record_event(self.node, Event::Run { call, object, digest, reply_digest });
 
         world.record_progress(call);
+        if !world.ledger.confirmed_calls.contains_key(&call) {
+            world.ledger.replayable_runs.insert(call);
+        }
         let is_slow = world.random.draw_bool(program.slow_handler);
         let awaits_streams = world.random.draw_bool(0.8);
         let stream_count = if awaits_streams { request.message.streams.len() } else { 0 };

@@ -46,6 +46,9 @@ pub(super) struct Export {
     blocked_until: Time,
     is_blocker_reported: bool,
     drops: DropLog,
+    /// Present until the export is known to have consumed its certificate. Another copy of a first message may have
+    /// run its calls, so a refusal proves nothing meanwhile.
+    withheld_drops: Option<LazyBox<Vec<ImportFrame<'static>>>>,
     pub forks: Forks,
     pub stream_count: usize,
     /// Revocations that wait for the start of a handler.
@@ -93,6 +96,7 @@ impl Export {
     /// Calls start without an `Accept` until `start_deadline`.
     pub fn set_parent(&mut self, parent: Parent, start_deadline: Time) {
         (self.parent, self.start_deadline) = (Some(Box::new(parent)), Some(start_deadline));
+        self.withheld_drops = Some(LazyBox::default());
     }
 
     pub fn rights(&self) -> &Rights {
@@ -166,10 +170,15 @@ impl Export {
                 self.send_confirmation(context);
             }
             ExportMessage::Open => {}
-            ExportMessage::Refuse { error, is_proof: true } => self.fail(context, *error),
-            ExportMessage::Refuse { error, is_proof: false } => {
-                self.discard(context);
-                refuse_reference(context, self.number, *error, false);
+            ExportMessage::Refuse { error, is_proof } => {
+                if is_proof {
+                    self.mark_unique(context);
+                }
+                self.fail(context, *error);
+                // A replay sends no `Release`.
+                if !is_proof {
+                    self.discard(context);
+                }
             }
             ExportMessage::Discard => self.discard(context),
             ExportMessage::RemoveFork { fence, fork } => {
@@ -185,6 +194,7 @@ impl Export {
 
     fn confirm(&mut self, context: &mut Context<'_>, Confirmation { object, rights, parent }: Confirmation) {
         self.record_blocked_time(context.now());
+        self.mark_unique(context);
         (self.object, self.rights, self.parent) = (Some(object), rights, parent);
         if self.error().is_some() {
             return self.leave_parent(context);
@@ -279,7 +289,7 @@ impl Export {
             ) {
                 log_refusal(context, &error);
             }
-            let first_unstarted = Some(self.queue.first_unstarted());
+            let first_unstarted = self.withheld_drops.is_none().then(|| self.queue.first_unstarted());
             context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted });
         }
         self.discard_calls(context, Position(0));
@@ -597,7 +607,16 @@ impl Export {
         let stops_queue = !is_skipped && self.queue.last_started() <= position;
         self.drops.record_drop(position, waiver, stops_queue);
         let call = CallName { reference: self.number, position };
-        context.send(&ImportFrame::Dropped { call, reason, stops_queue });
+        let frame = ImportFrame::Dropped { call, reason, stops_queue };
+        match self.withheld_drops.as_mut().filter(|_| !context.link.is_confirmed()) {
+            Some(frames) => frames.push(frame),
+            None => _ = context.send(&frame),
+        }
+    }
+
+    /// Records that no other presentation of the certificate can run calls.
+    fn mark_unique(&mut self, context: &mut Context<'_>) {
+        self.withheld_drops.take().unwrap_or_default().iter().for_each(|frame| _ = context.send(frame));
     }
 
     /// Applies the holder's decision about the dropped call at `position`.

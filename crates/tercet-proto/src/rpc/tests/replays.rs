@@ -103,3 +103,52 @@ fn start_no_call_of_a_delayed_first_message_after_its_deadline() {
         assert_eq!([early_count, network.requests[HOST].len()], expected_counts);
     }
 }
+
+/// Runs a call in a first message. Its caller learns neither of that session nor of its end, and retransmits.
+fn run_call_in_lost_session() -> Network {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    network.poll_endpoint(CALLEE);
+    network.cut = Some([CALLEE, HOST]);
+    assert!(network.take_request(HOST).is_some());
+    let recipient = network.endpoints[CALLEE].0.tables.node.id;
+    network.endpoints[HOST].evict(recipient);
+    network.run_for(Duration::from_secs(2));
+    network.cut = None;
+    network
+}
+
+fn wait_for_unknown_outcome(mut network: Network) {
+    network.run_for(Duration::from_secs(8));
+    let error = network.events[CALLEE].iter().find_map(|event| match event {
+        Event::CallEnded { result, .. } => result.as_ref().err(),
+        _ => None,
+    });
+    assert!(matches!(error, Some(CallError::OutcomeUnknown(UnknownReason::BrokenReference(_)))), "{error:?}");
+}
+
+#[test]
+fn report_no_refusal_of_a_call_that_an_earlier_copy_of_the_first_message_has_run() {
+    let mut network = run_call_in_lost_session();
+    network.endpoints[HOST].start_shutdown();
+    wait_for_unknown_outcome(network);
+}
+
+#[test]
+fn prove_nothing_by_a_break_that_precedes_the_verdict_on_the_certificate() {
+    let mut network = run_call_in_lost_session();
+    // The giver's partition never answers, since the test network delivers no partition messages.
+    let host = &mut network.endpoints[HOST].0;
+    host.update_all_sessions(|session| {
+        let context = &session.context;
+        let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
+        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
+        context.tables.node.issuers.insert(context.issuer_id(), issuer, &context.peer.info().unwrap().verifying_key);
+    });
+    network.run_until(|network| network.endpoints[HOST].queued_call_count() == 1);
+    network.endpoints[HOST].0.update_all_sessions(|session| session.stop_serving());
+    wait_for_unknown_outcome(network);
+}
