@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicIsize, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use crate::lazy_box::LazyBox;
 use crate::{Config, Limit, LimitError, NodeId};
 
 /// For each depth below the root, the most that a branch may hold, in halves of the free capacity. Deeper gifts share
@@ -33,7 +34,7 @@ struct Branch {
     usage: [AtomicUsize; 3],
     /// The sessions and direct children that hold memory. Concurrent updates can make it negative for a moment.
     holder_count: AtomicIsize,
-    children: Mutex<BTreeMap<NodeId, Weak<Branch>>>,
+    children: Mutex<LazyBox<BTreeMap<NodeId, Weak<Branch>>>>,
 }
 
 enum Position {
@@ -175,7 +176,7 @@ impl Quota {
         }
     }
 
-    fn lock_children(&self) -> MutexGuard<'_, BTreeMap<NodeId, Weak<Branch>>> {
+    fn lock_children(&self) -> MutexGuard<'_, LazyBox<BTreeMap<NodeId, Weak<Branch>>>> {
         self.0.children.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

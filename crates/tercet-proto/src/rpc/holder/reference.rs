@@ -3,6 +3,7 @@
 use std::task::Poll;
 
 use super::{Capability, DeferredGift};
+use crate::lazy_box::LazyBox;
 use crate::rpc::ids::{PlaceholderNumber, Route};
 use crate::time::Timer;
 use crate::transport::SessionKey;
@@ -24,7 +25,7 @@ pub(in crate::rpc) struct Reference {
     pub giver: Option<SessionKey>,
     pub object: Option<ObjectId>,
     pub interface: Option<Box<str>>,
-    pub(super) deferred_gifts: Vec<DeferredGift>,
+    pub(super) deferred_gifts: LazyBox<Vec<DeferredGift>>,
     /// It was called, passed on or awaited, so a lazy certificate is presented at once.
     pub(super) is_used: bool,
     pub(super) is_watched: bool,

@@ -224,7 +224,7 @@ impl References {
     pub fn take_resolved_gifts(&mut self, id: ReferenceId) -> Option<Vec<DeferredGift>> {
         let reference = &mut self.entries[id];
         (!reference.deferred_gifts.is_empty() && (reference.error().is_some() || reference.is_confirmed()))
-            .then(|| std::mem::take(&mut reference.deferred_gifts))
+            .then(|| std::mem::take(&mut *reference.deferred_gifts))
     }
 
     pub fn handle_timeout(&mut self, outbox: &mut Outbox, id: ReferenceId) {

@@ -14,19 +14,18 @@ use crate::{NodeId, Time};
 #[derive(Default)]
 pub(in crate::rpc) struct Sessions {
     entries: SlotMap<SessionKey, Box<Entry>>,
-    /// The sessions with other nodes that have not ended.
-    live: BTreeSet<(NodeId, SessionKey)>,
+    /// The sessions with other nodes that have not ended, by the prefix of the node ID.
+    live: BTreeSet<([u8; 8], SessionKey)>,
     /// By the time at which they became idle.
     idle: BTreeSet<(Time, SessionKey)>,
     total_load: Load,
     run_queue: RunQueue,
 }
 
-/// A session, and the values under which it is counted and indexed.
+/// A session, and what the totals and the run queue hold of it.
 struct Entry {
     session: Session,
     load: Load,
-    state: SessionState,
     is_in_run_queue: bool,
 }
 
@@ -54,8 +53,11 @@ impl Sessions {
     }
 
     pub fn find_live(&self, node_id: NodeId) -> impl Iterator<Item = (SessionKey, &Session)> {
-        let entries = self.live.range((node_id, KeyData::from_ffi(0).into())..);
-        entries.take_while(move |entry| entry.0 == node_id).map(|&(_, key)| (key, &self.entries[key].session))
+        let prefix = get_prefix(node_id);
+        let entries = self.live.range((prefix, KeyData::from_ffi(0).into())..);
+        let sessions =
+            entries.take_while(move |entry| entry.0 == prefix).map(|&(_, key)| (key, &self.entries[key].session));
+        sessions.filter(move |(_, session)| session.peer.node_id() == node_id)
     }
 
     pub fn has_runnable(&self) -> bool {
@@ -71,12 +73,11 @@ impl Sessions {
     }
 
     pub fn insert(&mut self, tables: &mut Tables, session: Session) -> SessionKey {
-        let (node_id, state) = (session.peer.node_id(), session.peer.state());
-        let key =
-            self.entries.insert(Box::new(Entry { session, load: Load::default(), state, is_in_run_queue: false }));
+        let prefix = get_prefix(session.peer.node_id());
+        let key = self.entries.insert(Box::new(Entry { session, load: Load::default(), is_in_run_queue: false }));
         tables.calls.budgets.insert(key);
         if key != SessionKey::LOOPBACK {
-            self.live.insert((node_id, key));
+            self.live.insert((prefix, key));
         }
         key
     }
@@ -90,7 +91,8 @@ impl Sessions {
         key: SessionKey,
         change: impl FnOnce(&mut ActiveSession<'_>) -> T,
     ) -> Option<T> {
-        let Entry { session, load, state, is_in_run_queue } = &mut **self.entries.get_mut(key)?;
+        let Entry { session, load, is_in_run_queue } = &mut **self.entries.get_mut(key)?;
+        let previous_state = session.peer.state();
         let mut active = session.activate(key, transport, tables);
         let output = change(&mut active);
         if active.context.link.has_events() {
@@ -102,8 +104,8 @@ impl Sessions {
             *is_in_run_queue = true;
             self.run_queue.push(key);
         }
-        if *state != session.peer.state() {
-            self.update_indexes(key);
+        if previous_state != session.peer.state() {
+            self.update_indexes(key, previous_state);
         }
         Some(output)
     }
@@ -127,20 +129,24 @@ impl Sessions {
     }
 
     #[cold]
-    fn update_indexes(&mut self, key: SessionKey) {
-        let Entry { session: Session { peer, .. }, load, state, .. } = &mut *self.entries[key];
-        if let SessionState::Idle { since } = std::mem::replace(state, peer.state()) {
+    fn update_indexes(&mut self, key: SessionKey, previous_state: SessionState) {
+        let Entry { session: Session { peer, .. }, load, .. } = &*self.entries[key];
+        if let SessionState::Idle { since } = previous_state {
             self.idle.remove(&(since, key));
         }
-        if let SessionState::Idle { since } = *state {
+        if let SessionState::Idle { since } = peer.state() {
             self.idle.insert((since, key));
         }
         if peer.is_ended() {
-            self.live.remove(&(peer.node_id(), key));
+            self.live.remove(&(get_prefix(peer.node_id()), key));
         }
-        if *state == SessionState::Finished {
+        if peer.state() == SessionState::Finished {
             self.total_load = self.total_load - *load;
             self.entries.remove(key);
         }
     }
+}
+
+fn get_prefix(node_id: NodeId) -> [u8; 8] {
+    std::array::from_fn(|index| node_id.as_bytes()[index])
 }

@@ -3,6 +3,7 @@
 use super::credit::SessionCredit;
 use super::import::Import;
 use super::{CertificateIssuer, Context};
+use crate::lazy_box::LazyBox;
 use crate::rpc::compare_counts;
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::small_map::SmallMap;
@@ -14,7 +15,7 @@ pub(super) struct ImportTable {
     last_number: ReferenceNumber,
     pub unconfirmed_count: usize,
     pub credit: SessionCredit,
-    pub issuer: CertificateIssuer,
+    pub issuer: LazyBox<CertificateIssuer>,
 }
 
 impl ImportTable {
@@ -53,7 +54,9 @@ impl ImportTable {
     pub fn remove(&mut self, context: &mut Context<'_>, number: ReferenceNumber) {
         if let Some(import) = self.entries.remove(&number) {
             self.unconfirmed_count -= usize::from(!import.is_settled);
-            self.issuer.announce_revokers(context);
+            if self.issuer.has_revokers() {
+                self.issuer.announce_revokers(context);
+            }
             import.release(context, &mut self.credit);
         }
     }

@@ -235,7 +235,8 @@ impl Imports {
             ImportFrame::Draining => {
                 if !std::mem::replace(&mut self.is_draining, true) {
                     self.notify_watchers(context);
-                    self.table.issuer.report_certificates(context, self.has_unsent_gifts(context));
+                    let has_unsent_gifts = self.has_unsent_gifts(context);
+                    self.table.issuer.report_certificates(context, has_unsent_gifts);
                 }
             }
         }
@@ -446,7 +447,9 @@ impl Imports {
             self.fail(context, number, error.clone(), evidence);
         }
         self.gifts.fail_placeholders(context, error);
-        self.table.issuer.fail_revokers(context, error);
+        if self.table.issuer.has_revokers() {
+            self.table.issuer.fail_revokers(context, error);
+        }
     }
 
     /// Lets the selected capabilities choose another session. No call was sent on them.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Context;
-use crate::lazy_box::LazyBox;
+use crate::lazy_box::{Empty, LazyBox};
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
 use crate::rpc::holder::FencedGift;
@@ -31,6 +31,19 @@ pub(in crate::rpc) struct CertificateIssuer {
     /// The value of the last `KeepOpen` frame.
     keeps_open: bool,
     is_report_incomplete: bool,
+}
+
+impl Empty for CertificateIssuer {
+    const EMPTY: &'static Self = &Self {
+        issued: IssuedCertificates { count: 0, last_expiry: Time::ZERO },
+        checkpoints: LazyBox::NEW,
+        next_checkpoint_expiry: Time::ZERO,
+        host_idle_at: Time::ZERO,
+        revokers: LazyBox::NEW,
+        pending_revocations: LazyBox::NEW,
+        keeps_open: false,
+        is_report_incomplete: false,
+    };
 }
 
 impl CertificateIssuer {

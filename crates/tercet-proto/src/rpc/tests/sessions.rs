@@ -253,3 +253,13 @@ fn apply_earlier_operations_before_the_next_datagram() {
     caller.handle_datagram(create_address(HOST), &mut datagram);
     assert_eq!(caller.reference(reference).watch_state(), ReferenceState::Broken(ReferenceError::CallDropped));
 }
+
+#[test]
+fn distinguish_node_ids_with_a_common_prefix() {
+    let mut network = Network::new(&Config::default());
+    network.obtain_reference(CALLER, HOST);
+    let host_id = network.endpoints[HOST].0.tables.node.id;
+    let mut bytes = *host_id.as_bytes();
+    bytes[16] ^= 1;
+    assert_eq!([NodeId::from_bytes(bytes), host_id].map(|id| network.endpoints[CALLER].evict(id)), [0, 1]);
+}
