@@ -82,10 +82,6 @@ impl Transport {
         self.keys_by_reset_token.get(token).copied()
     }
 
-    pub fn count_scheduled(&self) -> usize {
-        self.scheduled.len()
-    }
-
     /// Returns the next session for [`LinkHandle::poll_datagrams`](super::LinkHandle::poll_datagrams).
     pub fn pop_scheduled(&mut self) -> Option<SessionKey> {
         self.scheduled.pop_front()

@@ -58,6 +58,15 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Splits off the complete `Release` frames at the start of `input`, without decoding them.
+pub(super) fn split_releases<'a>(input: &mut &'a [u8]) -> &'a [u8] {
+    let frames = *input;
+    while let [0, 0, length @ (1..), ExportFrame::RELEASE_TAG, ..] = **input
+        && input.split_off(..PREFIX_BYTES + usize::from(length)).is_some()
+    {}
+    &frames[..frames.len() - input.len()]
+}
+
 #[inline]
 pub(super) fn encode_with_prefix<'a>(frame: &impl Wire<'a>, output: &mut Vec<u8>) {
     let start = output.len() + PREFIX_BYTES;
@@ -117,6 +126,7 @@ pub(super) enum ExportFrame<'a> {
 }
 
 impl ExportFrame<'_> {
+    const RELEASE_TAG: u8 = 6;
     const TAGS: RangeInclusive<u8> = 1..=14;
 }
 

@@ -17,7 +17,7 @@ pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
 use super::holder::{Capability, State};
 use super::node::NodeState;
-use super::partition::{Partition, Phase, Tables, giving};
+use super::partition::{Partition, Phase, STEP_SIZE, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::Handshakes;
 use crate::transfer::Transfers;
@@ -164,7 +164,7 @@ impl Endpoint {
 
     /// Handles the timers that are due. After a stall, read the sockets first.
     pub fn handle_timeout(&mut self) {
-        self.0.handle_timeout();
+        self.0.run_timers(STEP_SIZE);
     }
 }
 

@@ -11,7 +11,6 @@ mod sessions;
 mod tables;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use self::message::PartitionMessage;
 pub(super) use self::message::{ExportMessage, HolderMessage, SessionMessage, Task};
@@ -34,16 +33,12 @@ use crate::{
 const MAX_UNCHARGED_BYTES: usize = 64 * crate::config::KIB;
 /// One `handle_timeout` handles this many timers of sessions and releases of exports. The others stay due, so that other
 /// peers are served in between.
-pub(super) const MIN_STEP_SIZE: usize = 256;
-/// A late step handles one more for each such time, so that a driver which gets few turns still keeps up.
-const SESSION_TIMER_COST: Duration = Duration::from_micros(10);
+pub(super) const STEP_SIZE: usize = 64;
 
 pub(super) struct Partition {
     pub transport: Transport,
     pub sessions: Sessions,
     pub tables: Tables,
-    /// The last result of `poll_timeout`.
-    next_step_at: Option<Time>,
 }
 
 /// Applies a stream operation to the stream's session, or to the table if it has none.
@@ -77,7 +72,7 @@ impl Partition {
             SessionInfo { remote_session: SessionId(index.into()), ..transport.handshakes.create_loopback_info() };
         let loopback = Session::new(SessionId::LOOPBACK, Peer::new(node.id, &node.quota), None);
         let tables = Tables::new(Outbox::new(now, config, index, count), node);
-        let mut partition = Self { transport, sessions: Sessions::default(), tables, next_step_at: None };
+        let mut partition = Self { transport, sessions: Sessions::default(), tables };
         assert_eq!(partition.sessions.insert(&mut partition.tables, loopback), SessionKey::LOOPBACK);
         partition.update_session(SessionKey::LOOPBACK, |session| session.handle_established(Box::new(info)));
         partition
@@ -156,8 +151,7 @@ impl Partition {
         let now = self.tables.outbox.now();
         let has_work = self.is_pending() || self.transport.has_outputs() || self.sessions.has_runnable();
         // A timer that an earlier step has left is not late.
-        self.next_step_at = if has_work { Some(now) } else { self.next_deadline().map(|time| time.max(now)) };
-        self.next_step_at
+        if has_work { Some(now) } else { self.next_deadline().map(|time| time.max(now)) }
     }
 
     pub fn next_deadline(&mut self) -> Option<Time> {
@@ -165,18 +159,11 @@ impl Partition {
         [self.tables.next_deadline(), self.transport.next_deadline(), deferral].into_iter().flatten().min()
     }
 
-    pub fn handle_timeout(&mut self) {
-        let lateness = self.next_step_at.map_or(Duration::ZERO, |time| self.tables.outbox.now() - time);
-        self.run_timers(MIN_STEP_SIZE + lateness.div_duration_f64(SESSION_TIMER_COST) as usize);
-    }
-
     /// Leaves the timers of sessions and exports beyond `step_size` due.
     pub fn run_timers(&mut self, step_size: usize) {
         self.run_tasks();
         let Self { transport, sessions, tables, .. } = self;
         tables.start_step(step_size);
-        // Timers must not schedule links faster than the driver sends, or replies would wait behind them.
-        let max_scheduled = step_size.max(transport.count_scheduled() + step_size / 8);
         for _ in 0..step_size {
             match tables.timers().pop_expired(transport.now()) {
                 Some(TimerKey::Session(key)) => {
@@ -187,9 +174,6 @@ impl Partition {
                 }
                 None => break,
             };
-            if transport.count_scheduled() >= max_scheduled {
-                break;
-            }
         }
         self.tables.handle_holder_timeouts();
         self.run_tasks();

@@ -5,7 +5,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use super::bulk_methods::BulkMethods;
-use super::{ExportMessage, HolderMessage, HolderTimer, MIN_STEP_SIZE, Outbox, SessionMessage};
+use super::{ExportMessage, HolderMessage, HolderTimer, Outbox, STEP_SIZE, SessionMessage};
 use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation, State};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
@@ -74,7 +74,7 @@ impl Tables {
             streams: StreamTable::default(),
             bulk_methods: BulkMethods::default(),
             timers: TimerSet::new(),
-            teardown_budget: MIN_STEP_SIZE,
+            teardown_budget: STEP_SIZE,
             spare_queues: SpareQueues::default(),
             unsealed_sessions: Vec::new(),
             arrival_time: outbox.now(),
@@ -227,9 +227,14 @@ impl Tables {
         }
     }
 
+    #[inline]
+    pub fn has_teardown_budget(&self) -> bool {
+        self.teardown_budget > 0
+    }
+
     /// Returns whether the current step has room for the release of another export.
     pub fn take_teardown_unit(&mut self) -> bool {
-        let has_room = self.teardown_budget > 0;
+        let has_room = self.has_teardown_budget();
         self.teardown_budget -= usize::from(has_room);
         has_room
     }

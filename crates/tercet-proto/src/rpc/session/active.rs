@@ -12,7 +12,7 @@ use crate::lazy_box::LazyBox;
 use crate::link::LinkEvent;
 use crate::memory::{Category, RETRY_INTERVAL};
 use crate::rpc::compare_counts;
-use crate::rpc::frame::{ExportFrame, Frame, Violation};
+use crate::rpc::frame::{ExportFrame, Frame, Violation, split_releases};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::node::{Object, Rights};
@@ -328,7 +328,11 @@ impl ActiveSession<'_> {
             buffer.extend_from_slice(bytes);
             input = &buffer;
         }
-        while let Some(frame) = Frame::decode_with_prefix(&mut input)? {
+        loop {
+            if !self.context.tables.has_teardown_budget() {
+                self.exports.queue_releases(&mut self.context, split_releases(&mut input));
+            }
+            let Some(frame) = Frame::decode_with_prefix(&mut input)? else { break };
             match frame {
                 Frame::Export(ExportFrame::HostFailed(_)) if !self.admit_failure_report() => {}
                 Frame::Export(frame) => self.exports.handle_frame(&mut self.context, self.imports, frame)?,

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::{Buf, BytesMut};
+
 use derive_more::{Add, Sub};
 
 use super::Context;
@@ -10,7 +12,7 @@ use super::export::{Export, Source};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
-use crate::rpc::frame::IssuedCertificates;
+use crate::rpc::frame::{ExportFrame, Frame, IssuedCertificates};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::small_map::SmallMap;
 use crate::{Limit, LimitError, Time};
@@ -37,6 +39,9 @@ impl Usage {
     }
 }
 
+/// More than the length of a `Release` frame.
+const MAX_RELEASE_BYTES: usize = 40;
+
 /// An export changes only through [`Self::update`].
 #[derive(Default)]
 pub(super) struct ExportTable {
@@ -52,7 +57,8 @@ pub(super) struct ExportTable {
 /// Releases that exceed a step's budget, so that one peer's burst does not delay the others.
 #[derive(Default)]
 struct Teardown {
-    releases: VecDeque<(ReferenceNumber, IssuedCertificates)>,
+    /// Encoded frames, since decoding a burst of them already takes too long.
+    releases: BytesMut,
     /// Present once the session has ended. An export is then abandoned before its next change.
     last_expiry: Option<Time>,
     unabandoned: Vec<ReferenceNumber>,
@@ -168,13 +174,17 @@ impl ExportTable {
     }
 
     pub fn release(&mut self, context: &mut Context<'_>, number: ReferenceNumber, certificates: IssuedCertificates) {
-        if context.tables.take_teardown_unit() {
-            self.update(context, number, |export, context| export.release(context, certificates));
-            return;
+        let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
+        self.update(context, number, |export, context| {
+            export.release(context, IssuedCertificates { last_expiry, ..certificates })
+        });
+    }
+
+    pub fn queue_releases(&mut self, context: &mut Context<'_>, frames: &[u8]) {
+        if !frames.is_empty() {
+            self.teardown.get_or_insert_default().releases.extend_from_slice(frames);
         }
-        let releases = &mut self.teardown.get_or_insert_default().releases;
-        releases.push_back((number, certificates));
-        if releases.len() > self.entries.len() {
+        while self.teardown.as_ref().is_some_and(|teardown| teardown.releases.len() > MAX_RELEASE_BYTES * self.len()) {
             self.run_teardown_unit(context);
         }
     }
@@ -198,10 +208,18 @@ impl ExportTable {
 
     fn run_teardown_unit(&mut self, context: &mut Context<'_>) {
         let Some(teardown) = &mut self.teardown else { return };
-        if let Some((number, certificates)) = teardown.releases.pop_front() {
+        if !teardown.releases.is_empty() {
+            let mut rest = &teardown.releases[..];
+            let release = match Frame::decode_with_prefix(&mut rest) {
+                Ok(Some(Frame::Export(ExportFrame::Release { reference, certificates }))) => {
+                    Some((reference, certificates))
+                }
+                _ => None,
+            };
+            teardown.releases.advance(teardown.releases.len() - rest.len());
             // The release preceded the end of the session.
             let last_expiry = teardown.last_expiry.take();
-            self.update(context, number, |export, context| export.release(context, certificates));
+            release.into_iter().for_each(|(number, certificates)| self.release(context, number, certificates));
             self.teardown.get_or_insert_default().last_expiry = last_expiry;
         } else if let Some(number) = teardown.unabandoned.pop() {
             self.update(context, number, |_, _| {});

@@ -13,7 +13,7 @@ use super::gift_sender::GiftSender;
 use super::redemption::{Redeemer, Redemption};
 use super::{Context, Imports, Usage, admission};
 use crate::crypto::{self, Secret, Tag};
-use crate::rpc::frame::{ExportFrame, ImportFrame, IssuedCertificates, Violation};
+use crate::rpc::frame::{ExportFrame, ImportFrame, Violation};
 use crate::rpc::holder::{FencedGift, Offer};
 use crate::rpc::ids::{CallName, ReferenceNumber, Serial};
 use crate::rpc::message::Descriptor;
@@ -77,8 +77,8 @@ impl Exports {
             }
             ExportFrame::Skip(call) => self.update(context, call.reference, |export, _| export.skip_to(call.position)),
             ExportFrame::Release { reference, certificates } => {
-                let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
-                self.table.release(context, reference, IssuedCertificates { last_expiry, ..certificates });
+                context.tables.take_teardown_unit();
+                self.table.release(context, reference, certificates);
             }
             ExportFrame::Accept(reference) => self.update(context, reference, |export, context| {
                 export.record_blocked_time(context.now());
@@ -139,6 +139,10 @@ impl Exports {
         }
         self.confirm_revocation(context, revoker);
         Ok(())
+    }
+
+    pub(super) fn queue_releases(&mut self, context: &mut Context<'_>, frames: &[u8]) {
+        self.table.queue_releases(context, frames);
     }
 
     fn confirm_revocation(&self, context: &mut Context<'_>, revoker: RevokerId) {

@@ -123,7 +123,7 @@ fn free_exports_in_bounded_steps() {
             _ = network.endpoints[HOST].evict(network.endpoints[CALLER].0.tables.node.id)
         }),
     ];
-    assert!(step_sizes.iter().all(|&size| size <= 2 * crate::rpc::partition::MIN_STEP_SIZE), "{step_sizes:?}");
+    assert!(step_sizes.iter().all(|&size| size <= 2 * crate::rpc::partition::STEP_SIZE), "{step_sizes:?}");
 }
 
 #[test]
@@ -139,20 +139,6 @@ fn admit_references_in_place_of_those_whose_release_is_queued() {
             references.iter().all(|&id| network.endpoints[CALLER].reference(id).poll_ready() == Poll::Ready(Ok(())))
         );
     }
-}
-
-#[test]
-fn free_more_exports_in_a_late_step() {
-    let mut network = Network::new(&Config::default());
-    let uri = network.publish_object(HOST);
-    (0..2000).for_each(|_| _ = network.endpoints[CALLER].connect(&uri));
-    network.run_for(Duration::from_secs(1));
-    let caller_id = network.endpoints[CALLER].0.tables.node.id;
-    network.endpoints[HOST].evict(caller_id);
-    network.endpoints[HOST].poll_timeout();
-    network.set_time(network.now + Duration::from_millis(50));
-    network.poll_endpoint(HOST);
-    assert_eq!(network.endpoints[HOST].statistics().hosted_reference_count, 1);
 }
 
 #[test]
