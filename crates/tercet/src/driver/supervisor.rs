@@ -1,13 +1,15 @@
 //! Starts the tasks of a node, replaces blocked drivers, and shuts the node down.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::select;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tercet_proto::Endpoint;
 use tokio::sync::{Notify, SetOnce};
-use tokio::task::{JoinError, JoinHandle, JoinSet};
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use super::Driver;
 use super::listener::accept_connections;
@@ -61,31 +63,19 @@ impl Supervisor {
     pub(crate) fn spawn_tasks(node: &Node, sockets: Sockets) {
         let (shared, supervisor) = (node.shared(), node.supervisor().clone());
         let acceptor = sockets.listener.map(|listener| shared.spawn(accept_connections(supervisor.clone(), listener)));
-        let (thread_budget, partition_ended) = (ThreadBudget::new(shared), CancellationToken::new());
+        let thread_budget = ThreadBudget::new(shared);
         let spawn_partition = |(index, socket): (_, Box<dyn DatagramSocket>)| {
-            let (guard, node, thread_budget) =
-                (partition_ended.clone().drop_guard(), node.downgrade().with_partition(index), thread_budget.clone());
-            shared.spawn(async move {
-                let (_guard, socket) = (guard, Arc::from(socket));
-                tokio::select! {
-                    biased;
-                    result = run_drivers(&node, &socket, thread_budget) => if result.is_err_and(|error| error.is_panic()) {
-                        tracing::error!("the node's driver panicked; the node stops");
-                    },
-                    () = report_datagram_errors(node.supervisor(), &*socket) => {}
-                }
-            })
+            shared.spawn(run_partition(node.downgrade().with_partition(index), socket.into(), thread_budget.clone()))
         };
-        let partition_tasks: Vec<_> = sockets.datagram_sockets.into_iter().enumerate().map(spawn_partition).collect();
-        let stop_guard = StopGuard(supervisor.clone());
+        let mut tasks: FuturesUnordered<_> =
+            sockets.datagram_sockets.into_iter().enumerate().map(spawn_partition).collect();
+        // The runtime may drop this task while other threads use the node.
+        let supervisor = scopeguard::guard(supervisor, |supervisor| supervisor.stop_partitions());
         shared.spawn(async move {
-            let _stop_guard = stop_guard;
             // A partition ends early only if its driver panics.
-            partition_ended.run_until_cancelled(supervisor.wait_for_shutdown()).await;
+            select(pin!(supervisor.wait_for_shutdown()), tasks.next()).await;
             supervisor.close_endpoints(Phase::Closing);
-            for task in partition_tasks {
-                _ = task.await;
-            }
+            while tasks.next().await.is_some() {}
             if let Some(acceptor) = acceptor {
                 acceptor.abort();
                 _ = acceptor.await;
@@ -173,33 +163,26 @@ impl Supervisor {
         });
         self.report_progress();
     }
-}
 
-/// Ends everything that still waits, also when the runtime drops the node's tasks while other threads use the node.
-struct StopGuard(Arc<Supervisor>);
-
-impl Drop for StopGuard {
-    fn drop(&mut self) {
-        let _stopped = self.0.partitions[0].stopped.drop_guard_ref();
-        self.0.close_endpoints(Phase::Stopped);
-        for shared in &self.0.partitions {
+    /// Ends everything that still waits.
+    fn stop_partitions(&self) {
+        let _stopped = self.partitions[0].stopped.drop_guard_ref();
+        self.close_endpoints(Phase::Stopped);
+        for shared in &self.partitions {
             shared.update(|state| std::mem::take(&mut state.connections));
         }
     }
 }
 
 /// Keeps one driver running for the partition of `node`, until its endpoint has closed.
-async fn run_drivers(
-    node: &WeakNode,
-    socket: &Arc<dyn DatagramSocket>,
-    thread_budget: Arc<ThreadBudget>,
-) -> Result<(), JoinError> {
+async fn run_partition(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_budget: Arc<ThreadBudget>) {
     let shared = node.shared();
-    let offload = Offload::new(shared.clone(), Arc::downgrade(socket), thread_budget);
+    let offload = Offload::new(shared.clone(), Arc::downgrade(&socket), thread_budget);
+    let mut error_reports = pin!(report_datagram_errors(node.supervisor(), &*socket));
     let mut replaced_drivers = JoinSet::new();
     loop {
         let heartbeat = Arc::<Heartbeat>::default();
-        let mut driver = shared.spawn(Driver::new(node.clone(), socket, offload.clone(), heartbeat.clone()).run());
+        let mut driver = shared.spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run());
         let retirement = async {
             if replaced_drivers.len() == MAX_REPLACED_DRIVERS {
                 replaced_drivers.join_next().await;
@@ -208,7 +191,13 @@ async fn run_drivers(
         };
         tokio::select! {
             biased;
-            result = &mut driver => return result,
+            result = &mut driver => {
+                if result.is_err_and(|error| error.is_panic()) {
+                    tracing::error!("the node's driver panicked; the node stops");
+                }
+                return;
+            }
+            () = &mut error_reports => return,
             () = retirement => replaced_drivers.spawn(join_replaced_driver(node.clone(), driver)),
         };
     }

@@ -45,19 +45,15 @@ impl RequestHandle<'_> {
     }
 
     /// Ends a request. Each request needs exactly one such call.
-    pub fn finish(&mut self, mut result: Result<OutgoingMessage, RequestError>) {
-        let (mut reply, mut error) = (None, None);
-        match result {
-            Ok(ref mut message) => match check_message(message, self.partition.tables.outbox.config()) {
-                Ok(()) => reply = Some(giving::create_reply(self.partition, self.id.session, message)),
-                Err(cause) => {
-                    message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
-                    error = Some(RequestError::InvalidResult(cause.to_string()));
-                }
-            },
-            Err(cause) => error = Some(cause),
-        }
-        self.update_exports(|exports, context, call| exports.finish_call(context, call, &mut reply, error));
+    pub fn finish(&mut self, result: Result<OutgoingMessage, RequestError>) {
+        let mut result = result.and_then(|mut message| {
+            if let Err(cause) = check_message(&message, self.partition.tables.outbox.config()) {
+                message.streams.iter().for_each(|&stream| self.partition.fail_stream(stream, StreamError::Stopped));
+                return Err(RequestError::InvalidResult(cause.to_string()));
+            }
+            Ok(giving::create_reply(self.partition, self.id.session, &mut message))
+        });
+        self.update_exports(|exports, context, call| exports.finish_call(context, call, &mut result));
     }
 
     #[inline]

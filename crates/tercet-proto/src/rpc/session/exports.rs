@@ -11,7 +11,7 @@ use super::export_table::ExportTable;
 use super::forks::{Fork, ForkRequest, Parent};
 use super::gift_sender::GiftSender;
 use super::redemption::{Redeemer, Redemption};
-use super::{Context, Imports, Usage, admission};
+use super::{Context, Imports, Usage, admission, reply};
 use crate::crypto::{self, Secret, Tag};
 use crate::rpc::frame::{ExportFrame, ImportFrame, Violation};
 use crate::rpc::holder::{FencedGift, Offer};
@@ -239,31 +239,12 @@ impl Exports {
     }
 
     pub fn poll_reply_capacity(&mut self, context: &mut Context<'_>, name: CallName) -> Poll<()> {
-        self.dispatcher.poll_reply_capacity(context, &mut self.table, name)
+        self.dispatcher.throttle.poll_reply_capacity(context, &mut self.table, name)
     }
 
-    /// Answers a running call with `reply` or `error`, and resolves or discards its promise.
     #[inline]
-    pub fn finish_call(
-        &mut self,
-        context: &mut Context<'_>,
-        name: CallName,
-        reply: &mut Option<Reply>,
-        error: Option<RequestError>,
-    ) {
-        let Some(mut call) = self.dispatcher.finish_call(context, &mut self.table, name, reply, error) else {
-            return;
-        };
-        if let Some(reply) = reply {
-            let references = call.rights.take().map_or(Vec::new(), |rights| {
-                let offers = std::mem::take(&mut reply.offers);
-                self.gifts.describe_result(context, &mut self.table, &mut call, offers, &rights)
-            });
-            self.dispatcher.send_reply(context, &self.table, (name, &call), reply, references);
-        }
-        if let Some(unresolved) = call.promise {
-            self.table.update(context, unresolved, |promise, context| promise.discard(context));
-        }
+    pub fn finish_call(&mut self, context: &mut Context<'_>, name: CallName, result: &mut Result<Reply, RequestError>) {
+        reply::finish_call(context, (&mut self.table, &mut self.gifts, &mut self.dispatcher.throttle), name, result);
     }
 }
 
@@ -288,7 +269,7 @@ impl Exports {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.dispatcher.is_congested()
+        self.dispatcher.throttle.is_congested
     }
 
     pub(super) fn count_ledger_bytes(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::dispatcher::FinishedCall;
+use super::call_queue::IncomingCall;
 use super::export::Source;
 use super::export_table::ExportTable;
 use super::{Context, Fork};
@@ -41,7 +41,7 @@ impl GiftSender {
         &mut self,
         context: &mut Context<'_>,
         table: &mut ExportTable,
-        call: &mut FinishedCall,
+        call: &mut IncomingCall,
         offers: Vec<Offer>,
         rights: &Rights,
     ) -> Vec<Descriptor> {

@@ -26,6 +26,7 @@ mod issuer;
 mod ledger;
 mod peer;
 mod redemption;
+mod reply;
 mod throttle;
 mod wormholes;
 

@@ -4,14 +4,17 @@
 //! results are not polled. A confirmed gift overrides both once it has waited for [`MAX_GIFT_DELAY`].
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use super::Context;
+use super::call_queue::Schedule;
+use super::export_table::ExportTable;
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
 use crate::memory::RETRY_INTERVAL;
-use crate::rpc::ids::CallName;
-use crate::{Limit, LimitError, MethodName, Time};
+use crate::rpc::ids::{CallName, ReferenceNumber};
+use crate::{Event, Limit, LimitError, MethodName, Time};
 
 /// A session may have this much unacknowledged even when the node is short of memory.
 const MIN_REPLY_BYTES: usize = 16 * KIB;
@@ -22,69 +25,109 @@ const MAX_GIFT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Throttle {
-    is_congested: bool,
+    pub is_congested: bool,
     /// Since when calls have waited without any of them proceeding.
     stalled_since: Option<Time>,
     large_methods: LazyBox<VecDeque<MethodName>>,
     suspended: LazyBox<VecDeque<CallName>>,
+    /// Ready exports that a gift has waited too long for.
+    pub forced: LazyBox<Vec<ReferenceNumber>>,
 }
 
 impl Throttle {
-    pub fn is_congested(&self) -> bool {
-        self.is_congested
+    /// Returns whether a call can start.
+    #[inline]
+    pub fn update(&mut self, context: &Context<'_>, table: &ExportTable) -> bool {
+        self.is_congested = check_reply_memory(context, 1).is_err();
+        let has_room = !self.is_congested
+            && (table.usage().running_count < context.config().max_concurrent_calls_per_peer || context.is_loopback());
+        self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
+        has_room
     }
 
     pub fn is_stalled(&self) -> bool {
         self.stalled_since.is_some()
     }
 
-    pub fn is_delaying_gifts(&self, now: Time) -> bool {
-        self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now)
-    }
-
-    /// Returns whether a call can start beside `running_count` others.
-    #[inline]
-    pub fn update(&mut self, context: &Context<'_>, running_count: usize) -> bool {
-        self.is_congested = check_reply_memory(context, 1).is_err();
-        let has_room = !self.is_congested
-            && (running_count < context.config().max_concurrent_calls_per_peer || context.is_loopback());
-        self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
-        has_room
-    }
-
-    pub fn record_large_reply(&mut self, method: MethodName) {
-        if !self.has_large_replies(&method) {
+    pub fn record_large_reply(&mut self, context: &Context<'_>, table: &ExportTable, method: MethodName) {
+        if !self.large_methods.contains(&method) {
             self.large_methods.truncate(MAX_LARGE_METHODS - 1);
             self.large_methods.push_front(method);
         }
+        self.update(context, table);
     }
 
-    pub fn has_large_replies(&self, method: &MethodName) -> bool {
-        self.large_methods.contains(method)
+    pub fn poll_reply_capacity(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut ExportTable,
+        name: CallName,
+    ) -> Poll<()> {
+        self.update(context, table);
+        if !self.suspends_handlers(context) {
+            return Poll::Ready(());
+        }
+        let schedule = table.update_running_call(context, name, |call| {
+            if call.schedule == Schedule::Normal && self.large_methods.contains(&call.method) {
+                call.schedule = Schedule::Suspended;
+                self.suspended.push_back(name);
+            }
+            call.schedule
+        });
+        if schedule == Some(Schedule::Suspended) { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Resumes what the throttle has stopped. Returns when to call it again.
+    #[inline]
+    pub fn advance(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
+        let has_room = self.update(context, table);
+        // Each resumed handler may add a large reply, so each change of the session resumes only one.
+        if !self.suspended.is_empty()
+            && !self.suspends_handlers(context)
+            && let Some(name) = self.suspended.pop_front()
+        {
+            self.suspended.free_if_empty();
+            resume_call(context, table, name, Schedule::Normal);
+        }
+        self.forced = LazyBox::default();
+        // Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
+        let deadline = if has_room && self.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
+        if table.delaying_gifts().is_empty() { deadline } else { deadline.min(self.expedite_gifts(context, table)) }
     }
 
     /// The handlers of a silent peer are left to finish, since they may hold what others need.
-    pub fn suspends_handlers(&self, context: &Context<'_>) -> bool {
+    fn suspends_handlers(&self, context: &Context<'_>) -> bool {
         self.is_congested && !context.link.is_suspect() && !context.peer.is_ended()
     }
 
-    pub fn suspend(&mut self, call: CallName) {
-        self.suspended.push_back(call);
-    }
-
-    #[inline]
-    pub fn pop_resumable(&mut self, context: &Context<'_>) -> Option<CallName> {
-        if self.suspended.is_empty() || self.suspends_handlers(context) {
-            return None;
+    /// Keeps a peer that is silent, or reads no replies, from holding up the recipients of its gifts.
+    fn expedite_gifts(&mut self, context: &mut Context<'_>, table: &mut ExportTable) -> Time {
+        let (now, is_suspect) = (context.now(), context.link.is_suspect());
+        let is_forcing = self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now);
+        let (timeout, mut deadline) = (context.config().handoff_timeout / 2, Time::MAX);
+        let numbers = table.delaying_gifts().iter().copied().take_while(|_| is_forcing || is_suspect);
+        for reference in numbers.collect::<Vec<_>>() {
+            if let Some(export) = table.get(reference).filter(|_| is_forcing) {
+                match export.queue.blocking_call().map(|call| call.position) {
+                    Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
+                    None if export.is_ready() => self.forced.push(reference),
+                    None => {}
+                }
+            }
+            if is_suspect {
+                let next_check = table
+                    .update(context, reference, |export, context| export.interrupt_blocking_call(context, timeout));
+                deadline = deadline.min(next_check.flatten().unwrap_or(Time::MAX));
+            }
         }
-        let call = self.suspended.pop_front();
-        self.suspended.free_if_empty();
-        call
+        deadline
     }
+}
 
-    /// Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
-    pub fn next_deadline(&self, now: Time) -> Option<Time> {
-        (self.is_stalled() || !self.suspended.is_empty()).then(|| now + RETRY_INTERVAL)
+fn resume_call(context: &mut Context<'_>, table: &mut ExportTable, name: CallName, schedule: Schedule) {
+    let previous = table.update_running_call(context, name, |call| std::mem::replace(&mut call.schedule, schedule));
+    if previous == Some(Schedule::Suspended) {
+        context.emit(Event::RequestResumed(context.create_request_id(name)));
     }
 }
 

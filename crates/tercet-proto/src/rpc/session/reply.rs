@@ -1,0 +1,147 @@
+//! Answers a running call.
+
+use super::call_queue::{IncomingCall, Schedule};
+use super::context::{StreamOwner, create_stream_terms};
+use super::export::Export;
+use super::export_table::ExportTable;
+use super::gift_sender::GiftSender;
+use super::throttle::{LARGE_REPLY_BYTES, Throttle, check_reply_memory};
+use super::{Context, Reply};
+use crate::error::truncate_text;
+use crate::rpc::frame::{CallFlags, ImportFrame};
+use crate::rpc::ids::CallName;
+use crate::rpc::message::{Descriptor, Message, Payload};
+use crate::stream::PayloadKind;
+use crate::transfer::Direction;
+use crate::{CallError, Limit, RejectReason, RequestError, StreamError, StreamId, UnknownReason, log_limited};
+
+/// Takes a call out of its export, sends its `result`, and resolves or discards its promise.
+#[inline]
+pub(super) fn finish_call(
+    context: &mut Context<'_>,
+    (table, gifts, throttle): (&mut ExportTable, &mut GiftSender, &mut Throttle),
+    name: CallName,
+    result: &mut Result<Reply, RequestError>,
+) -> Option<()> {
+    let is_large = result.as_ref().is_ok_and(|reply| reply.payload.len() > LARGE_REPLY_BYTES);
+    let (mut call, reply, rights) = table.update(context, name.reference, |export, context| {
+        let call = export.queue.finish(name.position)?;
+        context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
+        let result = match result {
+            Ok(reply) => admit_reply(context, export, &call, reply).map(|()| reply),
+            Err(error) => Err(convert_error(error.clone(), &call)),
+        };
+        let reply = result.map_err(|error| send_error(context, export, name, &call, error)).ok();
+        // The rights of the called reference extend to this node's objects.
+        let rights = reply.as_ref().filter(|reply| !reply.offers.is_empty()).map(|_| Box::new(export.rights().clone()));
+        Some((call, reply, rights))
+    })??;
+    if let Some(reply) = reply {
+        let references = rights.map_or(Vec::new(), |rights| {
+            gifts.describe_result(context, table, &mut call, std::mem::take(&mut reply.offers), &rights)
+        });
+        send_reply(context, name, &call, reply, references);
+    }
+    if is_large {
+        throttle.record_large_reply(context, table, call.method);
+    }
+    table.update(context, call.promise?, |promise, context| promise.discard(context))
+}
+
+#[inline]
+fn send_reply(
+    context: &mut Context<'_>,
+    name: CallName,
+    call: &IncomingCall,
+    reply: &mut Reply,
+    references: Vec<Descriptor>,
+) {
+    let payload = Payload::new(&reply.payload, |length| context.link.admit_message(length));
+    let message = Message { references, stream_count: reply.streams.len(), payload };
+    let has_payload_channel = matches!(message.payload, Payload::Channel { .. });
+    context.send_data(&ImportFrame::Reply { call: name, resolves_promise: call.resolves_promise, message });
+    let terms = create_stream_terms(name.reference, true, call.timeout);
+    for &stream in &reply.streams {
+        let owner = StreamOwner::Export(name.reference);
+        context.with_streams(|streams, context| streams.open_send(context, stream, terms, owner));
+    }
+    if has_payload_channel {
+        let payload = std::mem::take(&mut reply.payload).into();
+        context.with_streams(|streams, context| {
+            streams.send_payload(context, payload, PayloadKind::Result, terms, StreamOwner::Reply)
+        });
+    }
+}
+
+#[inline]
+fn admit_reply(
+    context: &mut Context<'_>,
+    export: &mut Export,
+    call: &IncomingCall,
+    reply: &mut Reply,
+) -> Result<(), CallError> {
+    if !reply.streams.is_empty() {
+        admit_streams(context, export, &reply.streams);
+    }
+    let now = context.now();
+    if context.link.transfers().is_some_and(|transfers| transfers[Direction::Outgoing].is_congested(now)) {
+        let lengths = reply.streams.iter().filter_map(|&id| context.tables.streams.get_expected_length(id));
+        let stream_bytes = lengths.fold(0, u64::saturating_add);
+        context.tables.bulk_methods.record_result(&call.method, reply.payload.len() as u64, stream_bytes);
+    }
+    if reply.payload.len() > LARGE_REPLY_BYTES { admit_large_reply(context, call, reply) } else { Ok(()) }
+}
+
+fn admit_streams(context: &mut Context<'_>, export: &mut Export, streams: &[StreamId]) {
+    let limit = Limit::ReferencesPerPeer
+        .check(context.streams.send_count() + streams.len(), context.config().max_references_per_peer);
+    // A handler that outlives its gift's revocation cannot open a stream through it.
+    let error = export.error().cloned().or(limit.err().map(Into::into)).map(StreamError::Broken);
+    if let Some(error) = error.or(context.peer.is_ended().then_some(StreamError::Stopped)) {
+        streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
+    }
+    export.stream_count += streams.len();
+}
+
+/// Removes a payload that nobody will read, and refuses one that has no room.
+fn admit_large_reply(context: &mut Context<'_>, call: &IncomingCall, reply: &mut Reply) -> Result<(), CallError> {
+    let (has_attachments, is_suspect) = (reply.offers.len() + reply.streams.len() > 0, context.link.is_suspect());
+    if context.peer.is_ended() || (call.flags.contains(CallFlags::DETACHED) && !has_attachments) {
+        reply.payload = Vec::new();
+    } else if (is_suspect || call.schedule == Schedule::Forced)
+        && !has_attachments
+        && let Err(error) = check_reply_memory(context, if is_suspect { 1 } else { 2 })
+    {
+        log_limited!(INFO, peer = %context.peer.node_id(), %error, "discarded a result");
+        context.link.counters().replies_discarded += 1;
+        let cause = format!("the host discarded the result, since earlier ones were not acknowledged: {error}");
+        return Err(CallError::OutcomeUnknown(UnknownReason::InvalidResult(cause)));
+    }
+    Ok(())
+}
+
+#[cold]
+fn send_error(context: &mut Context<'_>, export: &mut Export, name: CallName, call: &IncomingCall, error: CallError) {
+    if let CallError::NotExecuted(reason) = error {
+        if matches!(reason, RejectReason::Overloaded { .. }) {
+            context.link.counters().calls_handled -= 1;
+            context.link.counters().calls_refused += 1;
+        }
+        export.report_drop(context, call.position, (call.flags, call.waiver), reason);
+    } else {
+        context.send(&ImportFrame::Failure { call: name, error });
+    }
+}
+
+#[cold]
+fn convert_error(error: RequestError, call: &IncomingCall) -> CallError {
+    use CallError::{NotExecuted, OutcomeUnknown};
+    match error {
+        RequestError::UnknownMethod => NotExecuted(RejectReason::UnknownMethod { method: call.method.to_string() }),
+        RequestError::InvalidArguments(cause) => NotExecuted(RejectReason::InvalidArguments(truncate_text(cause))),
+        RequestError::Refused(cause) => NotExecuted(RejectReason::Refused(truncate_text(cause))),
+        RequestError::Overloaded { delay } => NotExecuted(RejectReason::Overloaded { delay }),
+        RequestError::HandlerPanicked(cause) => OutcomeUnknown(UnknownReason::HandlerPanicked(truncate_text(cause))),
+        RequestError::InvalidResult(cause) => OutcomeUnknown(UnknownReason::InvalidResult(truncate_text(cause))),
+    }
+}
