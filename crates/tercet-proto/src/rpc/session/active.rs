@@ -19,7 +19,7 @@ use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{SessionMessage, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
-use crate::timers::INITIAL_TIMEOUT;
+use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
 use crate::transport::{ChannelId, Credential, SessionInfo};
 use crate::{
     CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, Transmit,
@@ -130,6 +130,9 @@ impl ActiveSession<'_> {
         self.control.timer = Timer::default();
         if self.control.advance_at.take_if(|time| *time <= self.context.now()).is_some() {
             self.context.with_streams(|streams, context| streams.handle_timeout(context));
+            if self.imports.next_backoff_deadline().is_none() {
+                self.context.send_deferred_frames();
+            }
             self.handle_stream_events();
             self.schedule_advance();
         }
@@ -258,7 +261,8 @@ impl ActiveSession<'_> {
             }
             return self.context.tables.node.issuers.remove(self.context.issuer_id());
         }
-        let deadline = [self.imports.next_deadline(), streams.next_deadline(), wake_at]
+        let flush_at = (!peer.deferred_frames.is_empty()).then(|| tables.outbox.now() + PROBE_INTERVAL);
+        let deadline = [self.imports.next_backoff_deadline().or(flush_at), streams.next_deadline(), wake_at]
             .into_iter()
             .flatten()
             .fold(deadline, Time::min);

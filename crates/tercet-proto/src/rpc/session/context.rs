@@ -91,9 +91,16 @@ impl Context<'_> {
         })
     }
 
-    /// Sends a frame that needs no packet of its own before the next frame of [`Self::send`].
+    /// Sends a frame that needs no packet of its own. It leaves with the next frame of [`Self::send`], or after a timer.
     pub fn defer_frame<'f>(&mut self, frame: &impl Wire<'f>) {
         encode_with_prefix(frame, &mut self.peer.deferred_frames);
+    }
+
+    pub fn send_deferred_frames(&mut self) {
+        let frames = std::mem::take(&mut self.peer.deferred_frames);
+        if !frames.is_empty() {
+            self.link.write_message(|output| output.extend_from_slice(&frames));
+        }
     }
 
     /// Like [`Self::send`], for a frame that is no control frame, because another limit bounds its memory.

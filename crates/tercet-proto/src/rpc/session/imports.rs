@@ -357,7 +357,7 @@ impl Imports {
             || self.table.issuer.is_revoking()
     }
 
-    pub(super) fn next_deadline(&self) -> Option<Time> {
+    pub(super) fn next_backoff_deadline(&self) -> Option<Time> {
         self.backoff.as_deref().map(Backoff::next_deadline)
     }
 
