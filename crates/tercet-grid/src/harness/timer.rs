@@ -13,6 +13,11 @@ use rustix::time::{
 };
 use tokio::{net::unix::pipe, sync::oneshot};
 
+const MAX_BRIEF_LATENESS: Duration = Duration::from_millis(100);
+/// A task that is later than that uses this much of tokio's budget of 128 for each sleep, so that it starts little of its
+/// backlog before the results of earlier operations are read.
+const LATE_BUDGET_COST: usize = 16;
+
 /// Any number of concurrent sleeps on one `timerfd`.
 pub struct Timer {
     /// Only its readiness is used. Unlike `AsyncFd`, this type can be created without `unsafe`.
@@ -32,11 +37,15 @@ impl Timer {
 
     /// Waits until `deadline`. If it has passed, yields only now and then, so that a late task cannot starve others.
     pub async fn sleep_until(&self, deadline: Instant) {
-        if deadline > Instant::now() {
+        let now = Instant::now();
+        if deadline > now {
             // Dropping the sender is the signal.
             let _ = self.add_sleeper(deadline).await;
         } else {
-            tokio::task::coop::consume_budget().await;
+            let cost = if now - deadline > MAX_BRIEF_LATENESS { LATE_BUDGET_COST } else { 1 };
+            for _ in 0..cost {
+                tokio::task::coop::consume_budget().await;
+            }
         }
     }
 
