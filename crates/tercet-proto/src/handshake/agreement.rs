@@ -40,7 +40,7 @@ pub(crate) struct Agreement {
 
 pub(crate) enum Role {
     /// The first message has delivered this many bytes of the message channel. The response's source is not
-    /// authenticated, so the host may be at one of `alternatives` instead.
+    /// authenticated, so the host may be at any of `alternatives`.
     Initiator { early_byte_count: usize, alternatives: Box<[SocketAddr]> },
     /// `response` precedes the session's packets until one is answered. The other fields describe the first message.
     Responder { response: Bytes, early_bytes: Bytes, packet_length: usize },

@@ -203,14 +203,14 @@ impl Candidates {
         self.resolved.iter().filter_map(|candidate| Some(candidate.dial_at?.max(self.dials_start_at))).min()
     }
 
-    /// Returns the address of a session whose response came from `source`, and the others that may have reached the host.
+    /// Returns the address of a session whose response came from `source`, and all candidates if it may be the wrong one.
     /// A host with several interfaces may answer from one that was not dialled.
     pub fn select_address(&self, source: Source) -> (Option<SocketAddr>, Box<[SocketAddr]>) {
         let addresses = self.resolved.iter().map(|candidate| candidate.address);
         let rank_address =
             |&address: &SocketAddr| (address != source.address, address.is_ipv4() != source.address.is_ipv4());
-        let selected = addresses.clone().min_by_key(rank_address);
-        (selected, addresses.filter(|&address| source.connection.is_none() && Some(address) != selected).collect())
+        let is_uncertain = source.connection.is_none() && self.resolved.len() > 1;
+        (addresses.clone().min_by_key(rank_address), addresses.filter(|_| is_uncertain).collect())
     }
 
     pub fn unregister(&self, table: &mut AddressTable) {

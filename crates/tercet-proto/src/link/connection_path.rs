@@ -153,11 +153,12 @@ impl ConnectionPath {
         Some(id)
     }
 
-    pub fn cancel_fallback_dial(&mut self, context: &mut Context, round_trip: Duration) {
-        if let State::Dialing(id, SlotKind::FallbackDial) = self.slot.state {
-            context.pool.abort(id);
-            self.detach(context, round_trip);
-        }
+    /// Returns whether there was one.
+    pub fn cancel_fallback_dial(&mut self, context: &mut Context, round_trip: Duration) -> bool {
+        let State::Dialing(id, SlotKind::FallbackDial) = self.slot.state else { return false };
+        context.pool.abort(id);
+        self.detach(context, round_trip);
+        true
     }
 
     pub fn limit_dial_backoff(&mut self, deadline: Time) {
@@ -166,6 +167,14 @@ impl ConnectionPath {
 
     pub fn set_address(&mut self, address: SocketAddr) {
         self.is_address_proven &= self.address.replace(address) == Some(address);
+    }
+
+    /// Makes the next dial try the next of `alternatives`, unless a dial has reached the peer.
+    pub fn rotate_address(&mut self, alternatives: &[SocketAddr]) {
+        let index = alternatives.iter().position(|&address| Some(address) == self.address);
+        if let Some(index) = index.filter(|_| !self.is_address_proven) {
+            self.address = Some(alternatives[(index + 1) % alternatives.len()]);
+        }
     }
 
     /// Returns when `update` has work. A signal that is already due waits for a path, not for a timer.

@@ -18,7 +18,7 @@ pub(super) struct DatagramPath {
     /// The peer's address, which is that of a connection unless `has_address` is set.
     peer_address: SocketAddr,
     has_address: bool,
-    /// The other addresses of an initiator's handshake, until one has answered. Each has a ping token of its own.
+    /// The addresses of an initiator's handshake, until one has answered. Each has a ping token of its own.
     pub alternatives: Box<[SocketAddr]>,
     due_alternative_count: u8,
     /// The address to which the peer sends, if this node listens on several.
@@ -117,13 +117,6 @@ impl DatagramPath {
         Some((*self.alternatives.get(usize::from(index))?, !self.challenge ^ u64::from(index)))
     }
 
-    /// Moves the path to the alternative whose ping had `token`, if there is one.
-    pub fn select_alternative(&mut self, token: u64) -> Option<SocketAddr> {
-        self.peer_address = *self.alternatives.get(usize::try_from(!self.challenge ^ token).ok()?)?;
-        self.challenge = token;
-        Some(self.peer_address)
-    }
-
     pub fn set_blocked(&mut self, is_blocked: bool) {
         self.is_blocked = is_blocked;
         if is_blocked {
@@ -146,7 +139,9 @@ impl DatagramPath {
     /// Records a fresh datagram at a responder. A new address is unvalidated.
     pub fn record_arrival(&mut self, context: &mut Context, source: Source, length: usize) {
         if self.address() != Some(source.address) {
-            *self = Self { allowance: Some(0), ..Self::new(context, source.address, true, self.is_blocked) };
+            let alternatives = std::mem::take(&mut self.alternatives);
+            *self =
+                Self { allowance: Some(0), alternatives, ..Self::new(context, source.address, true, self.is_blocked) };
         }
         self.local_ip = source.local_ip;
         self.allowance = self.allowance.map(|allowance| allowance.saturating_add(AMPLIFICATION_FACTOR * length as u32));
@@ -194,10 +189,15 @@ impl DatagramPath {
         Some((size, self.challenge ^ size as u64))
     }
 
-    /// Returns whether the pong answers a ping, and not a size probe.
+    /// Returns whether the pong answers a ping, and not a size probe. The pong of an alternative moves the path there.
     pub fn handle_pong(&mut self, context: &mut Context, token: u64) -> bool {
+        if let Some(&address) =
+            usize::try_from(!self.challenge ^ token).ok().and_then(|index| self.alternatives.get(index))
+        {
+            (self.peer_address, self.challenge) = (address, token);
+        }
         if token == self.challenge {
-            (self.allowance, self.challenge_count, self.alternatives) = (None, 0, Box::default());
+            (self.allowance, self.challenge_count) = (None, 0);
         } else {
             self.mtu.confirm_probe(token ^ self.challenge);
             context.record_datagram_size(self.datagram_bytes());

@@ -97,7 +97,9 @@ impl PathSet {
         match step {
             Step::DatagramPing => self.datagram.request_ping(),
             Step::TcpProbe if self.connection.is_validated() => self.connection.activity_mut().is_ping_due = true,
-            Step::Backoff => self.connection.cancel_fallback_dial(context, round_trip),
+            Step::Backoff if self.connection.cancel_fallback_dial(context, round_trip) => {
+                self.connection.rotate_address(&self.datagram.alternatives)
+            }
             _ => {}
         }
     }

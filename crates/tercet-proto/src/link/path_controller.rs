@@ -34,6 +34,7 @@ impl<'a> PathController<'a> {
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub fn detach_connection(&mut self) {
         self.link.paths.connection.detach(self.context, self.link.min_round_trip());
+        self.link.paths.connection.rotate_address(&self.link.paths.datagram.alternatives);
         self.link.paths.connection.has_ambiguous_bytes |= self.link.sender.backlog().on_connection() > 0;
         self.link.sender.rewind(PathKind::Connection);
     }
@@ -133,11 +134,14 @@ impl<'a> PathController<'a> {
     pub(super) fn handle_pong(&mut self, path: PathKind, token: u64) {
         let Link { paths, recovery, liveness, .. } = self.link;
         liveness.set_probe_interval(PROBE_INTERVAL);
-        if let Some(address) = paths.datagram.select_alternative(token) {
-            paths.connection.set_address(address);
-        }
         let was_proven = paths.datagram.is_proven() && paths.silence.is_none();
-        if paths.datagram.handle_pong(self.context, token) && !was_proven {
+        if !paths.datagram.handle_pong(self.context, token) {
+            return;
+        }
+        if std::mem::take(&mut paths.datagram.alternatives).contains(&paths.datagram.peer_address()) {
+            paths.connection.set_address(paths.datagram.peer_address());
+        }
+        if !was_proven {
             recovery.expire_backoff(self.context.now);
             if paths.record_pong(self.context, recovery.round_trip().minimum(), recovery.has_overdue_data()) {
                 self.restore_datagrams(path);

@@ -67,7 +67,10 @@ fn reply_from_the_address_that_the_peer_used() {
 
 #[test]
 fn find_the_hosts_address_after_a_response_with_a_false_source() {
-    for (source_index, firewall) in [(CLIENT, Firewall::Accept), (2, Firewall::Drop), (2, Firewall::Reject)] {
+    use Firewall::{Accept, Drop, Reject};
+    for (source_index, firewall, host_udp) in
+        [(CLIENT, Accept, Accept), (2, Drop, Accept), (2, Reject, Accept), (2, Drop, Drop), (2, Accept, Drop)]
+    {
         let mut network = Network::create_star(&Config::default(), 0);
         (0..2).for_each(|_| _ = network.add_node(&Config::default(), true));
         network.set_firewall(2, Firewall::Drop, Firewall::Drop);
@@ -79,9 +82,10 @@ fn find_the_hosts_address_after_a_response_with_a_false_source() {
         network.nodes[HOST].is_paused = false;
         network.run_node(HOST);
         network.nodes[CLIENT].inbox.iter_mut().for_each(|(source, _)| *source = addresses[1]);
+        network.nodes[HOST].udp = host_udp;
         network.call_and_run(5);
         assert_eq!(network.peer_statistics(CLIENT, HOST).address, addresses[1].into());
-        network.run_for(1500);
+        network.run_for(if host_udp == Accept { 1500 } else { 3000 });
         assert_eq!((network.nodes[HOST].message_bytes, &network.nodes[CLIENT].errors[..]), (4, &[][..]));
         network.start_stream(CLIENT, HOST, MIB);
         network.run_until(|network| network.peer_statistics(HOST, CLIENT).has_connection);
