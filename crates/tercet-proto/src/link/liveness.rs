@@ -8,6 +8,8 @@ use crate::timers::{
     CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, compute_session_timeout,
 };
 
+/// The pings of a node that is cut off from all of its peers, in a `PROBE_INTERVAL`, unless their leases need more.
+const MAX_PINGS_PER_INTERVAL: u32 = 128;
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -187,7 +189,9 @@ impl Liveness {
         let limit = if needs_peer && probe.port_closed_at.is_some() {
             PROBE_INTERVAL / 2
         } else {
-            PROBE_INTERVAL.max(elapsed / 16)
+            PROBE_INTERVAL
+                .max(elapsed / 16)
+                .max(PROBE_INTERVAL / MAX_PINGS_PER_INTERVAL * context.count_node_links() as u32)
         };
         let interval = elapsed.min(limit).max(min_interval + 2 * round_trip);
         probe.next_ping_at = now + context.rng.add_jitter(interval.min(max_interval).max(optional_interval));

@@ -116,6 +116,19 @@ fn ping_a_restarted_host_within_two_thirds_of_a_second() {
 }
 
 #[test]
+fn ping_many_silent_peers_less_often_and_recover_within_three_seconds() {
+    let mut network = Network::create_star(&Config::default(), 256);
+    (0..=256).for_each(|index| network.set_firewall(index, Firewall::Drop, Firewall::Drop));
+    (1..=256).for_each(|client| network.link(HOST, client).set_awaiting(true));
+    network.run_for(3500);
+    network.datagram_count = 0;
+    network.run_for(3500);
+    assert!(network.datagram_count < 600, "datagram_count={}", network.datagram_count);
+    (0..=256).for_each(|index| network.set_firewall(index, Firewall::Accept, Firewall::Accept));
+    assert!(network.run_until(|network| (1..=256).all(|client| !network.link(HOST, client).is_suspect())) < 2400);
+}
+
+#[test]
 fn spend_little_on_idle_peers_that_were_killed() {
     let mut network = Network::create_star(&Config::default(), 100);
     (1..=100).for_each(|client| network.kill_node(client));
