@@ -32,8 +32,11 @@ pub(crate) trait Wire<'a>: Sized {
     }
 }
 
+/// `field <= LENGTH` limits the elements of a list. A value is malformed unless it passes the optional `is_valid`.
 macro_rules! wire_struct {
-    ($type:ty { $($field:tt),* $(,)? }) => {
+    (@decode $input:ident) => { $crate::wire::Wire::decode($input) };
+    (@decode $input:ident $max_length:expr) => { $crate::wire::decode_list($input, $max_length) };
+    ($type:ty { $($field:tt $(<= $max_length:expr)?),* $(,)? } $(, $is_valid:path)?) => {
         impl<'a> $crate::wire::Wire<'a> for $type {
             #[inline]
             fn encode(&self, output: &mut Vec<u8>) {
@@ -42,7 +45,8 @@ macro_rules! wire_struct {
 
             #[inline]
             fn decode(input: &mut &'a [u8]) -> Result<Self, $crate::wire::Malformed> {
-                Ok(Self { $($field: $crate::wire::Wire::decode(input)?),* })
+                Ok(Self { $($field: $crate::wire::wire_struct!(@decode input $($max_length)?)?),* })
+                    $(.and_then(|value| if $is_valid(&value) { Ok(value) } else { Err($crate::wire::Malformed) }))?
             }
         }
     };
@@ -77,7 +81,22 @@ macro_rules! wire_enum {
     };
 }
 
-pub(crate) use {wire_enum, wire_struct};
+/// Defines an enum together with its encoding. Each variant starts with its tag.
+macro_rules! define_wire_enum {
+    ($(#[$meta:meta])* $visibility:vis enum $name:ident $(<$lifetime:lifetime>)? {$(
+        $(#[$variant_meta:meta])* $tag:literal => $variant:ident
+        $(($value:ident: $value_type:ty))? $({ $($(#[$field_meta:meta])* $field:ident: $field_type:ty),* $(,)? })?,
+    )*}) => {
+        $(#[$meta])*
+        $visibility enum $name $(<$lifetime>)? {
+            $($(#[$variant_meta])* $variant $(($value_type))? $({ $($(#[$field_meta])* $field: $field_type),* })?,)*
+        }
+
+        $crate::wire::wire_enum!($name $(<$lifetime>)? { $($tag => $variant $(($value))? $({ $($field),* })?),* });
+    };
+}
+
+pub(crate) use {define_wire_enum, wire_enum, wire_struct};
 
 impl Wire<'_> for u8 {
     #[inline]

@@ -8,7 +8,7 @@ use super::ids::{Fence, ReferenceNumber, RevokerId, Serial};
 use crate::config::{KIB, MAX_WORMHOLE_BYTES};
 use crate::crypto::{self, Secret, TAG_BYTES};
 use crate::text::{self, BASE32, FORMAT_VERSION, ParseError, serde_as_text};
-use crate::wire::{Malformed, Wire, decode_list};
+use crate::wire::{Malformed, Wire, decode_list, wire_struct};
 use crate::{Address, Grant, NodeId, ObjectId, SessionId, Time, address};
 
 const SCHEME: &str = "tercet-certificate";
@@ -51,37 +51,11 @@ pub(super) struct Claims {
     pub expected_delay: Duration,
 }
 
-impl Wire<'_> for Claims {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.object.encode(output);
-        self.issuer.encode(output);
-        self.reference.encode(output);
-        self.recipient.encode(output);
-        self.serial.encode(output);
-        self.fence.encode(output);
-        self.issued_at.encode(output);
-        self.ttl.encode(output);
-        self.grant.encode(output);
-        self.revokers.encode(output);
-        self.expected_delay.encode(output);
-    }
-
-    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        Ok(Self {
-            object: Wire::decode(input)?,
-            issuer: Wire::decode(input)?,
-            reference: Wire::decode(input)?,
-            recipient: Wire::decode(input)?,
-            serial: Wire::decode(input)?,
-            fence: Wire::decode(input)?,
-            issued_at: Wire::decode(input)?,
-            ttl: Wire::decode(input)?,
-            grant: Wire::decode(input)?,
-            revokers: decode_list(input, RevokerId::MAX_DEPTH)?,
-            expected_delay: Wire::decode(input)?,
-        })
-    }
-}
+wire_struct!(Claims {
+    object, issuer, reference, recipient, serial, fence, issued_at, ttl, grant,
+    revokers <= RevokerId::MAX_DEPTH,
+    expected_delay,
+});
 
 impl Claims {
     pub fn compute_mac(&self, certificate_key: &Secret) -> Secret {

@@ -9,7 +9,7 @@ use super::message::{Descriptor, MAX_ENCODED_MESSAGE_BYTES, Message};
 use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
 use crate::stream::StreamFrame;
-use crate::wire::{Malformed, Wire, decode_list, wire_enum, wire_struct};
+use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
 use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, Time};
 
 pub(super) const MAX_METHOD_NAME_BYTES: usize = 255;
@@ -77,52 +77,33 @@ pub(super) fn encode_with_prefix<'a>(frame: &impl Wire<'a>, output: &mut Vec<u8>
     output[start - PREFIX_BYTES..start].copy_from_slice(&(length as u32).to_be_bytes()[1..]);
 }
 
-/// From the holder of a reference to its host or giver.
-pub(super) enum ExportFrame<'a> {
-    Lookup {
-        reference: ReferenceNumber,
-        publication: Tag,
-        proof: Secret,
-    },
-    Redeem(RedeemFrame),
-    Call(CallFrame<'a>),
-    UpdateCall {
-        call: CallName,
-        update: CallUpdate,
-    },
-    /// Names the next call. The caller sends no call with a lower position.
-    Skip(CallName),
-    Release {
-        reference: ReferenceNumber,
-        certificates: IssuedCertificates,
-    },
-    /// The holder has received `Confirm`, so its handoff can no longer time out.
-    Accept(ReferenceNumber),
-    Revoke {
-        revoker: RevokerId,
-        last_expiry: Time,
-    },
-    /// Whether the giver holds revokers, so that the session is in use even without references.
-    KeepOpen(bool),
-    /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
-    HostFailed(NodeId),
-    /// To a draining host: all certificates that were issued in the session.
-    Issued(IssueHistory),
-    /// To the giver of a promise whose callee has refused the gift. Without it, the giver sends no `Resolve` for a
-    /// result that the callee hosts.
-    RequestResolve(PlaceholderNumber),
-    /// The wormhole of an earlier `Redeem`.
-    Wormhole {
-        reference: ReferenceNumber,
-        serial: Serial,
-        bytes: &'a [u8],
-    },
-    /// Answers each `Dropped` frame. The calls that it has stopped start if `is_skipped`, and otherwise never.
-    Decide {
-        call: CallName,
-        is_skipped: bool,
-        waiver: Waiver,
-    },
+define_wire_enum! {
+    /// From the holder of a reference to its host or giver.
+    pub(super) enum ExportFrame<'a> {
+        1 => Lookup { reference: ReferenceNumber, publication: Tag, proof: Secret },
+        2 => Redeem(frame: RedeemFrame),
+        3 => Call(frame: CallFrame<'a>),
+        4 => UpdateCall { call: CallName, update: CallUpdate },
+        /// Names the next call. The caller sends no call with a lower position.
+        5 => Skip(call: CallName),
+        6 => Release { reference: ReferenceNumber, certificates: IssuedCertificates },
+        /// The holder has received `Confirm`, so its handoff can no longer time out.
+        7 => Accept(reference: ReferenceNumber),
+        8 => Revoke { revoker: RevokerId, last_expiry: Time },
+        /// Whether the giver holds revokers, so that the session is in use even without references.
+        9 => KeepOpen(is_kept_open: bool),
+        /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
+        10 => HostFailed(host: NodeId),
+        /// To a draining host: all certificates that were issued in the session.
+        11 => Issued(history: IssueHistory),
+        /// To the giver of a promise whose callee has refused the gift. Without it, the giver sends no `Resolve` for a
+        /// result that the callee hosts.
+        12 => RequestResolve(placeholder: PlaceholderNumber),
+        /// The wormhole of an earlier `Redeem`.
+        13 => Wormhole { reference: ReferenceNumber, serial: Serial, bytes: &'a [u8] },
+        /// Answers each `Dropped` frame. The calls that it has stopped start if `is_skipped`, and otherwise never.
+        14 => Decide { call: CallName, is_skipped: bool, waiver: Waiver },
+    }
 }
 
 impl ExportFrame<'_> {
@@ -130,91 +111,45 @@ impl ExportFrame<'_> {
     const TAGS: RangeInclusive<u8> = 1..=14;
 }
 
-wire_enum!(ExportFrame<'a> {
-    1 => Lookup { reference, publication, proof },
-    2 => Redeem(frame),
-    3 => Call(frame),
-    4 => UpdateCall { call, update },
-    5 => Skip(call),
-    6 => Release { reference, certificates },
-    7 => Accept(reference),
-    8 => Revoke { revoker, last_expiry },
-    9 => KeepOpen(is_kept_open),
-    10 => HostFailed(host),
-    11 => Issued(history),
-    12 => RequestResolve(placeholder),
-    13 => Wormhole { reference, serial, bytes },
-    14 => Decide { call, is_skipped, waiver },
-});
-
-/// From the host or giver of a reference to its holder.
-pub(super) enum ImportFrame<'a> {
-    Confirm {
-        reference: ReferenceNumber,
-        object_number: u64,
-        is_open: bool,
-        /// Empty unless the frame answers a lookup.
-        interface: String,
-        /// The host has held references to other nodes, so the result of a call may be hosted elsewhere.
-        has_imports: bool,
-    },
-    /// `first_unstarted` proves that neither that call nor a later one has run. It is absent if a replay of the
-    /// session's first message could have run calls, or still could.
-    Break {
-        reference: ReferenceNumber,
-        error: ReferenceError,
-        first_unstarted: Option<Position>,
-    },
-    /// No call starts until the holder sends `Accept`.
-    RequestAccept(ReferenceNumber),
-    Reply {
-        call: CallName,
-        resolves_promise: bool,
-        message: Message<'a>,
-    },
-    Failure {
-        call: CallName,
-        error: CallError,
-    },
-    /// The call was refused or has expired, and never runs.
-    Dropped {
-        call: CallName,
-        reason: RejectReason,
-        /// No later call has started, and none starts until the holder answers with `Decide`.
-        stops_queue: bool,
-    },
-    /// The call and all later ones wait for an earlier call of `method`.
-    Blocked {
-        call: CallName,
-        method: MethodName,
-    },
-    Revoked(RevokerId),
-    Resolve {
-        placeholder: PlaceholderNumber,
-        descriptor: Descriptor,
-    },
-    Draining,
-    /// Precedes the first `Confirm` of a host that has a name.
-    Name(String),
+define_wire_enum! {
+    /// From the host or giver of a reference to its holder.
+    pub(super) enum ImportFrame<'a> {
+        16 => Confirm {
+            reference: ReferenceNumber,
+            object_number: u64,
+            is_open: bool,
+            /// Empty unless the frame answers a lookup.
+            interface: String,
+            /// The host has held references to other nodes, so the result of a call may be hosted elsewhere.
+            has_imports: bool,
+        },
+        /// `first_unstarted` proves that neither that call nor a later one has run. It is absent if a replay of the
+        /// session's first message could have run calls, or still could.
+        17 => Break { reference: ReferenceNumber, error: ReferenceError, first_unstarted: Option<Position> },
+        /// No call starts until the holder sends `Accept`.
+        18 => RequestAccept(reference: ReferenceNumber),
+        19 => Reply { call: CallName, resolves_promise: bool, message: Message<'a> },
+        20 => Failure { call: CallName, error: CallError },
+        /// The call was refused or has expired, and never runs.
+        21 => Dropped {
+            call: CallName,
+            reason: RejectReason,
+            /// No later call has started, and none starts until the holder answers with `Decide`.
+            stops_queue: bool,
+        },
+        /// The call and all later ones wait for an earlier call of `method`.
+        22 => Blocked { call: CallName, method: MethodName },
+        23 => Revoked(revoker: RevokerId),
+        24 => Resolve { placeholder: PlaceholderNumber, descriptor: Descriptor },
+        25 => Draining,
+        /// Precedes the first `Confirm` of a host that has a name.
+        26 => Name(name: String),
+    }
 }
 
 impl ImportFrame<'_> {
     const TAGS: RangeInclusive<u8> = 16..=26;
 }
-
-wire_enum!(ImportFrame<'a> {
-    16 => Confirm { reference, object_number, is_open, interface, has_imports },
-    17 => Break { reference, error, first_unstarted },
-    18 => RequestAccept(reference),
-    19 => Reply { call, resolves_promise, message },
-    20 => Failure { call, error },
-    21 => Dropped { call, reason, stops_queue },
-    22 => Blocked { call, method },
-    23 => Revoked(revoker),
-    24 => Resolve { placeholder, descriptor },
-    25 => Draining,
-    26 => Name(name),
-});
 
 pub(super) struct RedeemFrame {
     pub reference: ReferenceNumber,
@@ -270,24 +205,22 @@ impl CallFlags {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum CallUpdate {
-    Cancel,
-    /// Also cancels the call.
-    Expire,
-    Detach,
-    SetTimeout(Duration),
-    /// Detaches a call that was sent as awaited, so the host may already have skipped it.
-    RetractSkip,
-    /// Sets [`CallFlags::AWAITED`].
-    Await,
-    /// Also lets later calls start without this one.
-    Waive(Waiver),
+define_wire_enum! {
+    #[derive(Clone, Copy)]
+    pub(super) enum CallUpdate {
+        0 => Cancel,
+        /// Also cancels the call.
+        1 => Expire,
+        2 => Detach,
+        3 => SetTimeout(timeout: Duration),
+        /// Detaches a call that was sent as awaited, so the host may already have skipped it.
+        4 => RetractSkip,
+        /// Sets [`CallFlags::AWAITED`].
+        5 => Await,
+        /// Also lets later calls start without this one.
+        6 => Waive(waiver: Waiver),
+    }
 }
-
-wire_enum!(CallUpdate {
-    0 => Cancel, 1 => Expire, 2 => Detach, 3 => SetTimeout(timeout), 4 => RetractSkip, 5 => Await, 6 => Waive(waiver),
-});
 
 /// The certificates that were issued on a reference. Its export outlives a release until each is redeemed or expired.
 #[derive(Clone, Copy, Default)]
@@ -315,20 +248,12 @@ impl IssueHistory {
     pub const MAX_CHECKPOINTS: usize = Self::INTERVALS_PER_TTL as usize + 3;
 }
 
-impl Wire<'_> for IssueHistory {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.0.encode(output);
-    }
+wire_struct!(IssueHistory { 0 <= Self::MAX_CHECKPOINTS });
 
-    fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
-        decode_list(input, Self::MAX_CHECKPOINTS).map(Self)
+define_wire_enum! {
+    /// The cleartext part of a handshake's credential.
+    pub(super) enum CredentialIdentifier {
+        0 => Publication(id: Tag),
+        1 => Certificate(claims: Box<Claims>),
     }
 }
-
-/// The cleartext part of a handshake's credential.
-pub(super) enum CredentialIdentifier {
-    Publication(Tag),
-    Certificate(Box<Claims>),
-}
-
-wire_enum!(CredentialIdentifier { 0 => Publication(id), 1 => Certificate(claims) });

@@ -5,7 +5,7 @@ use super::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::config::KIB;
 use crate::error::MAX_ERROR_BYTES;
 use crate::stream::STREAM_OVERHEAD_BYTES;
-use crate::wire::{self, Malformed, Wire, wire_enum};
+use crate::wire::{define_wire_enum, wire_struct};
 use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError};
 
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
@@ -36,34 +36,24 @@ impl Message<'_> {
     pub fn count_channels(&self) -> usize {
         self.stream_count + usize::from(matches!(self.payload, Payload::Channel { .. }))
     }
-}
-
-impl<'a> Wire<'a> for Message<'a> {
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.references.encode(output);
-        self.stream_count.encode(output);
-        self.payload.encode(output);
-    }
 
     #[inline]
-    fn decode(input: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let references = wire::decode_list(input, MAX_ATTACHMENTS)?;
-        let (stream_count, payload) = (usize::decode(input)?, Payload::decode(input)?);
-        let is_valid = stream_count <= MAX_ATTACHMENTS - references.len()
-            && !matches!(payload, Payload::Channel { length: ..=MAX_UNSCHEDULED_BYTES })
-            && !matches!(payload, Payload::Inline(bytes) if bytes.len() > MAX_INLINE_BYTES);
-        if is_valid { Ok(Self { references, stream_count, payload }) } else { Err(Malformed) }
+    fn is_valid(&self) -> bool {
+        self.stream_count <= MAX_ATTACHMENTS - self.references.len()
+            && !matches!(self.payload, Payload::Channel { length: ..=MAX_UNSCHEDULED_BYTES })
+            && !matches!(self.payload, Payload::Inline(bytes) if bytes.len() > MAX_INLINE_BYTES)
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Payload<'a> {
-    Inline(&'a [u8]),
-    Channel { length: usize },
-}
+wire_struct!(Message<'a> { references <= MAX_ATTACHMENTS, stream_count, payload }, Self::is_valid);
 
-wire_enum!(Payload<'a> { 0 => Inline(bytes), 1 => Channel { length } });
+define_wire_enum! {
+    #[derive(Clone, Copy)]
+    pub(super) enum Payload<'a> {
+        0 => Inline(bytes: &'a [u8]),
+        1 => Channel { length: usize },
+    }
+}
 
 impl<'a> Payload<'a> {
     /// A payload of medium size takes a channel only if it must wait for a transfer scheduler.
@@ -82,36 +72,21 @@ impl<'a> Payload<'a> {
     }
 }
 
-/// A reference inside a message.
-pub(super) enum Descriptor {
-    /// The host is a third node, or the recipient.
-    Certificate {
-        certificate: Box<Certificate>,
-        is_lazy: bool,
-    },
-    /// The host is the sender, which has created the export.
-    Hosted {
-        reference: ReferenceNumber,
-        object_number: u64,
-    },
-    /// The sender's reference is unconfirmed, and a `Resolve` frame follows. If that reference is a promise,
-    /// `certificate` names it at its callee.
-    Placeholder {
-        number: PlaceholderNumber,
-        certificate: Option<Box<Certificate>>,
-    },
-    Broken(ReferenceError),
-    /// The callee hosts the result, which the promise now names.
-    Promise,
+define_wire_enum! {
+    /// A reference inside a message.
+    pub(super) enum Descriptor {
+        /// The host is a third node, or the recipient.
+        0 => Certificate { certificate: Box<Certificate>, is_lazy: bool },
+        /// The host is the sender, which has created the export.
+        1 => Hosted { reference: ReferenceNumber, object_number: u64 },
+        /// The sender's reference is unconfirmed, and a `Resolve` frame follows. If that reference is a promise,
+        /// `certificate` names it at its callee.
+        2 => Placeholder { number: PlaceholderNumber, certificate: Option<Box<Certificate>> },
+        3 => Broken(error: ReferenceError),
+        /// The callee hosts the result, which the promise now names.
+        4 => Promise,
+    }
 }
-
-wire_enum!(Descriptor {
-    0 => Certificate { certificate, is_lazy },
-    1 => Hosted { reference, object_number },
-    2 => Placeholder { number, certificate },
-    3 => Broken(error),
-    4 => Promise,
-});
 
 /// Returns the credit that a call uses, apart from [`count_descriptor_bytes`]. Caller and host compute the same value.
 #[inline]
