@@ -32,7 +32,6 @@ mod text;
 mod time;
 mod timers;
 mod transfer;
-mod transport;
 mod uri;
 mod wire;
 

@@ -13,12 +13,6 @@ use crate::transfer::{Direction, Transfers};
 use crate::wire::Wire;
 use crate::{Config, Counters, SessionError, SessionId, Time};
 
-/// The unacknowledged bytes of a session.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct BufferUsage {
-    pub message_bytes: usize,
-}
-
 /// Each direction of a session numbers its own channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ChannelKey {
@@ -192,11 +186,10 @@ impl LinkHandle<'_> {
         self.get().is_some_and(|link| link.is_peer_congested)
     }
 
+    /// Counts the unacknowledged bytes of the message channel.
     #[inline]
-    pub fn buffer_usage(&self) -> BufferUsage {
-        self.sender().map_or_else(BufferUsage::default, |sender| BufferUsage {
-            message_bytes: sender.messages().backlog().unacknowledged,
-        })
+    pub fn count_message_bytes(&self) -> usize {
+        self.sender().map_or(0, |sender| sender.messages().backlog().unacknowledged)
     }
 
     /// While set, the link pings a silent peer, so that a failure shows quickly.

@@ -5,8 +5,9 @@ use super::holder::Evidence;
 use super::ids::PlaceholderNumber;
 use super::message::Descriptor;
 use super::partition::Tables;
+use crate::handshake::SessionInfo;
+use crate::io::SessionKey;
 use crate::stream::StreamFrame;
-use crate::transport::{SessionInfo, SessionKey};
 use crate::wire::Wire;
 use crate::{Certificate, Endpoint};
 

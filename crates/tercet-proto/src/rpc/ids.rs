@@ -1,6 +1,6 @@
 //! Identifiers of the RPC layer.
 
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 use crate::wire::{Malformed, Wire, wire_struct};
 
 slotmap::new_key_type! {

@@ -13,9 +13,9 @@ use super::send_payload::SendPayloads;
 use super::{DataError, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms, compare_counts};
 use crate::link::Backlog;
 use crate::memory::Category;
+use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::transfer::Direction::{Incoming, Outgoing};
-use crate::transport::ChannelId;
 use crate::{ReferenceError, StreamError, Time};
 
 #[derive(smart_default::SmartDefault)]

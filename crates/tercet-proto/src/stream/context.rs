@@ -6,10 +6,11 @@ use bytes::Bytes;
 
 use super::{StreamFrame, StreamTable};
 use crate::config::KIB;
-use crate::link::{Backlog, MAX_SHORT_STREAM_BYTES, Sender};
+use crate::io::SessionKey;
+use crate::link::{Backlog, LinkHandle, MAX_SHORT_STREAM_BYTES, Sender};
 use crate::memory::MemoryAccount;
+use crate::packet::ChannelId;
 use crate::transfer::{Direction, TransferScheduler, Usage};
-use crate::transport::{ChannelId, LinkHandle, SessionKey};
 use crate::{Limit, LimitError, Time};
 
 /// Credit that stays unused for this long, plus two round trips, is taken back.

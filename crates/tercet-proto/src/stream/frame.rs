@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::transport::ChannelId;
+use crate::packet::ChannelId;
 use crate::wire::wire_enum;
 use crate::{LimitError, StreamError};
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use super::{ChannelKey, StreamContext, StreamFrame, StreamTerms};
 use crate::link::LinkHandle;
 use crate::memory::RETRY_INTERVAL;
+use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::time::{Timer, TimerSet};
-use crate::transport::ChannelId;
 use crate::{LimitError, QueueTimeout, StreamError, Time};
 
 #[derive(smart_default::SmartDefault)]

@@ -14,9 +14,9 @@ use super::{
     compare_counts,
 };
 use crate::Time;
+use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::transfer::Direction::Incoming;
-use crate::transport::ChannelId;
 
 /// How long, beyond two round trips, streams wait for the others to free their windows.
 const BUDGET_WAIT: Duration = Duration::from_millis(20);

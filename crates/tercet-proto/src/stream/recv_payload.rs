@@ -9,8 +9,8 @@ use derive_more::{Add, Sub, Sum};
 
 use super::{DataError, INITIAL_PAYLOAD_WINDOW_BYTES, StreamContext, StreamFrame, compare_counts, rank_payload};
 use crate::memory::{Category, RETRY_INTERVAL};
+use crate::packet::ChannelId;
 use crate::transfer::Direction::Incoming;
-use crate::transport::ChannelId;
 use crate::{Limit, LimitError, Time};
 
 #[derive(Default)]

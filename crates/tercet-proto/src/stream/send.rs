@@ -12,9 +12,9 @@ use super::{
 use crate::config::KIB;
 use crate::link::Backlog;
 use crate::memory::Category;
+use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::transfer::Direction::Outgoing;
-use crate::transport::ChannelId;
 
 /// Sources are read while the session has fewer unsent bytes.
 const READ_AHEAD_BYTES: usize = 512 * KIB;

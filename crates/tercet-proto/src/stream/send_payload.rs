@@ -7,8 +7,8 @@ use bytes::Bytes;
 use super::{INITIAL_PAYLOAD_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, compare_counts, rank_payload};
 use crate::link::Backlog;
 use crate::memory::Category;
+use crate::packet::ChannelId;
 use crate::transfer::Direction::Outgoing;
-use crate::transport::ChannelId;
 use crate::{Limit, LimitError};
 
 #[derive(Default)]

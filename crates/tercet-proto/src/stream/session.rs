@@ -9,7 +9,7 @@ use super::ChannelKey::{self, Recv, Send};
 use super::channels::Channels;
 use super::table::create_abort_error;
 use super::{PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
-use crate::transport::ChannelId;
+use crate::packet::ChannelId;
 use crate::{StreamError, Time};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.

@@ -10,7 +10,7 @@ use super::buffer::RecvBuffer;
 use super::{ChannelKey, StreamId};
 use crate::StreamError;
 use crate::error::truncate_text;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 
 /// The operations that [`Streams`](super::Streams) also has are for streams without a session.
 #[derive(Default)]

@@ -1,9 +1,9 @@
 //! The driver's operations on a connection.
 
+use crate::link::LinkHandle;
 use crate::packet::Source;
 use crate::record::{ReceivedPacket, RecordPacket};
 use crate::rpc::partition::Partition;
-use crate::transport::LinkHandle;
 use crate::wire::Malformed;
 use crate::*;
 

@@ -20,8 +20,9 @@ use super::node::NodeState;
 use super::partition::{Partition, Phase, STEP_SIZE, Tables, giving};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::Handshakes;
+use crate::io::SessionKey;
+use crate::link::Transport;
 use crate::transfer::Transfers;
-use crate::transport::{SessionKey, Transport};
 use crate::*;
 
 /// The state of one node, or of one of its partitions.

@@ -2,9 +2,9 @@
 
 use std::task::Poll;
 
+use crate::io::SessionKey;
 use crate::rpc::holder::State;
 use crate::rpc::partition::{Partition, Tables, Task};
-use crate::transport::SessionKey;
 use crate::*;
 
 /// The operations on one reference that this node holds.

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use slotmap::SecondaryMap;
 
 use crate::config::KIB;
+use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
 use crate::rpc::partition::Outbox;
-use crate::transport::SessionKey;
 use crate::{Config, Event, Limit, LimitError, ReferenceId};
 
 /// A reference must leave this part of its own usage free for the peer's other references.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::FencedGift;
+use crate::io::SessionKey;
 use crate::rpc::frame::CallFlags;
 use crate::rpc::ids::{Position, Waiver};
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{MethodName, ReferenceId, StreamId, Time};
 
 /// Only [`Calls`](super::Calls) changes it.

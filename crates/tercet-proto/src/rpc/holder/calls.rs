@@ -10,6 +10,7 @@ use super::budget::{CallBudgets, Usage};
 use super::call::{Call, Content, Delivery, Outcome};
 use super::call_list::{CallList, SpareLists};
 use super::{Evidence, FencedGift};
+use crate::io::SessionKey;
 use crate::memory::RETRY_INTERVAL;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{CallFlags, CallUpdate, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
@@ -17,7 +18,6 @@ use crate::rpc::ids::{Fence, Position, Waiver};
 use crate::rpc::message::{MAX_INLINE_BYTES, check_message, compute_charge};
 use crate::rpc::partition::{HolderTimer, Outbox, Task};
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{
     CallError, CallId, Config, Event, IncomingMessage, Limit, MethodName, OutgoingCall, PeerDescription,
     ReferenceError, ReferenceId, RejectReason, StreamError, StreamId, Time, UnknownReason,

@@ -1,10 +1,11 @@
 //! A URI or a certificate, which a host exchanges for a reference.
 
 use crate::crypto::Tag;
+use crate::handshake::Credential;
 use crate::identity::Incarnation;
+use crate::io::SessionKey;
 use crate::rpc::frame::CredentialIdentifier;
 use crate::rpc::node::{compute_lookup_proof, compute_publication_id};
-use crate::transport::{Credential, SessionKey};
 use crate::wire::Wire;
 use crate::{Address, Certificate, NodeId, ReferenceError, SessionId, Time, Uri};
 

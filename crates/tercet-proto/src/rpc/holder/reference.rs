@@ -3,10 +3,10 @@
 use std::task::Poll;
 
 use super::{Capability, DeferredGift};
+use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
 use crate::rpc::ids::{PlaceholderNumber, Route};
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{ForeignGift, ObjectId, ReferenceError, ReferenceId, Time};
 
 #[derive(Default)]

@@ -7,10 +7,10 @@ use slotmap::SlotMap;
 
 use super::reference::{Reference, Speculation, State};
 use super::{Capability, DeferredGift, Offer};
+use crate::io::SessionKey;
 use crate::rpc::ids::Route;
 use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage, Task};
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{Certificate, Event, NodeId, ReferenceError, ReferenceId, ReferenceState, Time};
 
 /// A recipient that has waited this long for a confirmation tells the giver, which then probes the host.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use crate::io::SessionKey;
 use crate::rpc::ids::RevokerId;
 use crate::rpc::partition::{HolderTimer, Outbox, SessionMessage};
 use crate::time::Timer;
-use crate::transport::SessionKey;
 use crate::{Event, ReferenceError, Time};
 
 #[derive(Default)]

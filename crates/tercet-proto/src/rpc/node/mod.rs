@@ -14,9 +14,9 @@ pub(super) use self::objects::{Object, Objects};
 pub(super) use self::publications::{Publications, compute_lookup_proof, compute_publication_id};
 pub(super) use self::rights::{RevocationGroup, Rights};
 use super::frame::CredentialIdentifier;
+use crate::handshake::Authorization;
 use crate::identity::Incarnation;
 use crate::memory::Quota;
-use crate::transport::Authorization;
 use crate::wire::Wire;
 use crate::{Address, Config, NodeId, NodeKey, Uri};
 

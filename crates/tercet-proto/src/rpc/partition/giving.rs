@@ -4,12 +4,12 @@ use std::task::Poll;
 
 use super::{ExportMessage, HolderMessage, Partition, SessionMessage, Tables};
 use crate::crypto::Tag;
+use crate::io::SessionKey;
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient};
 use crate::rpc::ids::Route;
 use crate::rpc::message::MAX_WORMHOLES;
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Fork, Reply};
-use crate::transport::SessionKey;
 use crate::{Certificate, ForeignGift, Gift, NodeId, OutgoingMessage, ReferenceError, ReferenceId};
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.

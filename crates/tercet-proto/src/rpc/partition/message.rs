@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use crate::crypto::Tag;
+use crate::io::SessionKey;
 use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::Rights;
 use crate::rpc::session::{Confirmation, Fork, Redemption};
-use crate::transport::SessionKey;
 use crate::{NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.

@@ -22,8 +22,10 @@ use super::holder::Evidence;
 use super::ids::{CallName, Route};
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Peer, Session};
+use crate::handshake::SessionInfo;
+use crate::io::SessionKey;
+use crate::link::{LinkHandle, Transport};
 use crate::timers::{PROBE_INTERVAL, compute_max_backoff};
-use crate::transport::{LinkHandle, SessionInfo, SessionKey, Transport};
 use crate::{
     Config, LimitError, PeerDescription, ReferenceError, ReferenceId, SessionError, SessionId, StreamError, StreamId,
     Time,

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use slotmap::{Key, SecondaryMap};
 
 use super::{ExportMessage, HolderMessage, PartitionMessage, SessionMessage, Task};
+use crate::io::SessionKey;
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::{ExportAddress, SessionAddress};
 use crate::time::TimerSet;
-use crate::transport::SessionKey;
 use crate::{CallId, Config, Event, ForeignGift, IncomingMessage, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
 #[derive(Default)]

@@ -2,8 +2,8 @@
 
 use super::{Partition, routing};
 use crate::handshake::HandshakeAction;
+use crate::link::LinkHandle;
 use crate::packet::{Header, Source};
-use crate::transport::LinkHandle;
 use crate::wire::{Malformed, Wire};
 use crate::{IoEvent, SessionError, SessionId, Transmit};
 

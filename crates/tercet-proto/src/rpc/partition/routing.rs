@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use super::{Partition, Phase};
-use crate::handshake::Agreement;
+use crate::handshake::{Agreement, SessionInfo};
 use crate::identity::Incarnation;
+use crate::io::SessionKey;
 use crate::link::Link;
 use crate::rpc::holder::{Capability, Dial, Origin};
 use crate::rpc::session::{Peer, Session, SessionState};
-use crate::transport::{SessionInfo, SessionKey};
 use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
 
 /// A lookup does not wait for an older handshake, since its name may lead to another address by now.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
-use crate::transport::SessionKey;
+use crate::io::SessionKey;
 
 /// A session is served for this long, so that its replies share a packet and a costly handler counts by its cost.
 const QUANTUM: Duration = Duration::from_micros(100);

@@ -6,8 +6,9 @@ use slotmap::{KeyData, SlotMap};
 
 use super::Tables;
 use super::run_queue::RunQueue;
+use crate::io::SessionKey;
+use crate::link::Transport;
 use crate::rpc::session::{ActiveSession, Load, Session, SessionState};
-use crate::transport::{SessionKey, Transport};
 use crate::{NodeId, Time};
 
 /// A session changes only through [`Self::update`].

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use super::bulk_methods::BulkMethods;
 use super::{ExportMessage, HolderMessage, HolderTimer, Outbox, STEP_SIZE, SessionMessage};
+use crate::io::SessionKey;
 use crate::rpc::holder::{Calls, DeferredGift, FencedGift, Offer, References, Revokers, Speculation, State};
 use crate::rpc::ids::{ReferenceNumber, Route};
 use crate::rpc::node::{NodeState, Object, Objects};
 use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
 use crate::time::TimerSet;
-use crate::transport::SessionKey;
 use crate::{CallId, Event, Gift, Limit, OutgoingMessage, ReferenceError, ReferenceId, RevokerId, SessionError, Time};
 
 /// The public fields are tables that keep their own invariants, and that an operation borrows side by side.

@@ -7,10 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Context, Control, Exports, Fork, Imports, Load, SessionState, StreamOwner};
+use crate::handshake::{Credential, SessionInfo};
 use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
 use crate::link::LinkEvent;
 use crate::memory::{Category, RETRY_INTERVAL};
+use crate::packet::ChannelId;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{ExportFrame, Frame, Violation, split_releases};
 use crate::rpc::holder::FencedGift;
@@ -20,7 +22,6 @@ use crate::rpc::partition::{SessionMessage, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
-use crate::transport::{ChannelId, Credential, SessionInfo};
 use crate::{
     CallError, IncomingMessage, Limit, ReferenceError, ReferenceId, SessionError, StreamError, Time, Transmit,
     UnknownReason, log_limited,
@@ -419,8 +420,7 @@ impl ActiveSession<'_> {
     }
 
     fn count_frame_bytes(&self) -> usize {
-        let message_bytes =
-            if self.context.peer.is_ended() { 0 } else { self.context.link.buffer_usage().message_bytes };
+        let message_bytes = if self.context.peer.is_ended() { 0 } else { self.context.link.count_message_bytes() };
         message_bytes + self.control.partial_frame.capacity() + self.exports.count_ledger_bytes()
     }
 
@@ -430,7 +430,7 @@ impl ActiveSession<'_> {
         self.charge_outgoing_calls();
         let (frame_bytes, usage) = (self.count_frame_bytes(), self.exports.usage());
         let Context { link, tables, peer, .. } = &mut self.context;
-        let message_bytes = link.buffer_usage().message_bytes;
+        let message_bytes = link.count_message_bytes();
         peer.data_bytes = peer.data_bytes.min(message_bytes);
         let has_grown = frame_bytes > peer.account.get(Category::Frames).max(MIN_CLOSABLE_BYTES);
         peer.account.set(Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes);
@@ -460,7 +460,7 @@ impl ActiveSession<'_> {
             _ if !is_idle => None,
             // A call in the first message may run, and its placeholders then need their `Resolve` frames.
             (None, _) => (!self.exports.gifts.has_sent_placeholder).then_some(Duration::ZERO),
-            _ if context.link.buffer_usage().message_bytes > 0 => None,
+            _ if context.link.count_message_bytes() > 0 => None,
             (Some(info), Some(_)) => Some(context.config().session_linger.min(info.lease_duration / 2)),
             // Only the initiator closes promptly, since a responder's close could cross a redemption.
             (Some(info), None) => Some(2 * info.lease_duration),

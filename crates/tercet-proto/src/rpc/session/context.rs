@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use super::Peer;
+use crate::io::SessionKey;
+use crate::link::LinkHandle;
 use crate::rpc::frame::{CallFlags, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::Calls;
 use crate::rpc::ids::{CallName, ExportAddress, ReferenceNumber, SessionAddress};
 use crate::rpc::node::Issuer;
 use crate::rpc::partition::{SessionMessage, Tables};
 use crate::stream::{StreamContext, StreamTerms, Streams};
-use crate::transport::{LinkHandle, SessionKey};
 use crate::wire::Wire;
 use crate::{CallId, Config, Event, IncomingMessage, RequestId, SessionId, StreamError, StreamId, Time};
 

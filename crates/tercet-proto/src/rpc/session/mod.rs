@@ -43,10 +43,11 @@ pub(super) use self::peer::{Peer, SessionState};
 pub(super) use self::redemption::Redemption;
 use super::holder::Dial;
 use super::partition::Tables;
+use crate::io::SessionKey;
 use crate::lazy_box::LazyBox;
+use crate::link::{SessionLink, Transport};
 use crate::stream::Streams;
 use crate::time::Timer;
-use crate::transport::{SessionKey, SessionLink, Transport};
 use crate::{ReferenceId, SessionId, Time};
 
 pub(super) struct Session {

@@ -1,9 +1,9 @@
 //! The other node of a session, and what it is charged.
 
+use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::statistics::MeanLatency;
-use crate::transport::SessionInfo;
 use crate::{LimitError, NodeId, ObjectId, Time};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -135,7 +135,7 @@ fn resume_call(context: &mut Context<'_>, table: &mut ExportTable, name: CallNam
 #[inline]
 pub(super) fn check_reply_memory(context: &Context<'_>, multiple: usize) -> Result<(), LimitError> {
     // The buffer of the message channel takes up to twice its unacknowledged bytes.
-    let byte_count = 2 * context.link.buffer_usage().message_bytes + context.streams.payload_bytes();
+    let byte_count = 2 * context.link.count_message_bytes() + context.streams.payload_bytes();
     if byte_count < MIN_REPLY_BYTES {
         return Ok(());
     }

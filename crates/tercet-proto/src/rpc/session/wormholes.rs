@@ -37,7 +37,7 @@ impl Wormholes {
 
     pub fn fill_first_message(&mut self, context: &mut Context<'_>) {
         self.0.retain(|wormhole| {
-            let has_room = context.link.buffer_usage().message_bytes + wormhole.bytes.len() <= FIRST_DATAGRAM_BYTES;
+            let has_room = context.link.count_message_bytes() + wormhole.bytes.len() <= FIRST_DATAGRAM_BYTES;
             if has_room {
                 wormhole.send(context);
             }

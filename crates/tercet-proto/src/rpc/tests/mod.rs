@@ -23,8 +23,9 @@ pub(super) use self::links::LinkRecorder;
 use super::frame::{CallFlags, CallFrame, ExportFrame, ImportFrame, IssuedCertificates};
 use super::ids::{CallName, Position, ReferenceNumber, Route};
 use super::message::{MAX_ATTACHMENTS, Message, Payload};
+use crate::io::SessionKey;
+use crate::packet::ChannelId;
 use crate::stream::StreamFrame;
-use crate::transport::{ChannelId, SessionKey};
 use crate::wire::Wire;
 use crate::*;
 

@@ -295,9 +295,10 @@ fn send_no_frame_for_the_refusal_of_an_awaited_call_before_the_next_call() {
     network.poll_endpoint(HOST);
     network.poll_endpoint(CALLER);
     let key = network.find_route(reference).session;
-    let usage = network.endpoints[CALLER].0.update_session(key, |session| session.context.link.buffer_usage());
+    let byte_count =
+        network.endpoints[CALLER].0.update_session(key, |session| session.context.link.count_message_bytes());
     assert!(matches!(network.events[CALLER][..], [Event::CallEnded { result: Err(_), .. }]));
-    assert_eq!(usage.unwrap().message_bytes, 0);
+    assert_eq!(byte_count.unwrap(), 0);
     network.run_for(3 * SECOND);
     assert_eq!(network.endpoints[HOST].statistics().buffered_bytes, 0, "the host still waits for the decision");
 }

@@ -9,7 +9,7 @@ use self::support::{Pair, TIMEOUT};
 use super::*;
 use crate::config::MIB;
 use crate::memory::{Category, MemoryAccount};
-use crate::transport::ChannelId;
+use crate::packet::ChannelId;
 use crate::{Config, Limit, QueueTimeout};
 
 const SECOND: Duration = Duration::from_secs(1);

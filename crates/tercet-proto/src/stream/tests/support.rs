@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::io::SessionKey;
 use crate::link::LinkHandle;
 use crate::memory::{MemoryAccount, Quota};
+use crate::packet::ChannelId;
 use crate::rpc::tests::links::network::{CLIENT, HOST, Network};
 use crate::stream::{
     PayloadKind, StreamContext, StreamEvent, StreamFrame, StreamId, StreamTable, StreamTerms, Streams,
 };
 use crate::transfer::Transfers;
-use crate::transport::{ChannelId, SessionKey};
 use crate::wire::Wire;
 use crate::{Config, StreamError, Time};
 

@@ -1,9 +1,8 @@
 //! Tests that need a session's keys or its exact packets.
 
 use super::network::{CLIENT, Firewall, HOST, Network};
-use crate::packet::{Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
+use crate::packet::{ChannelId, Frame, PathKind, SealedHeader, SegmentHeader, Timestamp};
 use crate::record::RecordPacket;
-use crate::transport::ChannelId;
 use crate::wire::Wire;
 use crate::{Config, ConnectionId, IoEvent, Record, RecordReader, SessionError, SessionId, Time};
 

@@ -5,9 +5,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use super::raw_endpoint::RawEndpoint;
-use crate::link::ChannelKey;
+use crate::io::SessionKey;
 use crate::link::LinkEvent;
-use crate::transport::{ChannelId, LinkHandle, SessionKey};
+use crate::link::{ChannelKey, LinkHandle};
+use crate::packet::ChannelId;
 use crate::{
     Config, ConnectionId, DatagramError, Entropy, IoEvent, NodeKey, PeerStatistics, RecordReader, SessionError,
     Statistics, Time,

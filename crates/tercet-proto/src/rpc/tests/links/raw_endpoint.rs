@@ -5,11 +5,12 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use crate::crypto::Secret;
-use crate::link::{Link, LinkEvent};
+use crate::handshake::{Authorization, Credential};
+use crate::io::SessionKey;
+use crate::link::{Link, LinkEvent, LinkHandle};
 use crate::rpc::endpoint::Endpoint;
 use crate::rpc::partition::Partition;
 use crate::rpc::session::{Peer, Session};
-use crate::transport::{Authorization, Credential, LinkHandle, SessionKey};
 use crate::{Address, Config, Entropy, NodeId, NodeKey, Time};
 
 const CREDENTIAL_KEY: Secret = [7; 32];

@@ -10,9 +10,9 @@ use crate::{Config, SessionError};
 fn use_two_datagrams_for_each_sparse_call_and_one_final_acknowledgement() {
     let mut network = Network::create_pair(100);
     (0..10).for_each(|_| network.call_and_run(300));
-    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (20, 100));
+    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).count_message_bytes()), (20, 100));
     network.run_for(4000);
-    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).buffer_usage().message_bytes), (21, 0));
+    assert_eq!((network.datagram_count, network.link(HOST, CLIENT).count_message_bytes()), (21, 0));
 }
 
 #[test]
