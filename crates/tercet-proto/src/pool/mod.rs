@@ -26,8 +26,8 @@ use crate::{Config, ConnectionId, IoEvent, Time};
 
 /// The unit of a pool's scale. A shortage of descriptors reduces the limit to no less.
 const SMALL_POOL_SIZE: usize = 64;
-/// A node that has more connections of one kind closes the idle ones for bulk data. It also has at most this many unused
-/// grants, so that dials arrive no faster than it accepts them.
+/// A node that has more connections of one kind closes the idle ones for bulk data. It grants slots for twice as many, and
+/// has at most this many unused grants, so that dials arrive no faster than it accepts them.
 const RETAINED_CONNECTIONS: usize = 128;
 
 pub(crate) struct Pool {
@@ -38,6 +38,8 @@ pub(crate) struct Pool {
     queued_dials: BTreeSet<ConnectionId>,
     /// When each unused grant stops reserving a slot, since its peer may have failed.
     grants: VecDeque<Time>,
+    /// The connections that were accepted while a grant was unused, except those of sessions without datagrams.
+    granted_connections: BTreeSet<ConnectionId>,
     next_id: u64,
     /// The driver holds an incoming connection for which there was no slot.
     is_accept_waiting: bool,
@@ -58,6 +60,7 @@ impl Pool {
             connections: FxHashMap::default(),
             queued_dials: BTreeSet::new(),
             grants: VecDeque::new(),
+            granted_connections: BTreeSet::new(),
             next_id: 0,
             is_accept_waiting: false,
             descriptor_shortage: None,
@@ -106,8 +109,7 @@ impl Pool {
     pub fn request_bulk_slot(&mut self, now: Time, kind: SlotKind, partition_count: usize) -> bool {
         self.grants.retain(|&expiry| expiry > now);
         // Peers spread their dials over all partitions.
-        let (grant_count, divisor) =
-            if kind == SlotKind::Accept { (self.grants.len(), partition_count) } else { (0, 1) };
+        let divisor = if kind == SlotKind::Accept { partition_count } else { 1 };
         let retained_count = self.slots.compute_capacity(kind).min(RETAINED_CONNECTIONS / divisor);
         if let surplus_count @ 1.. = (self.slots.used_counts[kind as usize] + 1).saturating_sub(retained_count)
             && self.start_search(now)
@@ -118,8 +120,12 @@ impl Pool {
                     .filter(|&cost| cost == EvictionCost::None && connection.is_bulk_only)
             });
         }
-        let has_slot = grant_count < self.slots.count_free(kind).min(RETAINED_CONNECTIONS);
-        self.grants.extend((has_slot && kind == SlotKind::Accept).then_some(now + TIME_SLICE));
+        if kind == SlotKind::BulkDial {
+            return self.slots.count_free(kind) > 0;
+        }
+        let has_slot = self.grants.len() < self.slots.count_free(kind).min(RETAINED_CONNECTIONS)
+            && self.grants.len() + self.granted_connections.len() < 2 * RETAINED_CONNECTIONS / divisor;
+        self.grants.extend(has_slot.then_some(now + TIME_SLICE));
         has_slot
     }
 
@@ -147,7 +153,7 @@ impl Pool {
     pub fn accept(&mut self, now: Time, address: SocketAddr) -> Option<ConnectionId> {
         self.is_accept_waiting = self.slots.count_free(SlotKind::Accept) == 0;
         let id = (!self.is_accept_waiting).then(|| self.insert(Connection::new(now, address, SlotKind::Accept)))?;
-        self.grants.pop_front();
+        self.granted_connections.extend(self.grants.pop_front().map(|_| id));
         self.take_slot(now, id);
         Some(id)
     }
@@ -197,6 +203,9 @@ impl Pool {
         if let Some(connection) = self.connections.get_mut(&id) {
             (connection.is_session_idle, connection.is_bulk_only) = (is_idle, has_datagrams);
             connection.round_trip = round_trip;
+            if !has_datagrams {
+                self.granted_connections.remove(&id);
+            }
         }
     }
 
@@ -264,6 +273,7 @@ impl Pool {
     pub fn remove(&mut self, id: ConnectionId) -> Option<SessionKey> {
         let mut connection = self.connections.remove(&id)?;
         self.timers.disarm(&mut connection.timer, id);
+        self.granted_connections.remove(&id);
         if !self.queued_dials.remove(&id) {
             self.slots.used_counts[connection.kind as usize] -= 1;
         }

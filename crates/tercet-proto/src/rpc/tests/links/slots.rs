@@ -165,3 +165,13 @@ fn free_the_slot_of_a_paused_peer_before_it_is_suspect() {
     assert_eq!(network.nodes[CLIENT].stream_bytes, 5 * STREAM_BYTES);
     assert!(network.peer_statistics(CLIENT, HOST).has_connection);
 }
+
+#[test]
+fn accept_at_most_256_connections_for_bulk_data() {
+    let mut network = Network::create_star(&Config::default(), 300);
+    for clients in [1..=100, 101..=200, 201..=300] {
+        clients.for_each(|client| _ = network.start_stream(client, HOST, STREAM_BYTES));
+        network.run_for(10);
+    }
+    assert_eq!((network.nodes[HOST].stream_bytes, network.dial_count), (300 * STREAM_BYTES, 256));
+}
