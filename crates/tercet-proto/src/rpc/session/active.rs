@@ -483,6 +483,7 @@ fn explain_lost_result(error: StreamError) -> UnknownReason {
     match error {
         StreamError::Timeout { timeout } => UnknownReason::Timeout { timeout },
         StreamError::Queued(cause) => UnknownReason::Queued(cause),
+        StreamError::Broken(ReferenceError::Session(SessionError::PortClosed(peer))) => UnknownReason::PortClosed(peer),
         StreamError::Broken(error @ ReferenceError::Session(_)) => UnknownReason::BrokenReference(error),
         error => UnknownReason::InvalidResult(error.to_string()),
     }

@@ -82,3 +82,20 @@ fn start_no_call_after_a_closed_port_has_failed_its_handoff() {
         assert!(network.take_request(HOST).is_none(), "has_session={has_session}");
     }
 }
+
+#[test]
+fn report_no_broken_reference_for_a_result_that_a_closed_port_interrupts() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.endpoints[CALLER].reference(reference).start_call(OutgoingCall::default()).unwrap();
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(request.id).finish(Ok(create_call(vec![0; 200_000]).message));
+    network.poll_endpoint(HOST);
+    network.rejected = Some(HOST);
+    network.run_for(Duration::from_secs(3));
+    let error = network.events[CALLER].iter().find_map(|event| match event {
+        Event::CallEnded { result, .. } => result.as_ref().err(),
+        _ => None,
+    });
+    assert!(matches!(error, Some(CallError::OutcomeUnknown(UnknownReason::PortClosed(_)))), "{error:?}");
+}
