@@ -16,6 +16,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [dropped-calls](dropped-calls.md) | Expired calls are dropped, and a gift behind a drop that its giver did not know of fails. |
 | [call-options](call-options.md) | A call is queued before its options are set, which the protocol must tolerate. |
 | [skip-decisions](skip-decisions.md) | A refusal stops its queue until the holder decides. This replaced the hold and the provisional mark. |
+| [waivers](waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
 | [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [lying-givers](lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
 | [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved runtime still delivers it late. |

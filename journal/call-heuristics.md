@@ -30,4 +30,6 @@ endpoints in one thread, test harness included.
 
 `Status` and `Target` could describe a confirmed reference with a placeholder, or a failed one with a capability, and three functions
 cleaned up after each other. They are now one `State`, whose `Unconfirmed` variant alone has a capability, a placeholder and a
-`Speculation`. An import's `Stage` stays apart: it describes one session's view, and a reference can pass through several imports.
+`Speculation`. An import's `Stage` first stayed apart, as one session's view. But a reference has one import at a time, and each stage
+followed from its state and two bits. Merging them removed 158 lines, and left the outcome counts of 10,000 seeds identical.
+Splitting the exports into types that own their fields removed nothing: it added 16 lines.

@@ -16,7 +16,7 @@ A gift that was made while the dropped call had no outcome must fail, and a gift
 | The giver sends a frame that protects its pending calls | It races with the drop, so the host still needs a log, and a gift would cost a packet. |
 | **Chosen:** that position, and the number of drops that the giver knows of | The host keeps 32 records for an export and merges older ones, which can only fail a gift. |
 
-The caller never drops an unsent call that one of its gifts waits for. It treats it as detached, so only the host needs a log.
+[Waivers](waivers.md) have since replaced both numbers. The caller never drops an unsent call that one of its gifts waits for. It treats it as detached, so only the host needs a log.
 
 ## Detached calls
 

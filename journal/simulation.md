@@ -49,6 +49,22 @@ The four seeds passed after their fixes. The second run had 93,865,542 confirmed
 behind unanswered calls, and 8,843,662 revocations. Later code does not pass that whole range; see the
 [second check](independent-check.md#second-check).
 
+## The failures of protocol version 4
+
+26 of a million seeds failed. Eight of them reproduced on neither of the two commits that I tried. The others, and those of fresh seeds:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1704938 | **A wrong answer.** A host sent `Dropped` for a call in a second copy of a first message, although the first copy had run it. The seed's caller had already left, so the report was false, but a directed test showed the error. Reading found the same in an early `Break`. | Neither is proof before the certificate is consumed. |
+| 408493, 658364, 1095106 | A holder sent no `Accept` once its reference had broken, so the calls before the break never started. | Only a failed handoff withholds it. |
+| 330219, 413086, 533426 | A call that waited for credit counted a stalled transfer as progress, and took two timeouts. | It uses that transfer's real progress. |
+| 117668 | A corrupt TCP length looked like a slow packet for 29 s, since pings kept filling it. | A check byte |
+| 1091907 | Round-robin interrupted a stream's repair, so a lost window took one timeout for each datagram. | Repairs go first: 0 timeouts instead of 10 in the test. |
+| 185906, 587528; 372028, 524548, 532917, 728272 | By their traces: a round trip that spanned a pause; a handshake that was dropped with its placeholders | d9157c2; 2de9c39 |
+| 1392106, 1604413 | An initiator dialled the false source of a replayed response. | It tries its other candidates. |
+| 122780, 719942, 918763 and three more | The check was wrong: replays carry a payload through a partition. I first blamed waits for connection slots. Five of the six timed out exactly 30 s after their last progress. | Such a replay counts as possible progress of a large payload. |
+| 378451, 395940, 956227 | The check was wrong: UDP was blocked between a caller and an undialable node, which never dials an unconfirmed source. | That caller's gifts may time out. |
+
 ## Wrong expectations
 
 These failures were errors of the simulator, or led to a narrower check:

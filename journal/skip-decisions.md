@@ -16,7 +16,7 @@ fence behind an unread drop is refused.
 |---|---|
 | A set of undecided positions | Unbounded if the holder never answers |
 | One position and a count | Never resumes while drops overlap in flight |
-| Two such batches | Chosen: constant size, and a drop is passed within two round trips |
+| Two such batches | Chosen: constant size, and a drop is passed within two round trips. [Waivers](waivers.md) replaced it with a bounded set. |
 
 A confirmed gift is itself a decision for the drops before its fence, so it does not wait for a dead giver.
 
