@@ -49,7 +49,7 @@ impl AddressTable {
 
 pub(super) struct Candidates {
     id: SessionId,
-    addresses: Vec<Address>,
+    pub addresses: Vec<Address>,
     /// How many of `addresses` are resolved or being resolved.
     started_count: usize,
     alternatives_start_at: Time,
@@ -60,7 +60,7 @@ pub(super) struct Candidates {
     /// The silence after which an address is dialled.
     fallback_delay: Duration,
     /// A busy host has asked for no dial before this.
-    dials_start_at: Time,
+    pub dials_start_at: Time,
 }
 
 struct Candidate {
@@ -87,10 +87,6 @@ impl Candidates {
             fallback_delay,
             dials_start_at: now,
         }
-    }
-
-    pub fn addresses(&self) -> &[Address] {
-        &self.addresses
     }
 
     pub fn is_empty(&self) -> bool {
@@ -168,10 +164,6 @@ impl Candidates {
                 context.emit(HandshakeAction::Dial { session: self.id, address: *address });
             }
         }
-    }
-
-    pub fn postpone_dials(&mut self, start: Time) {
-        self.dials_start_at = start;
     }
 
     pub fn handle_closed_udp_port(&mut self, now: Time, address: SocketAddr) {

@@ -13,7 +13,6 @@ use super::packet::{Credential, FirstMessage, Header};
 use super::parameters::Answer;
 use super::tickets::Ticket;
 use crate::crypto::{KeyPair, Secret};
-use crate::packet::Source;
 use crate::wire::{Malformed, Wire};
 use crate::{NodeId, SessionId, Time};
 
@@ -51,6 +50,7 @@ pub(super) enum InitiationKeys {
 }
 
 pub(super) struct SealedMessage {
+    pub mode: Mode,
     pub packet: Bytes,
     pub continuations: Vec<Bytes>,
     pub exchange: Arc<Exchange>,
@@ -63,11 +63,6 @@ pub(super) enum SealError {
 }
 
 impl InitiationJob {
-    /// Whether the job runs neither public-key operations nor the application's code.
-    pub fn can_run_inline(&self) -> bool {
-        self.filter.is_none() && matches!(self.keys, InitiationKeys::Resumed { .. })
-    }
-
     pub fn run(self) -> Result<SealedMessage, SealError> {
         let Self { node, filter, id, host, credential, keys, payload } = self;
         if filter.is_some_and(|filter| !filter.allows(host)) {
@@ -90,8 +85,9 @@ impl InitiationJob {
             }
         };
         let continuations = seal_continuations(&noise, id, initiator, later_bytes);
+        let mode = if matches!(key, ExchangeKey::Ephemeral(_)) { Mode::Full } else { Mode::Resumed };
         let exchange = Arc::new(Exchange { noise, key });
-        Ok(SealedMessage { packet: packet.into(), continuations, exchange })
+        Ok(SealedMessage { mode, packet: packet.into(), continuations, exchange })
     }
 }
 
@@ -117,13 +113,6 @@ pub(super) struct Response {
 }
 
 impl Exchange {
-    pub fn mode(&self) -> Mode {
-        match self.key {
-            ExchangeKey::Ephemeral(_) => Mode::Full,
-            ExchangeKey::Ticket { .. } => Mode::Resumed,
-        }
-    }
-
     pub fn open_response(&self, mut packet: &[u8]) -> Option<Response> {
         let Ok(Header::Response { noise_message, .. }) = Header::decode(&mut packet) else { return None };
         let ephemeral: &Ephemeral = noise_message.first_chunk()?;
@@ -134,12 +123,4 @@ impl Exchange {
         let (noise, payload) = self.noise.clone().read_message(noise_message, agreement.as_ref())?;
         Some(Response { answer: Answer::decode(&mut payload.as_slice()), secrets: noise.split(), ticket_expiry })
     }
-}
-
-/// Opens a datagram that starts with the response of a full handshake.
-pub(super) struct CompletionJob {
-    pub id: SessionId,
-    pub exchange: Arc<Exchange>,
-    pub source: Source,
-    pub datagram: Vec<u8>,
 }

@@ -7,23 +7,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::HandshakeAction;
 use super::agreement::{Completion, Role};
 use super::candidates::Candidates;
 use super::context::{Context, Side};
 use super::continuation::{CONTINUATION_DATA_BYTES, MAX_CONTINUATIONS};
-use super::initiation::{
-    CompletionJob, Exchange, InitiationJob, InitiationKeys, Payload, Response, SealError, SealedMessage,
-};
-use super::job::Job;
+use super::initiation::{Exchange, InitiationJob, InitiationKeys, Payload, Response, SealError, SealedMessage};
 use super::noise::Mode;
 use super::packet::{self, Credential, FirstMessage, HANDSHAKE_VERSION, MAX_FIRST_MESSAGE_BYTES, Retry};
 use super::parameters::{Answer, Refusal};
+use super::{HandshakeAction, HandshakeJob};
 use crate::config::MAX_DATAGRAM_BYTES;
 use crate::packet::Source;
 use crate::timers::{Jitter, PROBE_INTERVAL};
 use crate::wire::{Malformed, Wire};
-use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time};
+use crate::{Address, NodeId, Paths, PeerDescription, SessionError, SessionId, Time, crypto};
 
 /// The silence after which the handshake is also tried on a connection.
 pub(super) const FALLBACK_DELAY: Duration = PROBE_INTERVAL.checked_div(4).unwrap();
@@ -45,7 +42,7 @@ pub(super) struct Initiator {
     /// first messages, and either response completes the handshake.
     exchanges: [Option<Arc<Exchange>>; 2],
     /// Unauthenticated datagrams that wait for a job.
-    responses: VecDeque<(Source, Vec<u8>)>,
+    responses: VecDeque<(Source, Bytes)>,
     retransmission: Retransmission,
     /// The host's clock in the latest `Retry`.
     last_retry: Option<Time>,
@@ -57,14 +54,10 @@ pub(super) struct Initiator {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    AwaitingAddress,
-    /// Waits for a job to seal the first message.
     Unsealed,
-    Sealing,
+    /// A job seals the first message, or opens the first of `responses`.
+    Working,
     Sent,
-    /// Waits for a job to open a response.
-    Answered,
-    Opening,
     /// The outcome was emitted.
     Ended,
 }
@@ -93,7 +86,7 @@ impl Initiator {
             host,
             credential: Arc::new(credential),
             candidates: Candidates::new(now, id, addresses, fallback_delay),
-            stage: Stage::AwaitingAddress,
+            stage: Stage::Unsealed,
             payload: None,
             packet: None,
             exchanges: [None, None],
@@ -115,7 +108,8 @@ impl Initiator {
     }
 
     pub fn needs_job(&self) -> bool {
-        matches!(self.stage, Stage::Unsealed | Stage::Answered)
+        (self.stage == Stage::Unsealed && !self.candidates.is_empty())
+            || (self.stage == Stage::Sent && !self.responses.is_empty())
     }
 
     /// Transmits, dials or gives up as the deadlines require. Returns the next one, or `None` once it has ended.
@@ -129,9 +123,7 @@ impl Initiator {
             return None;
         }
         let mut deadline = self.candidates.next_address_at().unwrap_or(Time::MAX).min(self.deadline);
-        if self.stage == Stage::AwaitingAddress && !self.candidates.is_empty() {
-            self.stage = Stage::Unsealed;
-        } else if let (Stage::Sent, Some(packet)) = (self.stage, self.packet.clone()) {
+        if let Some(packet) = self.packet.clone().filter(|_| self.stage == Stage::Sent && self.responses.is_empty()) {
             for destination in self.take_destinations(context) {
                 context.emit(HandshakeAction::Datagram { destination, packet: packet.clone() });
             }
@@ -143,11 +135,10 @@ impl Initiator {
     }
 
     fn find_failure(&self, context: &Context) -> Option<SessionError> {
-        let is_answered = matches!(self.stage, Stage::Answered | Stage::Opening);
-        if is_answered || !self.candidates.are_exhausted() {
+        if !self.responses.is_empty() || !self.candidates.are_exhausted() {
             let timeout = context.config().handoff_timeout;
             (self.deadline <= context.now).then(|| SessionError::handshake_timeout(timeout, *self.describe_host()))
-        } else if self.candidates.addresses().is_empty() {
+        } else if self.candidates.addresses.is_empty() {
             Some(SessionError::NoUsableAddress)
         } else if self.candidates.is_empty() {
             Some(SessionError::UnusableAddresses(self.describe_host()))
@@ -171,29 +162,20 @@ impl Initiator {
         self.candidates.take_destinations().collect()
     }
 
-    /// `write_early_bytes` appends at most the given number of bytes from the start of the message channel.
+    /// Seals a first message at once if that needs neither public-key work nor the application's code.
     pub fn poll_job(
         &mut self,
         context: &mut Context,
         write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
-    ) -> Option<Job> {
-        match self.stage {
-            Stage::Unsealed => Some(Job::Initiation(self.start_sealing(context, write_early_bytes))),
-            Stage::Answered => {
-                let (exchange, (source, datagram)) =
-                    (self.exchanges[Mode::Full as usize].clone()?, self.responses.pop_front()?);
-                self.stage = Stage::Opening;
-                Some(Job::Completion(CompletionJob { id: self.id, exchange, source, datagram }))
-            }
-            _ => None,
+    ) -> Option<HandshakeJob> {
+        if !self.needs_job() {
+            return None;
         }
-    }
-
-    fn start_sealing(
-        &mut self,
-        context: &mut Context,
-        write_early_bytes: impl FnOnce(usize, &mut Vec<u8>) -> usize,
-    ) -> InitiationJob {
+        self.stage = Stage::Working;
+        if let Some((_, datagram)) = self.responses.front().cloned() {
+            let exchange = self.exchanges[Mode::Full as usize].clone()?;
+            return Some(self.create_job(move || exchange.open_response(&datagram), Self::finish_opening));
+        }
         // After a rejected ticket, the full handshake repeats the payload, and the filter has already run.
         let (payload, ticket, filter) = match &self.payload {
             Some(payload) => (payload.clone(), None, None),
@@ -203,20 +185,29 @@ impl Initiator {
                 (self.payload.insert(payload).clone(), ticket, context.filter.clone())
             }
         };
+        let is_cheap = ticket.is_some() && filter.is_none();
         let keys = match ticket {
             Some(ticket) => InitiationKeys::Resumed { ticket, nonce: context.entropy.generate_bytes() },
             None => InitiationKeys::Full(context.take_ephemeral_key()),
         };
-        self.stage = Stage::Sealing;
-        InitiationJob {
-            node: context.node.clone(),
-            filter,
-            id: self.id,
-            host: self.host,
-            credential: self.credential.clone(),
-            keys,
-            payload,
+        let (node, credential) = (context.node.clone(), self.credential.clone());
+        let job = InitiationJob { node, filter, id: self.id, host: self.host, credential, keys, payload };
+        if is_cheap {
+            crypto::run_and_erase_stack(|| self.finish_sealing(context, job.run()));
+            return None;
         }
+        Some(self.create_job(|| job.run(), Self::finish_sealing))
+    }
+
+    fn create_job<T: Send + Sync + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + Sync + 'static,
+        finish: fn(&mut Self, &mut Context, T),
+    ) -> HandshakeJob {
+        let id = self.id;
+        HandshakeJob::new(false, work, move |handshakes, result| {
+            handshakes.update_initiator(id, |initiator, context| finish(initiator, context, result));
+        })
     }
 
     fn create_payload(
@@ -245,8 +236,8 @@ impl Initiator {
         Payload { early_start, continuation_start: capacity.min(bytes.len()), bytes: bytes.into() }
     }
 
-    pub fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
-        let SealedMessage { packet, continuations, exchange } = match result {
+    fn finish_sealing(&mut self, context: &mut Context, result: Result<SealedMessage, SealError>) {
+        let SealedMessage { mode, packet, continuations, exchange } = match result {
             Ok(message) => message,
             Err(SealError::PeerNotAllowed) => {
                 context.counters.peers_refused += 1;
@@ -263,7 +254,6 @@ impl Initiator {
                 context.emit(HandshakeAction::Datagram { destination, packet });
             }
         }
-        let mode = exchange.mode();
         (self.stage, self.packet, self.exchanges[mode as usize]) = (Stage::Sent, Some(packet), Some(exchange));
     }
 
@@ -286,21 +276,17 @@ impl Initiator {
         if self.responses.len() == MAX_QUEUED_RESPONSES || queued_bytes + packet.len() > MAX_QUEUED_RESPONSE_BYTES {
             return Err(Malformed);
         }
-        self.responses.push_back((source, packet.to_vec()));
-        if self.stage == Stage::Sent {
-            self.stage = Stage::Answered;
-        }
+        self.responses.push_back((source, Bytes::copy_from_slice(packet)));
         Ok(true)
     }
 
-    pub fn finish_opening(&mut self, context: &mut Context, job: CompletionJob, response: Option<Response>) {
-        let Some(response) = response else {
-            context.counters.packets_dropped += 1;
-            self.stage = if self.responses.is_empty() { Stage::Sent } else { Stage::Answered };
-            return;
-        };
-        self.responses.push_front((job.source, job.datagram));
-        self.complete(context, job.source, response);
+    fn finish_opening(&mut self, context: &mut Context, response: Option<Response>) {
+        if let Some(response) = response {
+            return self.complete(context, self.responses[0].0, response);
+        }
+        context.counters.packets_dropped += 1;
+        self.responses.pop_front();
+        self.stage = Stage::Sent;
     }
 
     fn complete(&mut self, context: &mut Context, source: Source, response: Response) {
@@ -333,7 +319,7 @@ impl Initiator {
         completion.establish(context);
         // Each datagram can continue with a sealed packet, for which there is now a key.
         for (source, datagram) in self.responses.drain(..) {
-            context.emit(HandshakeAction::Replay(source, datagram));
+            context.emit(HandshakeAction::Replay(source, datagram.into()));
         }
     }
 
@@ -357,7 +343,7 @@ impl Initiator {
         }
         let due_at = context.now + context.rng.add_jitter(retry.delay.min(context.config().handoff_timeout / 4));
         (self.last_retry, self.retransmission.count, self.retransmission.due_at) = (Some(retry.sent_at), 0, due_at);
-        self.candidates.postpone_dials(due_at + FALLBACK_DELAY);
+        self.candidates.dials_start_at = due_at + FALLBACK_DELAY;
         Ok(())
     }
 
@@ -392,6 +378,6 @@ impl Initiator {
     }
 
     fn describe_host(&self) -> Box<PeerDescription> {
-        Box::new(PeerDescription::new(self.host, self.candidates.addresses().iter().cloned()))
+        Box::new(PeerDescription::new(self.host, self.candidates.addresses.iter().cloned()))
     }
 }

@@ -1,51 +1,38 @@
 //! The steps of handshakes that a driver runs without the endpoint: public-key work, and the peer filter.
 
-use super::initiation::{CompletionJob, InitiationJob, Response, SealError, SealedMessage};
-use super::response::{Attempt, ResponseInput, ResponseJob, ResponseOutcome};
-use crate::{SessionId, crypto};
+use super::Handshakes;
+use crate::crypto;
 
 /// One step of a handshake. It needs no access to the endpoint, and can run on any thread.
-pub struct HandshakeJob(pub(super) Box<Job>);
+pub struct HandshakeJob {
+    is_incoming: bool,
+    work: Box<dyn FnOnce() -> HandshakeOutput + Send + Sync>,
+}
 
 /// The result of a [`HandshakeJob`].
-pub struct HandshakeOutput(pub(super) Box<Output>);
-
-#[expect(clippy::large_enum_variant, reason = "a whole job is boxed")]
-pub(super) enum Job {
-    Initiation(InitiationJob),
-    Response(ResponseJob, ResponseInput),
-    Completion(CompletionJob),
-}
-
-#[expect(clippy::large_enum_variant, reason = "a whole output is boxed")]
-pub(super) enum Output {
-    Initiation(SessionId, Result<SealedMessage, SealError>),
-    Response((Attempt, ResponseOutcome)),
-    /// The response is `None` if the datagram was not authentic.
-    Completion(CompletionJob, Option<Response>),
-}
-
-impl Job {
-    pub fn run(self) -> Output {
-        crypto::run_and_erase_stack(|| match self {
-            Self::Initiation(job) => Output::Initiation(job.id, job.run()),
-            Self::Response(job, input) => Output::Response(job.run(input)),
-            Self::Completion(job) => {
-                let response = job.exchange.open_response(&job.datagram);
-                Output::Completion(job, response)
-            }
-        })
-    }
-}
+pub struct HandshakeOutput(pub(super) Box<dyn FnOnce(&mut Handshakes) + Send + Sync>);
 
 impl HandshakeJob {
+    /// `finish` applies the result of `work` to the partition that created the job.
+    pub(super) fn new<T: Send + Sync + 'static>(
+        is_incoming: bool,
+        work: impl FnOnce() -> T + Send + Sync + 'static,
+        finish: impl FnOnce(&mut Handshakes, T) + Send + Sync + 'static,
+    ) -> Self {
+        let work = Box::new(|| {
+            let result = work();
+            HandshakeOutput(Box::new(|handshakes| finish(handshakes, result)))
+        });
+        Self { is_incoming, work }
+    }
+
     /// Whether the job answers another node's first message.
     pub fn is_incoming(&self) -> bool {
-        matches!(*self.0, Job::Response(..))
+        self.is_incoming
     }
 
     /// Performs the step. It may call the [`PeerFilter`](crate::PeerFilter), so hold no lock.
     pub fn run(self) -> HandshakeOutput {
-        HandshakeOutput(Box::new(self.0.run()))
+        crypto::run_and_erase_stack(self.work)
     }
 }

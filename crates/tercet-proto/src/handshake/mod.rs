@@ -41,7 +41,6 @@ use self::admission::HANDSHAKE_COST;
 use self::context::{Context, LocalNode, Side};
 use self::continuation::Continuation;
 use self::initiator::Initiator;
-use self::job::{Job, Output};
 use self::packet::{FirstMessage, HANDSHAKE_VERSION, Header};
 use self::parameters::HostLimits;
 use self::responder::Responder;
@@ -128,6 +127,11 @@ impl Handshakes {
         }
     }
 
+    #[inline]
+    pub fn set_time(&mut self, now: Time) {
+        self.context.now = now;
+    }
+
     pub fn set_peer_filter(&mut self, filter: PeerFilter) {
         self.context.filter = Some(filter);
     }
@@ -172,32 +176,30 @@ impl Handshakes {
     /// Starts a handshake. `initial_timeout` is the time before the first retransmission.
     pub fn connect(
         &mut self,
-        now: Time,
         id: SessionId,
         host: NodeId,
         addresses: &[Address],
         credential: Credential,
         initial_timeout: Duration,
     ) {
-        self.context.now = now;
         let queue_delay = HANDSHAKE_COST * self.initiators.len() as u32;
         let initiator =
             Initiator::new(&mut self.context, id, (host, addresses), credential, initial_timeout, queue_delay);
         self.initiators.insert(id, (Box::new(initiator), Timer::default()));
-        self.update_initiator(now, id, |_, _| ());
+        self.update_initiator(id, |_, _| ());
     }
 
     /// Whether another handoff may join the handshake. One that never ended would buffer every handoff's frames, and
     /// would never resolve its host names again.
-    pub fn can_join(&self, now: Time, id: SessionId) -> bool {
+    pub fn can_join(&self, id: SessionId) -> bool {
         let timeout = self.context.config().handoff_timeout;
-        self.initiators.get(&id).is_some_and(|(initiator, _)| now < initiator.started_at + timeout)
+        self.initiators.get(&id).is_some_and(|(initiator, _)| self.context.now < initiator.started_at + timeout)
     }
 
     /// Lets a handshake run for another `handoff_timeout`, for a handoff that has joined it.
-    pub fn extend(&mut self, now: Time, id: SessionId) {
+    pub fn extend(&mut self, id: SessionId) {
         if let Some((initiator, _)) = self.initiators.get_mut(&id) {
-            initiator.deadline = now + self.context.config().handoff_timeout;
+            initiator.deadline = self.context.now + self.context.config().handoff_timeout;
         }
     }
 
@@ -239,8 +241,7 @@ impl Handshakes {
     }
 
     /// Returns the number of bytes consumed. The rest is a sealed packet, to be handled after the actions.
-    pub fn handle_packet(&mut self, now: Time, source: Source, packet: &[u8]) -> Result<usize, Malformed> {
-        self.context.now = now;
+    pub fn handle_packet(&mut self, source: Source, packet: &[u8]) -> Result<usize, Malformed> {
         let mut body = packet;
         let result = match Header::decode(&mut body)? {
             Header::Initiation { version: HANDSHAKE_VERSION, session } => {
@@ -259,28 +260,25 @@ impl Handshakes {
                 None
             }
             Header::Response { session, mode, .. } => {
-                let is_queued = self.update_initiator(now, session, |initiator, context| {
+                let is_queued = self.update_initiator(session, |initiator, context| {
                     crypto::run_and_erase_stack(|| initiator.handle_response(context, source, mode, packet))
                 });
                 return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { packet.len() - body.len() });
             }
             Header::Retry(retry) => {
-                self.update_initiator(now, retry.session, |initiator, context| initiator.handle_retry(context, retry))
+                self.update_initiator(retry.session, |initiator, context| initiator.handle_retry(context, retry))
             }
             Header::VersionMismatch { version, session } => self
-                .update_initiator(now, session, |initiator, context| {
-                    initiator.handle_version_mismatch(context, version)
-                })
+                .update_initiator(session, |initiator, context| initiator.handle_version_mismatch(context, version))
                 .or(Some(Err(Malformed))),
             Header::TicketRejected { session } => {
-                self.update_initiator(now, session, |initiator, _| initiator.handle_rejected_ticket()).map(Ok)
+                self.update_initiator(session, |initiator, _| initiator.handle_rejected_ticket()).map(Ok)
             }
         };
         result.transpose().map(|_| packet.len())
     }
 
-    pub fn admit_initiation(&mut self, now: Time, initiation: Initiation, authorization: Option<Authorization>) {
-        self.context.now = now;
+    pub fn admit_initiation(&mut self, initiation: Initiation, authorization: Option<Authorization>) {
         self.responder.admit(&mut self.context, initiation, authorization);
     }
 
@@ -290,24 +288,20 @@ impl Handshakes {
         self.context.addresses.has_received_datagram = true;
     }
 
-    pub fn handle_resolved(&mut self, now: Time, id: SessionId, addresses: Vec<SocketAddr>) {
-        self.update_initiator(now, id, |initiator, context| {
-            initiator.candidates.handle_resolved(context, &addresses);
-        });
+    pub fn handle_resolved(&mut self, id: SessionId, addresses: Vec<SocketAddr>) {
+        self.update_initiator(id, |initiator, context| initiator.candidates.handle_resolved(context, &addresses));
     }
 
     /// Reports that a dial failed, or that its connection closed before the response.
-    pub fn handle_dial_failure(&mut self, now: Time, id: SessionId, address: SocketAddr, is_refused: bool) {
-        self.update_initiator(now, id, |initiator, context| {
-            initiator.handle_dial_failure(context, address, is_refused);
-        });
+    pub fn handle_dial_failure(&mut self, id: SessionId, address: SocketAddr, is_refused: bool) {
+        self.update_initiator(id, |initiator, context| initiator.handle_dial_failure(context, address, is_refused));
     }
 
     /// Reports that no process receives datagrams at `address`, or that a firewall rejects them.
-    pub fn handle_closed_port(&mut self, now: Time, address: SocketAddr) {
+    pub fn handle_closed_port(&mut self, address: SocketAddr) {
         for id in self.context.addresses.list_users(address) {
-            self.update_initiator(now, id, |initiator, _| {
-                initiator.candidates.handle_closed_udp_port(now, address);
+            self.update_initiator(id, |initiator, context| {
+                initiator.candidates.handle_closed_udp_port(context.now, address)
             });
         }
     }
@@ -320,16 +314,15 @@ impl Handshakes {
             .min()
     }
 
-    pub fn handle_timeout(&mut self, now: Time) {
-        self.context.now = now;
-        while let Some(id) = self.timers.pop_expired(now) {
+    pub fn handle_timeout(&mut self) {
+        while let Some(id) = self.timers.pop_expired(self.context.now) {
             if let Some((_, timer)) = self.initiators.get_mut(&id) {
                 self.timers.disarm(timer, id);
             }
-            self.update_initiator(now, id, |_, _| ());
+            self.update_initiator(id, |_, _| ());
         }
         self.responder.handle_timeout(&mut self.context);
-        self.context.purge_tickets(now);
+        self.context.purge_tickets(self.context.now);
     }
 
     /// Returns the next step that the driver must run, after performing the cheap ones before it.
@@ -339,41 +332,22 @@ impl Handshakes {
     #[inline]
     pub fn poll_job(
         &mut self,
-        now: Time,
         mut write_early_bytes: impl FnMut(SessionId, usize, &mut Vec<u8>) -> usize,
     ) -> Option<HandshakeJob> {
-        self.context.now = now;
         // This node's own handshakes come first, so that a stampede on it does not delay its calls.
         while let Some(id) = self.due_initiators.pop_front() {
-            let Some((initiator, _)) = self.initiators.get_mut(&id) else { continue };
-            match initiator.poll_job(&mut self.context, |limit, output| write_early_bytes(id, limit, output)) {
-                Some(Job::Initiation(job)) if job.can_run_inline() => {
-                    self.handle_output(now, Job::Initiation(job).run());
-                }
-                Some(job) => return Some(HandshakeJob(Box::new(job))),
-                None => {}
+            let write_bytes = |limit, output: &mut _| write_early_bytes(id, limit, output);
+            if let Some(Some(job)) =
+                self.update_initiator(id, |initiator, context| initiator.poll_job(context, write_bytes))
+            {
+                return Some(job);
             }
         }
-        self.responder.poll_job(&mut self.context).map(|job| HandshakeJob(Box::new(job)))
+        self.responder.poll_job(&mut self.context)
     }
 
-    pub fn finish_job(&mut self, now: Time, output: HandshakeOutput) {
-        self.context.now = now;
-        crypto::run_and_erase_stack(|| self.handle_output(now, *output.0));
-    }
-
-    fn handle_output(&mut self, now: Time, output: Output) {
-        match output {
-            Output::Initiation(id, result) => {
-                self.update_initiator(now, id, |initiator, context| initiator.finish_sealing(context, result));
-            }
-            Output::Response((attempt, outcome)) => self.responder.finish_job(&mut self.context, attempt, outcome),
-            Output::Completion(job, response) => {
-                self.update_initiator(now, job.id, |initiator, context| {
-                    initiator.finish_opening(context, job, response);
-                });
-            }
-        }
+    pub fn finish_job(&mut self, output: HandshakeOutput) {
+        crypto::run_and_erase_stack(|| output.0(self));
     }
 
     #[inline]
@@ -404,12 +378,10 @@ impl Handshakes {
     /// Applies `change` to an initiator, if it exists, and then lets it advance.
     fn update_initiator<T>(
         &mut self,
-        now: Time,
         id: SessionId,
         change: impl FnOnce(&mut Initiator, &mut Context) -> T,
     ) -> Option<T> {
         let (initiator, timer) = self.initiators.get_mut(&id)?;
-        self.context.now = now;
         let was_due = initiator.needs_job();
         let result = change(initiator, &mut self.context);
         let Some(deadline) = initiator.advance(&mut self.context) else {

@@ -4,17 +4,16 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::HandshakeAction;
 use super::admission::Admission;
 use super::agreement::{Agreement, Completion, Role};
 use super::context::{Context, Side};
 use super::continuation::{Continuation, MAX_CONTINUATIONS};
 use super::expiring_map::ExpiringMap;
-use super::job::Job;
 use super::noise::Mode;
 use super::packet::{self, Fingerprint, FirstMessage, Header, Retry};
 use super::parameters::Refusal;
 use super::response::{Acceptance, Attempt, CredentialStatus, ResponseInput, ResponseJob, ResponseOutcome};
+use super::{HandshakeAction, HandshakeJob};
 use crate::crypto::{self, Secret};
 use crate::packet::Source;
 use crate::timers::{INITIAL_TIMEOUT, TIMER_GRANULARITY};
@@ -58,7 +57,7 @@ pub(super) struct Responder {
     /// Full handshakes that wait for a job.
     admission: Admission<Attempt>,
     /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
-    resumptions: VecDeque<Job>,
+    resumptions: VecDeque<HandshakeJob>,
     /// The handshakes with a valid credential.
     progress: HashMap<Fingerprint, Progress>,
     /// The pre-shared keys of nodes whose first message was forged, as the thief of a certificate can. Further
@@ -236,7 +235,7 @@ impl Responder {
             self.progress.insert(job.attempt.fingerprint, Progress::Pending(None));
         }
         context.actions.extend(job.attempt.source.connection.map(|id| HandshakeAction::Authorized(id, None)));
-        self.resumptions.push_back(Job::Response(job, input));
+        self.resumptions.push_back(job.into_job(input));
     }
 
     fn is_known_forgery(&self, context: &Context, attempt: &Attempt) -> bool {
@@ -279,10 +278,10 @@ impl Responder {
         send_header(context, source, &Header::Retry(retry));
     }
 
-    pub fn poll_job(&mut self, context: &mut Context) -> Option<Job> {
+    pub fn poll_job(&mut self, context: &mut Context) -> Option<HandshakeJob> {
         self.resumptions.pop_front().or_else(|| {
             let job = create_job(context, self.admission.pop()?);
-            Some(Job::Response(job, ResponseInput::Full(context.take_ephemeral_key())))
+            Some(job.into_job(ResponseInput::Full(context.take_ephemeral_key())))
         })
     }
 

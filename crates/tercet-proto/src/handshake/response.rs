@@ -10,7 +10,7 @@ use super::ephemeral::EphemeralKey;
 use super::noise::{self, Ephemeral, Noise, SessionSecrets};
 use super::packet::{Fingerprint, FirstMessage, Header};
 use super::parameters::{Answer, Parameters, Refusal};
-use super::{Authorization, PeerFilter};
+use super::{Authorization, HandshakeJob, PeerFilter};
 use crate::crypto::{self, Secret, Tag};
 use crate::packet::Source;
 use crate::wire::Wire;
@@ -107,6 +107,13 @@ impl ResponseJob {
     pub fn run(self, input: ResponseInput) -> (Attempt, ResponseOutcome) {
         let outcome = self.respond(input).unwrap_or(ResponseOutcome::InvalidKey);
         (self.attempt, outcome)
+    }
+
+    pub fn into_job(self, input: ResponseInput) -> HandshakeJob {
+        let work = || self.run(input);
+        HandshakeJob::new(true, work, |handshakes, (attempt, outcome)| {
+            handshakes.responder.finish_job(&mut handshakes.context, attempt, outcome);
+        })
     }
 
     fn respond(&self, input: ResponseInput) -> Option<ResponseOutcome> {

@@ -108,7 +108,7 @@ impl LinkHandle<'_> {
 
     /// Lets the handshake run for another `handoff_timeout`.
     pub fn extend_handshake(&mut self) {
-        self.transport.handshakes.extend(self.now(), self.id());
+        self.transport.handshakes.extend(self.id());
     }
 
     /// Whether bytes written now may travel in the first handshake message, which can be replayed.

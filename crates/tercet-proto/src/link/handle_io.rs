@@ -21,14 +21,7 @@ impl LinkHandle<'_> {
     pub fn connect(&mut self, host: NodeId, addresses: &[Address], credential: Credential) {
         let (id, context) = (self.id(), &self.transport.context);
         let addresses = context.mapped_addresses.extend_addresses(host, addresses);
-        self.transport.handshakes.connect(
-            context.now,
-            id,
-            host,
-            &addresses,
-            credential,
-            context.compute_initial_timeout(),
-        );
+        self.transport.handshakes.connect(id, host, &addresses, credential, context.compute_initial_timeout());
         self.transport.keys_by_id.insert(id, self.key);
         self.link.state = State::Connecting(Box::default());
     }
@@ -195,7 +188,7 @@ impl LinkHandle<'_> {
         } else if let State::Connecting(pending) = &mut self.link.state
             && let Some(address) = pending.remove_dial(id)
         {
-            self.transport.handshakes.handle_dial_failure(self.now(), self.id(), address, is_refused);
+            self.transport.handshakes.handle_dial_failure(self.id(), address, is_refused);
         }
     }
 

@@ -39,6 +39,7 @@ pub(crate) struct Transport {
 
 impl Transport {
     pub fn new(mut handshakes: Handshakes, config: Arc<Config>, now: Time) -> Self {
+        handshakes.set_time(now);
         Self {
             context: Context::new(config, rand::SeedableRng::from_seed(handshakes.generate_secret()), now),
             handshakes,
@@ -97,7 +98,7 @@ impl Transport {
         &mut self,
         find_link: impl Fn(SessionKey) -> Option<&'a SessionLink>,
     ) -> Option<HandshakeJob> {
-        self.handshakes.poll_job(self.context.now, |id, max_length, output| {
+        self.handshakes.poll_job(|id, max_length, output| {
             let sender = self.keys_by_id.get(&id).and_then(|&key| find_link(key)?.sender());
             let bytes = sender.map_or(&[][..], |sender| sender.messages().read(0, max_length));
             output.extend_from_slice(bytes);
@@ -148,7 +149,7 @@ impl Transport {
     }
 
     pub fn handle_timeout(&mut self) {
-        self.handshakes.handle_timeout(self.context.now);
+        self.handshakes.handle_timeout();
         self.context.pool.handle_timeout(self.context.now);
         self.context.transfers.handle_timeout(self.context.now);
     }

@@ -18,7 +18,7 @@ fn start_handshake<const N: usize>(paths: Paths) -> (TestNode, SessionId, [Socke
 fn refuse_dials(initiator: &mut TestNode, id: SessionId) {
     initiator.collect_actions();
     for address in std::mem::take(&mut initiator.dials) {
-        initiator.handshakes.handle_dial_failure(initiator.now, id, address, true);
+        initiator.handshakes.handle_dial_failure(id, address, true);
     }
     initiator.collect_actions();
 }
@@ -40,7 +40,7 @@ fn fail_without_any_timeout_when_every_port_is_closed() {
     for paths in [Paths::Auto, Paths::TcpOnly] {
         let (mut initiator, id, addresses) = start_handshake::<1>(paths);
         if paths == Paths::Auto {
-            initiator.handshakes.handle_closed_port(Time::ZERO, addresses[0]);
+            initiator.handshakes.handle_closed_port(addresses[0]);
         }
         refuse_dials(&mut initiator, id);
         let [error @ SessionError::PortClosed(_)] = &initiator.errors[..] else { panic!("{:?}", initiator.errors) };
@@ -54,7 +54,7 @@ fn try_the_next_address_as_soon_as_one_is_closed() {
     let (mut initiator, id, addresses) = start_handshake::<3>(Paths::Auto);
     for address in addresses {
         assert_eq!((initiator.packets.pop_back().unwrap().0, initiator.errors.len()), (address, 0));
-        initiator.handshakes.handle_closed_port(Time::ZERO, address);
+        initiator.handshakes.handle_closed_port(address);
         refuse_dials(&mut initiator, id);
     }
     assert!(matches!(initiator.errors[..], [SessionError::PortClosed(_)]));
@@ -65,7 +65,7 @@ fn continue_while_a_firewall_rejects_only_one_protocol() {
     let (mut without_udp, _, [address]) = start_handshake(Paths::Auto);
     let (mut without_tcp, id, [_]) = start_handshake(Paths::Auto);
     for _ in 0..9 {
-        without_udp.handshakes.handle_closed_port(without_udp.now, address);
+        without_udp.handshakes.handle_closed_port(address);
         refuse_dials(&mut without_tcp, id);
         [&mut without_udp, &mut without_tcp].into_iter().for_each(|node| node.advance_time(Duration::from_secs(1)));
     }
@@ -89,7 +89,7 @@ fn connect_without_datagrams() -> TestNode {
     let [mut host, mut initiator] = [1, 2].map(TestNode::new);
     let response = host.answer_packet(&initiator.create_first_message(&host));
     let source = Source::connection(ADDRESS, ConnectionId(0));
-    initiator.handshakes.handle_packet(Time::ZERO, source, &response).unwrap();
+    initiator.handshakes.handle_packet(source, &response).unwrap();
     initiator
 }
 
@@ -152,7 +152,7 @@ fn resolve_a_name_only_when_the_address_before_it_is_silent() {
     assert!(matches!(initiator.other_actions[..], [HandshakeAction::Resolve { port: 2, .. }]));
 
     let resolved = SocketAddr::new(ADDRESS.ip(), 2);
-    initiator.handshakes.handle_resolved(initiator.now, id, vec![ADDRESS, resolved]);
+    initiator.handshakes.handle_resolved(id, vec![ADDRESS, resolved]);
     initiator.collect_actions();
     assert!(initiator.packets.iter().map(|&(address, _)| address).eq([resolved]));
 }

@@ -98,7 +98,7 @@ fn replay_the_datagrams_that_arrive_around_the_authentic_response() {
         let job = initiator.poll_job().unwrap();
         initiator.receive_packet(&[&response[..], suffix].concat());
         assert!(initiator.poll_job().is_none());
-        initiator.handshakes.finish_job(Time::ZERO, job.run());
+        initiator.handshakes.finish_job(job.run());
     }
     initiator.collect_actions();
     assert_same_session(&initiator, &host);
@@ -116,7 +116,7 @@ fn ignore_the_output_of_a_handshake_that_has_ended() {
     initiator.receive_packet(&response);
     let job = initiator.poll_job().unwrap();
     initiator.handshakes.remove(id, None);
-    initiator.handshakes.finish_job(Time::ZERO, job.run());
+    initiator.handshakes.finish_job(job.run());
     assert_eq!((initiator.handshakes.has_actions(), initiator.handshakes.next_deadline()), (false, None));
 }
 

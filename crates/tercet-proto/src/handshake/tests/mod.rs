@@ -58,12 +58,13 @@ impl TestNode {
     fn restart(&mut self) {
         let Context { node, entropy, .. } = &mut self.handshakes.context;
         self.handshakes = Handshakes::new(node.key.clone(), Vec::new(), node.config.clone(), entropy.split());
+        self.handshakes.set_time(self.now);
         self.sessions.clear();
     }
 
     fn connect_to_addresses(&mut self, host: &Self, addresses: &[Address]) -> SessionId {
         let id = self.handshakes.generate_session_id();
-        self.handshakes.connect(self.now, id, host.node_id(), addresses, self.credential.clone(), INITIAL_TIMEOUT);
+        self.handshakes.connect(id, host.node_id(), addresses, self.credential.clone(), INITIAL_TIMEOUT);
         id
     }
 
@@ -82,7 +83,7 @@ impl TestNode {
     }
 
     fn receive_packet(&mut self, packet: &[u8]) {
-        _ = self.handshakes.handle_packet(self.now, Source::datagram(ADDRESS), packet);
+        _ = self.handshakes.handle_packet(Source::datagram(ADDRESS), packet);
         self.collect_actions();
     }
 
@@ -94,15 +95,16 @@ impl TestNode {
     fn advance_time(&mut self, duration: Duration) {
         let end = self.now + duration;
         while let Some(deadline) = self.handshakes.next_deadline().filter(|&deadline| deadline <= end) {
-            self.now = deadline;
-            self.handshakes.handle_timeout(deadline);
+            self.handshakes.set_time(deadline);
+            self.handshakes.handle_timeout();
             self.collect_actions();
         }
         self.now = end;
+        self.handshakes.set_time(end);
     }
 
     fn poll_job(&mut self) -> Option<HandshakeJob> {
-        self.handshakes.poll_job(self.now, |_, max_length, output| {
+        self.handshakes.poll_job(|_, max_length, output| {
             let length = max_length.min(self.early_bytes.len());
             output.extend_from_slice(&self.early_bytes[..length]);
             length
@@ -113,7 +115,7 @@ impl TestNode {
     fn run_jobs(&mut self) -> usize {
         let mut job_count = 0;
         while let Some(job) = self.poll_job() {
-            self.handshakes.finish_job(self.now, job.run());
+            self.handshakes.finish_job(job.run());
             job_count += 1;
         }
         self.collect_actions();
@@ -126,7 +128,7 @@ impl TestNode {
                 HandshakeAction::Authorize(initiation) => {
                     let Credential { key, expected_delay, .. } = self.credential;
                     let authorization = Authorization { key, class: 0, expected_delay };
-                    self.handshakes.admit_initiation(self.now, *initiation, Some(authorization));
+                    self.handshakes.admit_initiation(*initiation, Some(authorization));
                 }
                 HandshakeAction::Datagram { destination, packet } => self.packets.push_back((destination, packet)),
                 HandshakeAction::Send { destination, packet } => self.packets.push_back((destination.address, packet)),

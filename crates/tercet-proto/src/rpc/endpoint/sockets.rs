@@ -37,7 +37,7 @@ impl Endpoint {
         let (transport, destination) = (&mut self.0.transport, canonicalize(destination));
         transport.context.record_datagram_error(destination, error);
         if error == DatagramError::PortClosed {
-            transport.handshakes.handle_closed_port(transport.now(), destination);
+            transport.handshakes.handle_closed_port(destination);
             self.0.perform_handshake_actions();
         }
     }
@@ -86,7 +86,7 @@ impl Endpoint {
     /// Continues the handshake of a job. Jobs may finish in any order.
     pub fn finish_handshake(&mut self, output: HandshakeOutput) {
         self.0.run_tasks();
-        self.0.transport.handshakes.finish_job(self.0.transport.now(), output);
+        self.0.transport.handshakes.finish_job(output);
         self.0.perform_handshake_actions();
         self.0.run_tasks();
     }
@@ -123,7 +123,7 @@ impl Endpoint {
 
     /// Reports the result of [`IoEvent::Resolve`], which is empty on failure.
     pub fn handle_resolved(&mut self, session: SessionId, addresses: Vec<SocketAddr>) {
-        self.0.transport.handshakes.handle_resolved(self.0.transport.now(), session, addresses);
+        self.0.transport.handshakes.handle_resolved(session, addresses);
         self.0.perform_handshake_actions();
     }
 }

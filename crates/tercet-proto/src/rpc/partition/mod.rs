@@ -84,6 +84,7 @@ impl Partition {
         let context = &mut self.transport.context;
         let elapsed = now - context.now;
         context.now = context.now.max(now);
+        self.transport.handshakes.set_time(context.now);
         self.tables.outbox.set_time(now);
         self.tables.set_arrival_time(Time::MAX);
         // A timer that is this late shows that the node itself was stalled.

@@ -11,7 +11,7 @@ impl Partition {
     pub fn handle_packet(&mut self, source: Source, mut packet: &mut [u8]) -> Result<(), Malformed> {
         if Header::is_handshake(packet) {
             self.transport.check_partition(packet)?;
-            let length = self.transport.handshakes.handle_packet(self.transport.now(), source, packet)?;
+            let length = self.transport.handshakes.handle_packet(source, packet)?;
             self.perform_handshake_actions();
             packet = &mut packet[length..];
             if packet.is_empty() {
@@ -65,7 +65,7 @@ impl Partition {
                 let authorization = self.tables.node.authorize(initiation.initiator(), initiation.credential());
                 #[cfg(test)]
                 let authorization = self.tables.link_recorder.override_authorization(authorization);
-                transport.handshakes.admit_initiation(transport.now(), *initiation, authorization);
+                transport.handshakes.admit_initiation(*initiation, authorization);
             }
             HandshakeAction::Established(agreement) => match transport.find_session(agreement.id) {
                 Some(key) => self.update_link(key, |link| link.establish(agreement))?,

@@ -156,8 +156,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
                 }
             }
             (None, Some(dial), _)
-                if transport.handshakes.can_join(transport.now(), link.id())
-                    && !matches!(selection, Selection::Use(_)) =>
+                if transport.handshakes.can_join(link.id()) && !matches!(selection, Selection::Use(_)) =>
             {
                 selection = match origin {
                     Origin::Publication(_) if tables.outbox.now() - dial.started_at > MAX_JOINABLE_AGE => selection,
