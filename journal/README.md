@@ -31,6 +31,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [session-cost](session-cost.md) | Tickets spare a returning peer the public-key work. |
 | [first-contact](first-contact.md) | Deferring the ephemeral agreement gained less than 2x and was removed; the steps that lose nothing gained at most 6%. |
 | [session-ownership](session-ownership.md) | Each session owns its tables, so that limits and threads can follow peers. |
+| [one-session](one-session.md) | A session is one value with its link and one timer; fewer look-ups simplify it, but save no time. |
 | [first-contact-under-loss](first-contact-under-loss.md) | A new session must recover from loss as fast as an established one. |
 | [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
 | [datagrams-of-a-session](datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
