@@ -69,6 +69,8 @@ pub struct Ledger {
     pub gift_callers: FxHashMap<ReferenceId, usize>,
     /// The calls that a host refused because of a limit, an overload or a shutdown.
     pub refused_calls: FxHashSet<CallId>,
+    /// The nodes of which a host has refused a call as `Overloaded`. Only they may throttle calls.
+    pub overloading_callers: FxHashSet<usize>,
     /// The calls on unconfirmed references that have run. A host may still refuse their copies in a replayed first message.
     pub replayable_runs: FxHashSet<CallId>,
     /// Whether a host refused a call whose large payload, which names the call, had not arrived.

@@ -64,7 +64,9 @@ impl Application {
         let detached_deadline = self.detached_calls.remove(&call);
         assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
         if let Err(CallError::NotExecuted(RejectReason::Throttled { .. })) = result {
-            assert!(!world.ledger.refused_calls.is_empty(), "{call} is throttled, but no host has refused a call");
+            let was_refused = world.ledger.overloading_callers.contains(&self.node);
+            assert!(was_refused, "{call} is throttled, but no call of its node was refused as `Overloaded`");
+            assert!(detached_deadline.is_none(), "{call} is throttled, although it is detached");
             world.ledger.permit_failure(Operation::Call(call));
             world.ledger.permit_failure(Operation::Start(call));
         } else if result.is_ok() {

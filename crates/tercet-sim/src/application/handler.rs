@@ -33,6 +33,8 @@ impl Application {
         world.ledger.permit_failure(Operation::Start(call));
         request.message.references.into_iter().for_each(|id| self.endpoint.reference(id).release());
         request.message.streams.into_iter().for_each(|id| self.endpoint.stream(id).close());
+        let caller = world.scenario.find_node(request.caller);
+        world.ledger.overloading_callers.extend(caller.filter(|_| request.is_refusable));
         let error = match request.is_refusable {
             true => RequestError::Overloaded { delay: Duration::from_millis(20) },
             false => RequestError::InvalidArguments(String::new()),
