@@ -201,6 +201,16 @@ pub(crate) struct SegmentHeader {
 
 wire_struct!(SegmentHeader { channel, offset, length });
 
+impl SegmentHeader {
+    /// Returns the size of its `Data` frame, without the data.
+    pub fn count_frame_bytes(self) -> usize {
+        1 + [self.channel.0, self.offset, self.length as u64]
+            .map(|value| 1 + (value | 1).ilog2() as usize / 7)
+            .iter()
+            .sum::<usize>()
+    }
+}
+
 /// Received bytes of a channel.
 pub(crate) struct Segment {
     pub channel: ChannelId,

@@ -28,7 +28,7 @@ use std::sync::{Arc, Mutex};
 pub use crate::cluster::simulate_plan;
 pub use crate::processes::{run_process, supervise_processes};
 use crate::simulation::Simulation;
-pub use crate::workload::{Plan, Recording, Scale, Scenario};
+pub use crate::workload::{Bottleneck, Plan, Recording, Scale, Scenario};
 
 /// How often each outcome and fault occurred, by name.
 pub type Coverage = BTreeMap<String, u64>;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_sim::{Plan, Scale, Scenario};
+use tercet_sim::{Bottleneck, Plan, Scale, Scenario};
 
 fn generate_plan(scenario: Scenario, seed: u64, worker_count: usize, seconds: u64) -> Plan {
     Plan::generate(scenario, seed, Scale { worker_count, duration: Duration::from_secs(seconds), rate_factor: 1 })
@@ -34,11 +34,21 @@ fn overloaded_host_keeps_its_goodput() {
     assert_run_passes(generate_plan(Scenario::Overload, 1, 20, 4), &["calls not executed", "Call: must succeed"]);
 }
 
-/// Uploads behind a queue of 20 ms, and downloads behind one of 100 ms.
+/// Downloads, uploads and both, behind queues of 5 to 100 ms.
 #[test]
 fn stampede_fills_the_link_without_a_collapse() {
     for seed in [1, 3] {
         assert_run_passes(generate_plan(Scenario::Stampede, seed, 500, 4), &["link bytes sent"]);
+    }
+}
+
+#[test]
+fn stampede_keeps_its_rate_under_a_delay_that_it_does_not_cause() {
+    let foreign_delay = [1, 8].map(Duration::from_millis);
+    let bottleneck = Bottleneck { mbit_per_s: 500, max_wait: Duration::from_millis(100), foreign_delay };
+    for seed in 0..2 {
+        let plan = generate_plan(Scenario::Stampede, seed, 300, 3).with_bottleneck(bottleneck);
+        assert_run_passes(plan, &["link bytes sent"]);
     }
 }
 

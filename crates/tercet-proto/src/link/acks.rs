@@ -56,6 +56,10 @@ impl AckScheduler {
         self.path
     }
 
+    pub fn unacknowledged_bytes(&self) -> usize {
+        self.unacknowledged_bytes as usize
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
     }

@@ -180,11 +180,18 @@ impl DatagramPath {
 
     /// Returns the size and the ping token of a probe to send now. A host probes early once its recent and unsent
     /// `reply_bytes` are as large as the probe.
-    pub fn poll_size_probe(&mut self, context: &mut Context, reply_bytes: Option<usize>) -> Option<(usize, u64)> {
+    pub fn poll_size_probe(
+        &mut self,
+        context: &mut Context,
+        reply_bytes: Option<usize>,
+        may_search: bool,
+    ) -> Option<(usize, u64)> {
         let may_probe_early =
             reply_bytes.is_some_and(|bytes| bytes + self.mtu.count_recent_bytes() >= context.config.max_datagram_bytes);
         let size = self.is_proven().then(|| {
-            self.mtu.poll_probe(context.config.max_datagram_bytes, || may_probe_early && context.take_jumbo_probe())
+            self.mtu.poll_probe(context.config.max_datagram_bytes, may_search, || {
+                may_probe_early && context.take_jumbo_probe()
+            })
         })??;
         Some((size, self.challenge ^ size as u64))
     }

@@ -4,7 +4,7 @@ use super::acks::DATAGRAM_ACK_BYTES;
 use super::cipher::UnsealedPacket;
 use super::fallback::DEFAULT_LINK_COUNT_LOG2;
 use super::timers::FALLBACK_TIMEOUT;
-use super::{Context, Link, LinkEvent};
+use super::{Context, Link, LinkEvent, MAX_SHORT_STREAM_BYTES};
 use crate::crypto::TAG_BYTES;
 use crate::packet::{Frame, MAX_CONTROL_PACKET_BYTES, MAX_FRAME_HEADER_BYTES, PathKind};
 use crate::transfer::Direction;
@@ -61,6 +61,11 @@ impl<'a> DatagramWriter<'a> {
             is_peer_silent: self.link.paths.is_datagram_path_failing()
                 && self.context.now - self.link.last_arrival() >= FALLBACK_TIMEOUT,
         })
+    }
+
+    /// Whether the transfer scheduler of either node paces stream bytes.
+    fn is_paced(&self) -> bool {
+        self.link.is_peer_congested || self.context.transfers[Direction::Outgoing].is_congested(self.context.now)
     }
 
     fn is_challenge_due(&self, now: Time) -> bool {
@@ -134,7 +139,7 @@ impl<'a> DatagramWriter<'a> {
         let (now, frames_end, bytes_in_flight) =
             (self.context.now, end - TAG_BYTES, self.link.sender.backlog().in_datagrams);
         let defers_ack = self.can_defer_ack(end - buffer.len()) && self.has_datagram_data();
-        let had_stream_data = self.link.sender.has_stream_data();
+        let (had_stream_data, is_paced) = (self.link.sender.has_stream_data(), self.is_paced());
         let packet = self.begin_datagram(buffer);
         let is_challenge = self.is_challenge_due(now);
         if is_challenge {
@@ -154,10 +159,8 @@ impl<'a> DatagramWriter<'a> {
         let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
             && self.has_datagram_data()
-            && let Some(segment) = self
-                .link
-                .paths
-                .take_datagram_segment(&mut self.link.sender, data_end - buffer.len() - MAX_FRAME_HEADER_BYTES)
+            && let Some(segment) =
+                self.link.paths.take_datagram_segment(&mut self.link.sender, data_end - buffer.len(), is_paced)
         {
             Frame::Data(segment).encode(buffer);
             buffer.extend_from_slice(self.link.sender.read(segment));
@@ -187,12 +190,14 @@ impl<'a> DatagramWriter<'a> {
 
     /// Returns the size of the probe, if one is due. It precedes data, whose answer then carries its `Pong`.
     fn write_size_probe(&mut self, buffer: &mut Vec<u8>) -> Option<usize> {
+        // On a full link, the probes of a short transfer cost more bytes than they save.
+        let may_search = !self.is_paced() || self.link.bytes_sent > MAX_SHORT_STREAM_BYTES.into();
         // A scheduler's few large calls to each of thousands of workers would never repay an early probe.
-        let (size, token) = self
-            .link
-            .paths
-            .datagram
-            .poll_size_probe(self.context, (!self.link.may_give).then(|| self.link.sender.backlog().unsent))?;
+        let (size, token) = self.link.paths.datagram.poll_size_probe(
+            self.context,
+            (!self.link.may_give).then(|| self.link.sender.backlog().unsent),
+            may_search,
+        )?;
         let frames_end = buffer.len() + size - TAG_BYTES;
         self.link.cipher.skip_numbers();
         let packet = self.begin_datagram(buffer);

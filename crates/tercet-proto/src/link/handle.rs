@@ -152,7 +152,13 @@ impl LinkHandle<'_> {
     /// Discards the channel, including bytes that were not delivered.
     pub fn close_channel(&mut self, key: ChannelKey) {
         _ = match key {
-            ChannelKey::Send(channel) => self.update_sender().map(|sender| sender.close(channel)),
+            ChannelKey::Send(channel) => self.schedule().map(|(link, context)| {
+                // The receiver closes a complete channel instead of acknowledging its last bytes.
+                let backlog = link.sender.channel_backlog(channel);
+                let scheduler = &mut context.transfers[Direction::Outgoing];
+                scheduler.record_delivery(context.now, link.key, backlog.unacknowledged - backlog.unsent);
+                link.sender.close(channel);
+            }),
             ChannelKey::Recv(id) => self.schedule().map(|(link, context)| link.close_receive_channel(context, id)),
         };
     }

@@ -261,6 +261,7 @@ impl Link {
         let may_buffer = context.reassembly_bytes < context.config.max_buffered_bytes / 16;
         if channel != ChannelId::MESSAGES || segment.bytes.len() >= MIN_BULK_BYTES {
             let scheduler = &mut context.transfers[Direction::Incoming];
+            scheduler.record_burst(context.now, self.key, self.acks.unacknowledged_bytes());
             scheduler.record_loss(context.now, session, self.receiver.count_skipped_bytes(&segment));
             scheduler.record_transfer(context.now, session, segment.bytes.len());
             scheduler.record_delivery(context.now, session, segment.bytes.len());

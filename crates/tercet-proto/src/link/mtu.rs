@@ -61,8 +61,13 @@ impl MtuDiscovery {
     }
 
     /// Returns the size of a probe to send now. `may_try_maximum` is asked only if that would be the first probe.
-    pub fn poll_probe(&mut self, max_bytes: usize, may_try_maximum: impl FnOnce() -> bool) -> Option<usize> {
-        let size = if std::mem::take(&mut self.is_probe_due) {
+    pub fn poll_probe(
+        &mut self,
+        max_bytes: usize,
+        may_search: bool,
+        may_try_maximum: impl FnOnce() -> bool,
+    ) -> Option<usize> {
+        let size = if may_search && std::mem::take(&mut self.is_probe_due) {
             let mut sizes = PROBE_SIZES.into_iter().chain([max_bytes]).map(|size| size.min(max_bytes));
             sizes.find(|&size| size > self.datagram_bytes() * 33 / 32)?
         } else {

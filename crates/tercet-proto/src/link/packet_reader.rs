@@ -1,7 +1,5 @@
 //! Applies an authentic packet to the components of its link.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
 use super::cipher::Freshness;
@@ -11,6 +9,7 @@ use super::recovery::Retransmission;
 use super::send_channel::MIN_SHARED_BYTES;
 use super::timers::{MAX_ACK_DELAY, PROBE_INTERVAL};
 use super::{Context, Link, LinkEvent, PathController};
+use crate::Time;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, SealedHeader, Segment, SegmentHeader, Source, Timestamp};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::{Malformed, Wire};
@@ -98,7 +97,7 @@ impl<'a> PacketReader<'a> {
             self.link.clock.limit_estimate(now - echo);
             // An earlier echo measures this node's stall, and a socket buffer can hold many of them.
             if echo >= self.context.resumed_at {
-                self.record_round_trip(now - echo, length);
+                self.record_round_trip([echo, timestamp.sent_at, now], length);
             }
         } else if self.link.clock.estimate_time(now) - timestamp.sent_at > PROBE_INTERVAL {
             // Only a round trip tells a delayed packet from a clock that has stopped.
@@ -108,13 +107,13 @@ impl<'a> PacketReader<'a> {
         self.link.acks.end_deferral(now);
     }
 
-    fn record_round_trip(&mut self, sample: Duration, packet_length: usize) {
-        let previous_minimum = self.link.min_round_trip();
+    fn record_round_trip(&mut self, times: [Time; 3], packet_length: usize) {
+        let (sample, previous_minimum) = (times[2] - times[0], self.link.min_round_trip());
         self.link.recovery.add_round_trip(sample);
         let (peer, is_minimum) =
             (self.link.paths.datagram.peer_address().ip(), self.link.min_round_trip() != previous_minimum);
         let is_bulk = packet_length.max(self.link.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
-        self.context.transfers.add_round_trip(self.context.now, peer, sample, is_minimum, is_bulk);
+        self.context.transfers.add_round_trip(peer, &mut self.link.recovery.one_way_delays, times, is_minimum, is_bulk);
         self.context.add_round_trip(sample);
     }
 
@@ -160,12 +159,18 @@ impl<'a> PacketReader<'a> {
             self.link.paths.connection.activity_mut().record_progress(after.unacknowledged == 0);
         }
         if after.unacknowledged < before.unacknowledged {
-            let byte_count = before.unacknowledged - after.unacknowledged;
-            self.context.transfers[Direction::Outgoing].record_delivery(self.context.now, self.link.key, byte_count);
             self.link.recovery.reset_backoff();
             self.link.liveness.set_probe_interval(PROBE_INTERVAL);
+            let scheduler = &mut self.context.transfers[Direction::Outgoing];
             if ack.channel == ChannelId::MESSAGES {
+                scheduler.record_burst(self.context.now, self.link.key, before.unacknowledged);
                 self.link.liveness.record_message_ack();
+            } else {
+                scheduler.record_delivery(
+                    self.context.now,
+                    self.link.key,
+                    before.unacknowledged - after.unacknowledged,
+                );
             }
             self.context.emit(LinkEvent::BacklogReduced);
         }

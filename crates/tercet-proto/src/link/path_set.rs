@@ -77,13 +77,19 @@ impl PathSet {
         self.has_connection_messages(sender) || (self.connection.carries_bulk() && sender.has_stream_data())
     }
 
-    /// Call it only if `has_datagram_data`.
-    pub fn take_datagram_segment(&mut self, sender: &mut Sender, max_length: usize) -> Option<SegmentHeader> {
+    /// Call it only if `has_datagram_data`. If a transfer scheduler paces the bytes (`is_paced`), they cost no tokens,
+    /// because a connection would hide their losses from it.
+    pub fn take_datagram_segment(
+        &mut self,
+        sender: &mut Sender,
+        max_length: usize,
+        is_paced: bool,
+    ) -> Option<SegmentHeader> {
         // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
         let is_stream_first = sender.is_stream_repair_next() && !self.connection.carries_bulk();
         let segment = if is_stream_first { None } else { sender.take_message_segment(PathKind::Datagram, max_length) };
         let segment = segment.or_else(|| sender.take_stream_segment(PathKind::Datagram, max_length))?;
-        if segment.channel != ChannelId::MESSAGES || sender.has_message_backlog() {
+        if (segment.channel != ChannelId::MESSAGES && !is_paced) || sender.has_message_backlog() {
             self.tokens.consume(segment.length);
         }
         Some(segment)

@@ -167,7 +167,7 @@ mod tests {
             }
             let (mut network, mut actual) = (Vec::new(), Vec::new());
             while sender.backlog().unacknowledged > 0 {
-                match sender.take_stream_segment(PathKind::Datagram, rng.random_range(1..1400)) {
+                match sender.take_stream_segment(PathKind::Datagram, rng.random_range(7..1407)) {
                     Some(segment) => {
                         let bytes = if rng.random_ratio(1, 8) {
                             sender.read_shared(segment)

@@ -12,6 +12,7 @@ use crate::config::KIB;
 use crate::packet::BASE_DATAGRAM_BYTES;
 use crate::statistics::LossRate;
 use crate::timers::{Jitter, PROBE_INTERVAL, compute_max_backoff};
+use crate::transfer::OneWayDelays;
 
 /// Bulk data belongs on a connection, so the window stays small.
 pub(super) const MAX_WINDOW_BYTES: usize = 96 * KIB;
@@ -43,6 +44,7 @@ pub(super) struct Recovery {
     /// Consecutive timeouts.
     timeout_count: u8,
     unacknowledged_since: Time,
+    pub one_way_delays: OneWayDelays,
     /// Only for statistics.
     pub loss_rate: LossRate,
 }
@@ -60,6 +62,7 @@ impl Recovery {
             is_repair_due: false,
             timeout_count: 0,
             unacknowledged_since: Time::ZERO,
+            one_way_delays: OneWayDelays::default(),
             loss_rate: LossRate::default(),
         }
     }

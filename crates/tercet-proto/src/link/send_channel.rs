@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
-use crate::packet::PathKind;
+use crate::packet::{ChannelId, PathKind, SegmentHeader};
 
 /// Fewer bytes are copied; more are kept by reference.
 pub(super) const MIN_SHARED_BYTES: usize = 16 * KIB;
@@ -129,7 +129,7 @@ impl SendChannel {
 
     /// Marks the next bytes as sent on `path`, and returns their offset and length. A connection repeats bytes that
     /// are only in datagrams, so that what it carries never has a gap.
-    pub(super) fn take(&mut self, path: PathKind, max_length: usize) -> Option<(u64, usize)> {
+    pub(super) fn take(&mut self, channel: ChannelId, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let range = match path {
             PathKind::Connection => self.reliable..self.end,
             PathKind::Datagram if self.repair.is_empty() => self.sent..self.end,
@@ -138,6 +138,12 @@ impl SendChannel {
         if range.is_empty() {
             return None;
         }
+        let max_length = max_length
+            - if path == PathKind::Datagram {
+                SegmentHeader { channel, offset: range.start, length: max_length }.count_frame_bytes()
+            } else {
+                0
+            };
         let length = self.read(range.start, max_length.min((range.end - range.start) as usize)).len();
         let end = range.start + length as u64;
         self.sent = self.sent.max(end);
@@ -145,7 +151,7 @@ impl SendChannel {
         if path == PathKind::Connection {
             self.reliable = end;
         }
-        Some((range.start, length))
+        Some(SegmentHeader { channel, offset: range.start, length })
     }
 
     /// Frees the bytes before `offset`. Returns whether `gap` reports a new loss.

@@ -165,17 +165,15 @@ impl Sender {
         if path == PathKind::Connection && self.messages.backlog().unsent >= BULK_BYTES / 2 {
             self.message_backlog_end = self.messages.end();
         }
-        let (offset, length) = self.messages.take(path, max_length)?;
-        Some(SegmentHeader { channel: ChannelId::MESSAGES, offset, length })
+        self.messages.take(ChannelId::MESSAGES, path, max_length)
     }
 
     pub(super) fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
         let channel = self.has_stream_data().then(|| self.streams.schedule.pop_front())??;
-        let (offset, length) = self.update_stream(channel, |stream| {
+        self.update_stream(channel, |stream| {
             stream.is_scheduled = false;
-            stream.channel.take(path, max_length)
-        })??;
-        Some(SegmentHeader { channel, offset, length })
+            stream.channel.take(channel, path, max_length)
+        })?
     }
 
     /// Returns the bytes of a segment that was just taken.

@@ -5,13 +5,12 @@ use super::ids::{PlaceholderNumber, ReferenceNumber};
 use crate::config::KIB;
 use crate::error::MAX_ERROR_BYTES;
 use crate::stream::STREAM_OVERHEAD_BYTES;
+use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::wire::{define_wire_enum, wire_struct};
 use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError};
 
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
 pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
-/// A payload up to this size never waits for a transfer scheduler.
-const MAX_UNSCHEDULED_BYTES: usize = 8 * KIB;
 /// The most references and streams in a message.
 pub(super) const MAX_ATTACHMENTS: usize = 4096;
 /// Only this many certificates of a message carry a wormhole.

@@ -13,7 +13,11 @@ const MAX_SUBNETS: usize = 1024;
 const PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct BaseDelays(BTreeMap<IpNet, Minimum>);
+pub(super) struct BaseDelays {
+    subnets: BTreeMap<IpNet, Minimum>,
+    /// The base and the queueing delay of the latest sample.
+    latest: (Duration, Duration),
+}
 
 struct Minimum {
     previous: Duration,
@@ -25,15 +29,19 @@ impl BaseDelays {
     /// Returns the lowest recent sample of the subnet of `peer`.
     pub fn add_sample(&mut self, now: Time, peer: IpAddr, sample: Duration) -> Duration {
         let subnet = IpNet::new_assert(peer, if peer.is_ipv4() { 24 } else { 64 }).trunc();
-        if self.0.len() == MAX_SUBNETS && !self.0.contains_key(&subnet) {
-            self.0.pop_first();
+        if self.subnets.len() == MAX_SUBNETS && !self.subnets.contains_key(&subnet) {
+            self.subnets.pop_first();
         }
         let start_period = |previous| Minimum { previous, current: sample, period_end: now + PERIOD };
-        let minimum = self.0.entry(subnet).or_insert_with(|| start_period(sample));
+        // The first sample of a subnet has passed the same queue as the latest one.
+        let first_base = sample.saturating_sub(self.latest.1).max(self.latest.0);
+        let minimum = self.subnets.entry(subnet).or_insert_with(|| start_period(first_base));
         if now >= minimum.period_end {
             *minimum = start_period(if now < minimum.period_end + PERIOD { minimum.current } else { sample });
         }
         minimum.current = minimum.current.min(sample);
-        minimum.current.min(minimum.previous)
+        let base = minimum.current.min(minimum.previous);
+        self.latest = (base, sample - base);
+        base
     }
 }

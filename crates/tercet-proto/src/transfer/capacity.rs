@@ -1,54 +1,93 @@
-//! The link's capacity as its recent throughput shows it. It limits the rate where a queue overflows before it adds the
-//! target delay. As in BBR, the amount of loss is ignored, since some of it may be random.
+//! The link's capacity: the throughput that a periodic probe above the last estimate achieves.
 
-use std::time::Duration;
+/// In bytes per second.
+const INITIAL_ESTIMATE: f64 = 6.25e6;
+/// A sample averages this many rounds, and a probe lasts as long.
+const SAMPLE_ROUNDS: usize = 3;
+/// A cycle starts with a probe, whose result is the highest sample of this many rounds.
+const RESULT_ROUNDS: usize = SAMPLE_ROUNDS + 2;
+const CYCLE_ROUNDS: usize = 160;
+/// A throttled round counts as this many, because the estimate is then too high or the delay is foreign.
+const THROTTLED_ROUND_WEIGHT: usize = 8;
+pub(super) const PROBE_GAIN: f64 = 1.15;
+/// A probe that raises the estimate by this factor is repeated at once.
+const MIN_GROWTH: f64 = 1.07;
+/// A stall can spoil a probe, so it lowers the estimate by at most this factor, unless the previous cycle confirms it.
+const MAX_DECLINE: f64 = 0.9;
 
-/// The throughput is averaged over this many rounds, and one of `SAMPLE_COUNT` such periods probes for more.
-const ROUNDS_PER_SAMPLE: u32 = 8;
-const SAMPLE_COUNT: usize = 8;
-const PROBE_GAIN: f64 = 1.12;
-const CRUISE_GAIN: f64 = 0.95;
-/// A probe that gains this much is repeated at once, with `GROWTH_GAIN`.
-const MIN_GROWTH: f64 = 1.02;
-const GROWTH_GAIN: f64 = 1.3;
+#[derive(Clone, Copy, Default)]
+pub(super) struct Round {
+    pub seconds: f64,
+    pub admitted_bytes: f64,
+    pub delivered_bytes: f64,
+    /// Transfers used the rate. Other rounds show what the program or the CPU allowed, so they never lower the estimate.
+    pub is_limited: bool,
+    pub has_queue: bool,
+    /// Delay or loss kept the rate far below the estimate.
+    pub is_throttled: bool,
+}
+
+pub(super) struct CapacityEstimator {
+    estimate: f64,
+    /// The oldest is first. Bytes are delivered one round after their admission.
+    rounds: [Round; SAMPLE_ROUNDS + 1],
+    cycle: Cycle,
+}
 
 #[derive(Default)]
-pub(super) struct CapacityEstimator {
-    /// In bytes per second. The period of index 0 probes.
-    samples: [f64; SAMPLE_COUNT],
-    index: usize,
-    is_growing: bool,
-    byte_count: usize,
-    duration: Duration,
-    round_count: u32,
+struct Cycle {
+    round_count: usize,
+    first_estimate: f64,
+    min_estimate: f64,
+    peak_sample: f64,
+}
+
+impl Default for CapacityEstimator {
+    fn default() -> Self {
+        // The first sample replaces the initial estimate.
+        let cycle = Cycle { round_count: RESULT_ROUNDS - 1, ..Cycle::default() };
+        Self { estimate: INITIAL_ESTIMATE, rounds: Default::default(), cycle }
+    }
 }
 
 impl CapacityEstimator {
-    /// Records a round in which transfers waited for the rate.
-    pub fn add_round(&mut self, delivered_bytes: usize, duration: Duration) {
-        self.byte_count += delivered_bytes;
-        self.duration += duration;
-        self.round_count += 1;
-        if self.round_count == ROUNDS_PER_SAMPLE {
-            let sample = self.byte_count as f64 / self.duration.as_secs_f64();
-            let is_growing = self.index == 0 && sample > self.find_peak() * MIN_GROWTH;
-            self.samples[self.index] = sample;
-            let index = if is_growing { 0 } else { (self.index + 1) % SAMPLE_COUNT };
-            *self = Self { samples: self.samples, index, is_growing, ..Self::default() };
+    pub fn estimate(&self) -> f64 {
+        self.estimate
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.cycle.round_count < SAMPLE_ROUNDS
+    }
+
+    /// Returns the latest throughput, if transfers have used the rate throughout.
+    pub fn add_round(&mut self, round: Round) -> Option<f64> {
+        let Self { estimate, rounds, cycle } = self;
+        rounds.rotate_left(1);
+        rounds[SAMPLE_ROUNDS] = round;
+        let throughput = compute_rate(&rounds[1..], |round| round.delivered_bytes);
+        // Behind a queue or after a stall, acknowledgements can arrive faster than the link has carried their bytes.
+        let sample = throughput.min(compute_rate(&rounds[..SAMPLE_ROUNDS], |round| round.admitted_bytes));
+        cycle.peak_sample = cycle.peak_sample.max(sample);
+        if !round.has_queue {
+            *estimate = estimate.max(sample);
         }
+        if !rounds.iter().all(|round| round.is_limited) {
+            return None;
+        }
+        let is_throttled = round.is_throttled && cycle.round_count >= RESULT_ROUNDS;
+        cycle.round_count += if is_throttled { THROTTLED_ROUND_WEIGHT } else { 1 };
+        let has_result = cycle.round_count == RESULT_ROUNDS;
+        if has_result {
+            *estimate = cycle.peak_sample.max(cycle.min_estimate);
+        }
+        if cycle.round_count >= CYCLE_ROUNDS || (has_result && *estimate > MIN_GROWTH * cycle.first_estimate) {
+            let min_estimate = (MAX_DECLINE * *estimate).min(PROBE_GAIN * cycle.peak_sample);
+            *cycle = Cycle { first_estimate: *estimate, min_estimate, ..Cycle::default() };
+        }
+        Some(throughput)
     }
+}
 
-    /// Returns `None` before the first sample.
-    pub fn compute_rate(&self) -> Option<f64> {
-        let gain = match self.index {
-            0 if self.is_growing => GROWTH_GAIN,
-            0 => PROBE_GAIN,
-            _ => CRUISE_GAIN,
-        };
-        Some(self.find_peak() * gain).filter(|&rate| rate > 0.0)
-    }
-
-    fn find_peak(&self) -> f64 {
-        self.samples.into_iter().fold(0.0, f64::max)
-    }
+fn compute_rate(rounds: &[Round], get_bytes: impl Fn(&Round) -> f64) -> f64 {
+    rounds.iter().map(get_bytes).sum::<f64>() / rounds.iter().map(|round| round.seconds).sum::<f64>()
 }

@@ -6,8 +6,10 @@
 
 mod base_delay;
 mod capacity;
+mod contention;
 mod flow;
 mod lengths;
+mod one_way_delay;
 mod pacer;
 mod rate;
 mod scheduler;
@@ -19,6 +21,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use self::base_delay::BaseDelays;
+pub(crate) use self::one_way_delay::OneWayDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
 use crate::io::SessionKey;
@@ -26,6 +29,8 @@ use crate::{Address, Time};
 
 /// A session that moves fewer bytes at once does not contend for the link.
 pub(crate) const MIN_BULK_BYTES: usize = KIB;
+/// A message of up to this size never waits for a scheduler.
+pub(crate) const MAX_UNSCHEDULED_BYTES: usize = 8 * KIB;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -68,12 +73,22 @@ impl Transfers {
     /// `is_minimum` tells whether `sample` is the lowest of its session, and `is_bulk` whether that session has transfers.
     /// Other sessions may use another interface.
     #[inline]
-    pub fn add_round_trip(&mut self, now: Time, peer: IpAddr, sample: Duration, is_minimum: bool, is_bulk: bool) {
-        let is_signal = is_bulk && self.schedulers.iter().any(|scheduler| scheduler.is_contended(now));
-        if (is_minimum || is_signal) && !self.own_addresses.contains(&peer) {
+    pub fn add_round_trip(
+        &mut self,
+        peer: IpAddr,
+        one_way_delays: &mut OneWayDelays,
+        times: [Time; 3],
+        is_minimum: bool,
+        is_bulk: bool,
+    ) {
+        let (now, sample) = (times[2], times[2] - times[0]);
+        let is_contended = self.schedulers.iter().any(|scheduler| scheduler.is_contended(now));
+        if (is_minimum || (is_bulk && is_contended)) && !self.own_addresses.contains(&peer) {
             let delay = sample - self.base_delays.add_sample(now, peer, sample);
-            let schedulers = self.schedulers.iter_mut().filter(|_| is_signal);
-            schedulers.for_each(|scheduler| scheduler.add_delay(now, delay, sample));
+            let delays = one_way_delays.split_delay(times, delay);
+            for (scheduler, delay) in self.schedulers.iter_mut().zip(delays).filter(|_| is_bulk) {
+                scheduler.add_delay(now, delay, sample);
+            }
         }
     }
 

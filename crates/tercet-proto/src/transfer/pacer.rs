@@ -2,36 +2,32 @@
 
 use std::time::Duration;
 
+use super::contention::Contention;
 use super::rate::{Observations, RateController};
 use crate::Time;
-use crate::config::{KIB, MIB};
-use crate::io::SessionKey;
+use crate::config::MIB;
 
-/// Up to this many sessions are left to the congestion control of their own paths.
-pub(super) const MAX_UNSCHEDULED_SESSIONS: usize = 2;
-/// A session counts for this long after it has moved bulk data, or for `CONGESTION_PERIOD` if the link was busy.
-const ACTIVITY_PERIOD: Duration = Duration::from_millis(20);
 /// The link counts as congested for this long after it last had a backlog.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(100);
-/// The link's unused time that can still be granted. It covers the lateness of the runtime's timers.
+/// The link's unused time that can still be granted, if its queue allows. It covers the lateness of the runtime's timers.
 const MAX_BURST: Duration = Duration::from_millis(2);
+const MAX_REFUND: Duration = Duration::from_millis(8);
 /// Bytes that were not admitted delay the others by at most this.
 const MAX_DEBT: Duration = Duration::from_millis(20);
 /// A grant leaves as one burst, so it is small unless that would cost too much CPU time at the link's rate.
 const GRANT_DURATION: Duration = Duration::from_micros(200);
-const MIN_GRANT_BYTES: usize = 8 * KIB;
+/// What seven datagrams of the base size carry.
+const MIN_GRANT_BYTES: usize = 8120;
 const MAX_GRANT_BYTES: usize = MIB;
-
-/// A partition's index, and its key for a session.
-pub(super) type SessionName = (u8, SessionKey);
 
 #[derive(Default)]
 pub(super) struct Pacer {
     controller: RateController,
     /// When the bytes that were admitted so far will have passed the link.
     free_at: Time,
-    /// The latest sessions that moved bulk data, and until when they count, with the most recent one last.
-    recent_sessions: [(SessionName, Time); MAX_UNSCHEDULED_SESSIONS + 1],
+    /// The time of granted bytes that were not used. It halves the cost of the next grants.
+    refund: Duration,
+    pub contention: Contention,
     congested_until: Time,
 }
 
@@ -40,7 +36,10 @@ pub(super) struct Pacer {
 pub(super) struct PacerStatus {
     pub contended_until: Time,
     pub congested_until: Time,
-    pub round_trip_bytes: usize,
+    /// The limits on bytes in flight. The rate alone would let bytes accumulate behind a busy CPU or in a session's small
+    /// congestion window, and leave as one burst.
+    pub max_node_bytes: usize,
+    pub max_flow_bytes: usize,
 }
 
 /// The right to grant `byte_count` bytes from `start` on.
@@ -53,34 +52,25 @@ pub(super) struct Reservation {
 impl Pacer {
     pub fn status(&self) -> PacerStatus {
         PacerStatus {
-            contended_until: self.recent_sessions.iter().fold(Time::MAX, |time, session| time.min(session.1)),
+            contended_until: self.contention.find_end().max(self.congested_until),
             congested_until: self.congested_until,
-            round_trip_bytes: self.controller.compute_round_trip_bytes(),
+            max_node_bytes: self.count_bytes((self.controller.peak_round_trip() + MAX_BURST) * 3 / 2),
+            max_flow_bytes: self.count_bytes(self.controller.queue_depth() / 8),
         }
-    }
-
-    pub fn record_activity(&mut self, now: Time, name: SessionName) {
-        let index = self.recent_sessions.iter().position(|session| session.0 == name).unwrap_or(0);
-        self.recent_sessions[index] =
-            (name, now + if self.free_at > now { CONGESTION_PERIOD } else { ACTIVITY_PERIOD });
-        self.recent_sessions[index..].rotate_left(1);
     }
 
     pub fn record_backlog(&mut self, now: Time) {
         self.congested_until = now + CONGESTION_PERIOD;
     }
 
-    pub fn add_observations(&mut self, now: Time, mut observations: Observations) {
-        observations.was_limited |= self.free_at > now;
-        let pause = self.controller.add_observations(now, observations);
-        self.free_at = self.free_at + pause;
-    }
-
-    /// Charges bytes that had no grant, or refunds unused ones if `byte_count` is negative.
-    pub fn correct_charge(&mut self, now: Time, byte_count: isize) {
+    /// Also charges the observed bytes that had no grant, or refunds unused ones.
+    pub fn add_observations(&mut self, now: Time, observations: Observations) {
+        self.controller.round.merge(observations);
+        self.controller.update_rate(now);
+        let byte_count = observations.admitted_bytes;
         let duration = self.compute_duration(byte_count.unsigned_abs());
         if byte_count < 0 {
-            self.free_at = self.free_at.saturating_sub(duration);
+            self.refund = (self.refund + duration).min(MAX_REFUND);
         } else if byte_count > 0 {
             self.free_at = (self.find_start(now) + duration).min(now + MAX_DEBT).max(self.free_at);
             if self.free_at > now + MAX_BURST {
@@ -89,20 +79,27 @@ impl Pacer {
         }
     }
 
-    /// Charges `byte_count` bytes if the link is free.
+    /// Charges a message of `byte_count` bytes if the link is free. Its acknowledgement is not tracked.
     pub fn try_admit(&mut self, now: Time, byte_count: usize) -> bool {
         let is_free = self.free_at <= now;
         if is_free {
-            self.free_at = self.find_start(now) + self.compute_duration(byte_count);
+            self.reserve_bytes(now, byte_count);
+            self.controller.round.delivered_bytes += byte_count;
         }
         is_free
     }
 
     /// Each partition has at most one reservation, so they take turns.
     pub fn reserve_grant(&mut self, now: Time) -> Reservation {
-        let byte_count = (self.controller.rate() * GRANT_DURATION.as_secs_f64()) as usize;
-        let (start, byte_count) = (self.find_start(now), byte_count.clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES));
-        self.free_at = start + self.compute_duration(byte_count);
+        self.reserve_bytes(now, self.count_bytes(GRANT_DURATION).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES))
+    }
+
+    fn reserve_bytes(&mut self, now: Time, byte_count: usize) -> Reservation {
+        let start = self.find_start(now);
+        self.controller.round.admitted_bytes += byte_count as isize;
+        let duration = self.compute_duration(byte_count);
+        let refund = self.refund.min(duration / 2);
+        (self.free_at, self.refund) = (start + (duration - refund), self.refund - refund);
         Reservation { start, byte_count }
     }
 
@@ -111,7 +108,11 @@ impl Pacer {
     }
 
     fn find_start(&self, now: Time) -> Time {
-        self.free_at.max(now.saturating_sub(if self.controller.is_lossy() { MAX_BURST / 4 } else { MAX_BURST }))
+        self.free_at.max(now.saturating_sub(MAX_BURST.min(self.controller.queue_depth() / 3)))
+    }
+
+    fn count_bytes(&self, duration: Duration) -> usize {
+        (self.controller.rate() * duration.as_secs_f64()) as usize
     }
 
     fn compute_duration(&self, byte_count: usize) -> Duration {

@@ -8,22 +8,25 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
 use super::flow::{Flow, Priority};
 use super::lengths::RecentLengths;
-use super::pacer::{MAX_UNSCHEDULED_SESSIONS, Pacer, PacerStatus, Reservation};
-use super::rate::{Losses, Observations};
-use super::{MIN_BULK_BYTES, Usage};
+use super::pacer::{Pacer, PacerStatus, Reservation};
+use super::rate::Observations;
+use super::{MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
 use crate::Time;
 use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
 
+/// A longer queue shows that the link is congested.
+const MAX_SHORT_QUEUE_LENGTH: usize = 2;
 /// The oldest flow gets one byte for this many that are granted by priority.
 const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
 /// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
 const CHARGE_LIFETIME: Duration = Duration::from_millis(10);
 const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
-const MIN_FLOW_LIMIT_BYTES: usize = 32 * KIB;
+const MIN_FLOW_LIMIT_BYTES: usize = 8 * KIB;
 /// The time between two grants while the CPU is the bottleneck.
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that a single session's observations stay in its partition.
@@ -42,8 +45,9 @@ pub(crate) struct TransferScheduler {
     status: PacerStatus,
     /// What the pacer does not have yet.
     observations: Observations,
-    charge_correction: isize,
-    /// The session whose activity the pacer got last, and until when that suffices.
+    /// The session of the latest loss. Its further losses indicate its own path, and not the node's link.
+    lossy_session: Option<SessionKey>,
+    /// The session whose activity the pacer got last, and until when it counts.
     reported_activity: (SessionKey, Time),
     reservation: Option<Reservation>,
     granted_at: Time,
@@ -65,7 +69,7 @@ impl TransferScheduler {
     /// Whether transfers need grants.
     #[inline]
     pub fn is_contended(&self, now: Time) -> bool {
-        now < self.status.contended_until || self.queue.len() > MAX_UNSCHEDULED_SESSIONS
+        now < self.status.contended_until || self.queue.len() > MAX_SHORT_QUEUE_LENGTH
     }
 
     /// Whether transfers wait for each other, so that new ones must not start without credit.
@@ -114,18 +118,27 @@ impl TransferScheduler {
                 flow.set_in_flight(flow.in_flight_bytes + byte_count);
             });
         }
-        self.record_activity(now, key, byte_count);
+        self.open_flow(now, key, byte_count);
     }
 
     /// Returns whether a message of `byte_count` bytes may be sent at once. If not, it must become a transfer.
     pub fn admit_message(&mut self, now: Time, key: SessionKey, byte_count: usize) -> bool {
-        self.record_activity(now, key, byte_count);
+        self.record_burst(now, key, byte_count);
         !self.is_contended(now)
             || (self.queue.is_empty() && self.update_pacer(now, |pacer| pacer.try_admit(now, byte_count)))
     }
 
+    /// Records that the session has `byte_count` unacknowledged bytes, which may have needed no allowance.
+    #[inline]
+    pub fn record_burst(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        if byte_count > MAX_UNSCHEDULED_BYTES && !self.flows.contains_key(&key) {
+            self.record_activity(now, key, MESSAGE_PERIOD);
+        }
+    }
+
     /// Corrects the session's bytes in flight, and takes back what it was granted and does not use.
     pub fn report_usage(&mut self, now: Time, key: SessionKey, usage: Usage) {
+        self.open_flow(now, key, usage.expected_bytes);
         if self.flows.contains_key(&key) {
             let unused_bytes = self.update_flow(now, key, |flow| {
                 let unused_bytes = flow.allowance + flow.prepaid_bytes.saturating_sub(usage.expected_bytes);
@@ -134,7 +147,7 @@ impl TransferScheduler {
                 flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
                 unused_bytes
             });
-            self.charge_correction -= unused_bytes as isize;
+            self.observations.admitted_bytes -= unused_bytes as isize;
         }
     }
 
@@ -142,7 +155,7 @@ impl TransferScheduler {
     pub fn record_transfer(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         let unpaid_bytes = self.flows.get_mut(&key).map_or(byte_count, |flow| flow.record_transfer(byte_count));
         if self.is_contended(now) {
-            self.charge_correction += unpaid_bytes as isize;
+            self.observations.admitted_bytes += unpaid_bytes as isize;
         }
     }
 
@@ -152,14 +165,15 @@ impl TransferScheduler {
         if self.is_contended(now) {
             self.observations.delivered_bytes += byte_count;
         }
-        self.record_activity(now, key, byte_count);
+        if byte_count >= MIN_BULK_BYTES && self.flows.contains_key(&key) {
+            self.record_activity(now, key, TRANSFER_PERIOD);
+        }
     }
 
     /// Records a gap of `byte_count` bytes in the session's datagrams.
     pub fn record_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) {
-        if self.is_contended(now) && byte_count > 0 {
-            let losses = Losses { gap_count: 1, session: Some(key), is_shared: false };
-            self.observations.merge(Observations { losses, ..Observations::default() });
+        if byte_count > 0 && self.is_contended(now) {
+            self.observations.has_loss |= self.lossy_session.replace(key).is_some_and(|previous| previous != key);
         }
     }
 }
@@ -172,7 +186,11 @@ impl TransferScheduler {
 
     pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration) {
         if self.is_contended(now) {
-            self.observations.merge(Observations { minimums: Some((delay, round_trip)), ..Observations::default() });
+            self.observations.merge(Observations {
+                minimums: Some((delay, round_trip)),
+                max_delay: delay,
+                ..Observations::default()
+            });
         }
     }
 
@@ -189,7 +207,7 @@ impl TransferScheduler {
     #[inline]
     pub(super) fn find_grant_time(&self) -> Option<Time> {
         self.queue.first()?;
-        let limit = self.compute_node_limit();
+        let limit = self.status.max_node_bytes.max(MIN_NODE_LIMIT_BYTES);
         let is_at_limit = self.charged_bytes >= limit / 16 && self.node.charged_bytes.load(Relaxed) >= limit;
         let earliest = if self.is_cpu_busy { self.granted_at + BUSY_GRANT_INTERVAL } else { Time::ZERO };
         (!is_at_limit).then(|| self.reservation.map_or(earliest, |reservation| reservation.start.max(earliest)))
@@ -197,6 +215,9 @@ impl TransferScheduler {
 
     /// Returns a queued session that has received an allowance.
     pub(super) fn poll_grant(&mut self, now: Time) -> Option<SessionKey> {
+        if self.observations.delivered_bytes > 0 {
+            self.update_pacer(now, |_| ());
+        }
         self.find_grant_time().filter(|&time| time <= now)?;
         if self.reservation.is_none() {
             self.reservation = Some(self.update_pacer(now, |pacer| pacer.reserve_grant(now)));
@@ -222,6 +243,7 @@ impl TransferScheduler {
             }
             self.report_usage(now, key, Usage::default());
             self.flows.remove(&key);
+            self.record_activity(now, key, MESSAGE_PERIOD);
             self.flows.shrink_to(4 * self.flows.len() + 16);
         }
     }
@@ -259,30 +281,28 @@ impl TransferScheduler {
         }
     }
 
-    /// The rate alone would let bytes accumulate while a CPU is the bottleneck, and release them as one burst.
-    fn compute_node_limit(&self) -> usize {
-        (self.status.round_trip_bytes * 3 / 2).max(MIN_NODE_LIMIT_BYTES)
+    fn open_flow(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        if byte_count > MAX_UNSCHEDULED_BYTES && !self.flows.contains_key(&key) {
+            self.flows.insert(key, Flow::default());
+            self.record_activity(now, key, TRANSFER_PERIOD);
+        }
     }
 
     #[inline]
-    fn record_activity(&mut self, now: Time, key: SessionKey, byte_count: usize) {
-        if byte_count >= MIN_BULK_BYTES && (key != self.reported_activity.0 || now >= self.reported_activity.1) {
-            self.reported_activity = (key, now + SYNC_INTERVAL);
-            let name = (self.partition_index, key);
-            self.update_pacer(now, |pacer| pacer.record_activity(now, name));
+    fn record_activity(&mut self, now: Time, key: SessionKey, period: Duration) {
+        let (name, expiry, (reported_key, reported_expiry)) =
+            ((self.partition_index, key), now + period, self.reported_activity);
+        if key != reported_key || !(reported_expiry..reported_expiry + SYNC_INTERVAL).contains(&expiry) {
+            self.reported_activity = (key, expiry);
+            self.update_pacer(now, |pacer| pacer.contention.record_session(name, expiry));
         }
     }
 
     /// Exchanges state with the node's pacer, and applies `change` to it.
     fn update_pacer<T>(&mut self, now: Time, change: impl FnOnce(&mut Pacer) -> T) -> T {
         let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
-        pacer.correct_charge(now, std::mem::take(&mut self.charge_correction));
-        if self.is_contended(now) {
-            self.observations.was_limited |= !self.queue.is_empty();
-            self.observations.was_cpu_busy |= self.is_cpu_busy;
-            pacer.add_observations(now, std::mem::take(&mut self.observations));
-        }
-        if self.queue.len() > MAX_UNSCHEDULED_SESSIONS {
+        pacer.add_observations(now, std::mem::take(&mut self.observations));
+        if self.queue.len() > MAX_SHORT_QUEUE_LENGTH {
             pacer.record_backlog(now);
         }
         let output = change(&mut pacer);
@@ -296,7 +316,7 @@ impl TransferScheduler {
         let previous_charge = flow.charged_bytes;
         flow.record_activity(now);
         let output = change(flow);
-        let priority = flow.compute_priority((self.status.round_trip_bytes / 4).max(MIN_FLOW_LIMIT_BYTES));
+        let priority = flow.compute_priority(self.status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES));
         if priority != flow.priority {
             if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
                 self.queue.remove(&(previous, key));

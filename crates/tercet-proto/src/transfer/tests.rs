@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use slotmap::KeyData;
 
 use super::Direction::Outgoing;
-use super::pacer::MAX_UNSCHEDULED_SESSIONS;
-use super::rate::{Losses, Observations, RateController};
+use super::contention::{MAX_UNSCHEDULED_SESSIONS, MAX_UNSCHEDULED_TRANSFERS};
+use super::rate::{Observations, RateController};
 use super::*;
 use crate::config::MIB;
 
@@ -20,8 +20,8 @@ pub(crate) fn create_keys(count: usize) -> Vec<SessionKey> {
 /// Queues the first few of `create_keys`, which are about to finish, behind bytes that fill the node's limit.
 pub(crate) fn fill_link(transfers: &mut Transfers, direction: Direction) {
     let (scheduler, keys) = (&mut transfers[direction], create_keys(MAX_UNSCHEDULED_SESSIONS + 1));
-    keys.iter().for_each(|&key| scheduler.record_delivery(Time::ZERO, key, MIN_BULK_BYTES));
-    for key in keys {
+    keys.iter().for_each(|&key| scheduler.record_burst(Time::ZERO, key, MIB));
+    for &key in &keys[..3] {
         scheduler.consume_allowance(Time::ZERO, key, MIB);
         assert_eq!(scheduler.poll_allowance(Time::ZERO, key, Some(1)), 0);
     }
@@ -134,6 +134,16 @@ fn grant_less_while_the_cpu_is_busy() {
     assert!(times[1] - times[0] >= MILLISECOND, "times={times:?}");
 }
 
+fn create_observations(delay: Duration, admitted_bytes: f64, delivered_bytes: f64) -> Observations {
+    Observations {
+        minimums: Some((delay, BASE_ROUND_TRIP + delay)),
+        max_delay: delay,
+        admitted_bytes: admitted_bytes as isize,
+        delivered_bytes: delivered_bytes as usize,
+        has_loss: false,
+    }
+}
+
 /// A fluid model of a FIFO queue that holds `max_delay`, before a link of `capacity` bytes per second.
 struct Bottleneck {
     capacity: f64,
@@ -160,11 +170,12 @@ impl Bottleneck {
 
     /// Runs for a second. `extra_delay` is a delay that the node's transfers do not cause.
     fn run_second(&mut self, extra_delay: Duration) -> Outcome {
-        let (step, mut outcome, mut paused_until) = (MILLISECOND / 10, Outcome::default(), Time::ZERO);
+        let (step, mut outcome) = (MILLISECOND / 10, Outcome::default());
         for _ in 0..10_000 {
             self.now = self.now + step;
-            self.queued_bytes +=
-                if self.now > paused_until { self.controller.rate() * step.as_secs_f64() } else { 0.0 };
+            let admitted_bytes = self.controller.rate() * step.as_secs_f64();
+            self.controller.round.admitted_bytes += admitted_bytes as isize;
+            self.queued_bytes += admitted_bytes;
             let delivered_bytes = self.queued_bytes.min(self.capacity * step.as_secs_f64());
             let lost_bytes =
                 (self.queued_bytes - delivered_bytes - self.capacity * self.max_delay.as_secs_f64()).max(0.0);
@@ -173,18 +184,14 @@ impl Bottleneck {
             outcome.utilization += delivered_bytes / self.capacity;
             outcome.loss += lost_bytes / self.capacity;
             outcome.max_delay = outcome.max_delay.max(delay);
-            let (delay, is_shared) = (delay + extra_delay, lost_bytes >= 1.0);
-            let observations = Observations {
-                minimums: Some((delay, BASE_ROUND_TRIP + delay)),
-                delivered_bytes: delivered_bytes as usize,
-                losses: Losses { gap_count: is_shared.into(), session: None, is_shared },
-                was_limited: true,
-                was_cpu_busy: false,
-            };
+            let delay = delay + extra_delay;
+            let observations =
+                Observations { has_loss: lost_bytes >= 1.0, ..create_observations(delay, 0.0, delivered_bytes) };
             self.feedback.push_back((self.now + BASE_ROUND_TRIP + delay, observations));
             while let Some((_, observations)) = self.feedback.pop_front_if(|(time, _)| *time <= self.now) {
-                paused_until = paused_until.max(self.now + self.controller.add_observations(self.now, observations));
+                self.controller.round.merge(observations);
             }
+            self.controller.update_rate(self.now);
         }
         outcome
     }
@@ -208,38 +215,78 @@ fn fill_a_bottleneck_with_a_short_queue() {
     }
 }
 
-#[test]
-fn keep_the_rate_despite_short_stalls_of_peers() {
+/// Returns the rate on a link of 100 MB/s, after rounds whose `delays_ms` do not depend on that rate. The program offers
+/// `offered_rate`.
+fn run_with_foreign_delay(delays_ms: &[u32], offered_rate: f64) -> f64 {
     let (mut controller, mut now) = (RateController::default(), Time::ZERO);
-    for index in 0..1000 {
-        let delay = if index % 4 == 0 { 12 * MILLISECOND } else { Duration::ZERO };
-        let delivered_bytes = (controller.rate().min(1e8) * BASE_ROUND_TRIP.as_secs_f64()) as usize;
+    for delay in delays_ms.iter().cycle().take(1000).map(|&delay_ms| delay_ms * MILLISECOND) {
+        let (rate, seconds) = (controller.rate().min(offered_rate), (BASE_ROUND_TRIP + delay).as_secs_f64());
         now = now + BASE_ROUND_TRIP + delay;
-        let minimums = Some((delay, BASE_ROUND_TRIP + delay));
-        controller
-            .add_observations(now, Observations { minimums, delivered_bytes, was_limited: true, ..Default::default() });
-    }
-    assert!(controller.rate() >= 1e8, "rate={}", controller.rate());
-}
-
-/// Returns the rate after rounds with an uneven delay of 5 to 11 ms, which does not depend on that rate.
-fn run_with_foreign_delay(was_limited: bool) -> f64 {
-    let (mut controller, mut now) = (RateController::default(), Time::ZERO);
-    for index in 0..1000 {
-        let delay = (5 + 3 * (index % 3)) * MILLISECOND;
-        let throughput = if was_limited { controller.rate() } else { 1e5 };
-        let delivered_bytes = (throughput * (BASE_ROUND_TRIP + delay).as_secs_f64()) as usize;
-        now = now + BASE_ROUND_TRIP + delay;
-        let minimums = Some((delay, BASE_ROUND_TRIP + delay));
-        controller.add_observations(now, Observations { minimums, delivered_bytes, was_limited, ..Default::default() });
+        controller.round.merge(create_observations(delay, rate * seconds, rate.min(1e8) * seconds));
+        controller.update_rate(now);
     }
     controller.rate()
 }
 
 #[test]
+fn keep_the_rate_despite_short_stalls_of_peers() {
+    let rate = run_with_foreign_delay(&[12, 0, 0, 0], f64::MAX);
+    assert!(rate >= 1e8, "rate={rate}");
+}
+
+#[test]
 fn keep_a_useful_rate_under_a_foreign_delay() {
-    let rates = [false, true].map(run_with_foreign_delay);
-    assert!(rates[0] > 10e6 && rates[1] > 3e6, "rates={rates:?}");
+    let rates = [1e5, f64::MAX].map(|offered_rate| run_with_foreign_delay(&[5, 8, 11], offered_rate));
+    assert!(rates[0] > 10e6 && rates[1] > 70e6, "rates={rates:?}");
+}
+
+#[test]
+fn follow_a_capacity_that_falls_and_rises() {
+    let mut link = Bottleneck::new(125e6, 20 * MILLISECOND);
+    let outcomes = [125e6, 12.5e6, 12.5e6, 12.5e6, 12.5e6, 125e6].map(|capacity| {
+        link.capacity = capacity;
+        link.run_second(Duration::ZERO)
+    });
+    assert!(
+        outcomes[1].loss < 2.0 && outcomes[4].loss < 0.02 && outcomes[5].utilization > 0.8,
+        "outcomes={outcomes:?}"
+    );
+}
+
+#[test]
+fn leave_a_few_transfers_unscheduled_beside_ordinary_messages() {
+    let (mut transfers, keys, mut now) = (Transfers::default(), create_keys(500), Time::ZERO);
+    let (scheduler, (transfer_keys, message_keys)) =
+        (&mut transfers[Outgoing], keys.split_at(MAX_UNSCHEDULED_TRANSFERS));
+    for &message_key in message_keys {
+        now = now + 2 * MILLISECOND;
+        assert!(scheduler.admit_message(now, message_key, 30_000));
+        for &key in transfer_keys {
+            assert_eq!(scheduler.poll_allowance(now, key, None), usize::MAX);
+            scheduler.consume_allowance(now, key, MIB);
+        }
+    }
+    // On a slow link, a transfer rarely completes a record.
+    now = now + 300 * MILLISECOND;
+    scheduler.consume_allowance(now, message_keys[0], MIB);
+    assert!(scheduler.is_contended(now));
+}
+
+#[test]
+fn attribute_a_queue_to_its_direction() {
+    for clock_offset in [Duration::ZERO, Duration::from_secs(4294)] {
+        let (mut delays, mut start) = (OneWayDelays::default(), Time::ZERO);
+        for expected in [[0, 0], [9, 0], [0, 7], [3, 5]].map(|delays_ms| delays_ms.map(Duration::from_millis)) {
+            start = start + 300 * MILLISECOND;
+            let arrival = start + MILLISECOND + expected[0];
+            let times = [start, arrival + clock_offset, arrival + MILLISECOND + expected[1]];
+            let actual = delays.split_delay(times, expected[0] + expected[1]);
+            assert_eq!(
+                actual.map(|delay| (delay + MILLISECOND / 2).as_millis()),
+                expected.map(|delay| delay.as_millis())
+            );
+        }
+    }
 }
 
 #[test]
@@ -253,7 +300,7 @@ fn compete_with_a_foreign_queue_and_drain_the_own_one_afterwards() {
 fn share_the_base_delay_within_a_subnet_until_it_expires() {
     let mut delays = BaseDelays::default();
     let samples =
-        [(0, [10, 0, 0, 1], 2, 2), (1, [10, 0, 0, 2], 9, 2), (1, [10, 0, 1, 1], 50, 50), (70, [10, 0, 0, 1], 9, 9)];
+        [(0, [10, 0, 0, 1], 2, 2), (1, [10, 0, 0, 2], 9, 2), (1, [10, 0, 1, 1], 50, 43), (70, [10, 0, 0, 1], 9, 9)];
     for (seconds, peer, sample_ms, expected_ms) in samples {
         let now = Time::ZERO + Duration::from_secs(seconds);
         assert_eq!(delays.add_sample(now, peer.into(), sample_ms * MILLISECOND), expected_ms * MILLISECOND);

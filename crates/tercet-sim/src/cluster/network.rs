@@ -89,7 +89,7 @@ impl Network {
         let mut arrival_time = self.compute_arrival_time(nodes);
         for (direction, node) in nodes.into_iter().enumerate() {
             if let Some(queues) = &mut self.machines[node].queues {
-                arrival_time += queues[direction].transmit_packet(byte_count)?;
+                arrival_time += queues[direction].transmit_packet(byte_count, &mut self.random)?;
             }
         }
         Some(arrival_time)

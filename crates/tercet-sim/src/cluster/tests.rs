@@ -55,7 +55,8 @@ async fn discard_stream(mut stream: ByteStream) {
 async fn measure_calls(client_count: usize, stream_count: usize, stream_bytes: u64, is_upload: bool) -> Duration {
     let scale = Scale { worker_count: client_count, duration: Duration::from_secs(1), rate_factor: 1 };
     let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
-    plan.nodes[0].link.bottleneck = Some(Bottleneck { mbit_per_s: 20, max_wait: Duration::from_millis(100) });
+    plan.nodes[0].link.bottleneck =
+        Some(Bottleneck { mbit_per_s: 20, max_wait: Duration::from_millis(100), foreign_delay: [Duration::ZERO; 2] });
     let network = Arc::new(Mutex::new(Network::new(&plan)));
     let mut nodes = Vec::new();
     for index in 0..=client_count {

@@ -65,9 +65,12 @@ pub struct LinkSettings {
 /// The rate and the queue of each direction of a link.
 #[derive(Clone, Copy, Debug)]
 pub struct Bottleneck {
+    /// The rate, including IP headers.
     pub mbit_per_s: u64,
     /// A packet that would wait longer is dropped.
     pub max_wait: Duration,
+    /// The bounds of a varying delay behind the queue, which does not depend on the traffic.
+    pub foreign_delay: [Duration; 2],
 }
 
 impl Bottleneck {
@@ -176,7 +179,7 @@ impl Plan {
             Scenario::Isolation => plan.add_simultaneous_faults(random),
             Scenario::Faults => plan.add_independent_faults(random),
             Scenario::Overload => {}
-            Scenario::Stampede => plan.add_stampede(random),
+            Scenario::Stampede => plan.add_stampede(random, None),
         }
         plan
     }

@@ -306,7 +306,9 @@ impl Review<'_> {
         };
         let mut durations: Vec<_> = light_calls.map(compute_excess).collect();
         durations.sort();
-        if let Some(p99) = durations.get(durations.len() * 99 / 100).filter(|&&p99| p99 > MAX_LIGHT_CLIENT_P99) {
+        let p99 = durations.get(durations.len() * 99 / 100).copied().unwrap_or_default();
+        self.add_count("light client: p99 ms".to_owned(), p99.as_millis() as u64);
+        if p99 > MAX_LIGHT_CLIENT_P99 {
             self.failures.push(format!(
                 "collapse: the light client's p99 is {p99:?}; expected at most {MAX_LIGHT_CLIENT_P99:?}"
             ));

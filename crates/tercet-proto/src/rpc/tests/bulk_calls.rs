@@ -10,7 +10,7 @@ fn run_with_full_link(network: &mut Network, duration: Duration) {
     for _ in 0..duration.as_millis() / 5 {
         let (now, scheduler) = (network.now, network.endpoints[CALLEE].0.transport.outgoing_scheduler());
         for key in create_keys(200) {
-            scheduler.record_delivery(now, key, RESULT_BYTES);
+            scheduler.record_burst(now, key, RESULT_BYTES);
             scheduler.report_usage(now, key, Default::default());
             scheduler.poll_allowance(now, key, Some(1000));
         }

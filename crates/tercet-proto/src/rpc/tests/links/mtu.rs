@@ -68,7 +68,7 @@ fn enable_jumbo_frames_in_both_directions_with_one_extra_datagram() {
     network.send_message(CLIENT, HOST, REPLY_BYTES);
     network.run_for(100);
     // Three calls, the probe, two replies of the base size and a jumbo one.
-    assert_eq!((network.datagram_count, network.nodes[CLIENT].message_bytes), (3 + 1 + 2 * 8 + 1, 3 * REPLY_BYTES));
+    assert_eq!((network.datagram_count, network.nodes[CLIENT].message_bytes), (3 + 1 + 2 * 7 + 1, 3 * REPLY_BYTES));
 }
 
 #[test]
