@@ -55,7 +55,7 @@ behind unanswered calls, and 8,843,662 revocations. Later code does not pass tha
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 1704938 | **A wrong answer.** A host sent `Dropped` for a call in a second copy of a first message, although the first copy had run it. The seed's caller had already left, so the report was false, but a directed test showed the error. Reading found the same in an early `Break`. | Neither is proof before the certificate is consumed. |
+| 1704938 | **A wrong answer.** A host sent `Dropped` for a call in a second copy of a first message, although the first copy had run it. The seed's caller had already left, so the report was false, but a directed test showed the error. Reading found the same in an early `Break`. | Neither is proof before the certificate is consumed. My first fix covered only unconfirmed sessions; the independent check found that a continuation's call arrives later. |
 | 408493, 658364, 1095106 | A holder sent no `Accept` once its reference had broken, so the calls before the break never started. | Only a failed handoff withholds it. |
 | 330219, 413086, 533426 | A call that waited for credit counted a stalled transfer as progress, and took two timeouts. | It uses that transfer's real progress. |
 | 117668 | A corrupt TCP length looked like a slow packet for 29 s, since pings kept filling it. | A check byte |

@@ -622,9 +622,10 @@ impl Calls {
         if counts_progress && self.list_channels(id).next().is_some() {
             return None;
         }
-        let (is_unsent, list) = (call.is_unsent(), self.lists.get(reference)?);
+        // A large result can outlast its reference.
+        let (is_unsent, list) = (call.is_unsent(), self.lists.get(reference));
         // A transfer that waits for credit makes progress with the transfers before it.
-        if is_unsent && counts_progress {
+        if let Some(list) = list.filter(|_| is_unsent && counts_progress) {
             if list.sent().rev().any(|(_, id)| self.list_channels(id).next().is_some()) {
                 return Some(now + RETRY_INTERVAL.max(timeout / 8));
             }
@@ -634,7 +635,7 @@ impl Calls {
         if now < call.deadline() {
             return Some(call.deadline());
         }
-        let blocked_by = list.find_blocker(position);
+        let blocked_by = list.and_then(|list| list.find_blocker(position));
         if is_unsent && self.is_refusable(id) {
             self.refuse_unsent(outbox, id, RejectReason::Expired { timeout, blocked_by });
             return None;

@@ -608,7 +608,7 @@ impl Export {
         self.drops.record_drop(position, waiver, stops_queue);
         let call = CallName { reference: self.number, position };
         let frame = ImportFrame::Dropped { call, reason, stops_queue };
-        match self.withheld_drops.as_mut().filter(|_| !context.link.is_confirmed()) {
+        match self.withheld_drops.as_mut() {
             Some(frames) => frames.push(frame),
             None => _ = context.send(&frame),
         }

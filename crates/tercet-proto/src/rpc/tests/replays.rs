@@ -152,3 +152,30 @@ fn prove_nothing_by_a_break_that_precedes_the_verdict_on_the_certificate() {
     network.endpoints[HOST].0.update_all_sessions(|session| session.stop_serving());
     wait_for_unknown_outcome(network);
 }
+
+#[test]
+fn report_no_refusal_of_a_call_that_ran_in_a_continuation_which_the_later_copy_lacks() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    let mut call = OutgoingCall::default();
+    call.message.payload = vec![0; 2000];
+    network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+    network.poll_endpoint(CALLEE);
+    network.cut = Some([CALLEE, HOST]);
+    assert!(network.take_request(HOST).is_some());
+    let recipient = network.endpoints[CALLEE].0.tables.node.id;
+    network.endpoints[HOST].evict(recipient);
+    network.run_for(Duration::from_secs(2));
+    network.cut = None;
+    let host = &mut network.endpoints[HOST].0;
+    host.update_all_sessions(|session| {
+        let context = &session.context;
+        let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
+        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
+        context.tables.node.issuers.insert(context.issuer_id(), issuer, &context.peer.info().unwrap().verifying_key);
+    });
+    network.endpoints[HOST].start_shutdown();
+    wait_for_unknown_outcome(network);
+}

@@ -51,3 +51,23 @@ fn end_a_call_that_waits_behind_a_stalled_transfer_after_one_timeout() {
     let duration = network.run_until(|network| network.events[CALLER].iter().filter(is_failure).count() == 2);
     assert!(duration <= 9 * SECOND, "the last call ended after {duration:?}");
 }
+
+#[test]
+fn end_a_call_with_a_large_result_at_its_own_timeout_after_its_reference_is_released() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (start, call) = (network.now, OutgoingCall { timeout: Some(SECOND), ..OutgoingCall::default() });
+    network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+    network.endpoints[CALLER].reference(reference).release();
+    network.poll_endpoint(CALLER);
+    network.poll_endpoint(HOST);
+    let request = network.requests[HOST].pop_front().unwrap();
+    let result = OutgoingMessage { payload: vec![0; 8 * PAYLOAD_BYTES], ..OutgoingMessage::default() };
+    network.endpoints[HOST].request(request.id).finish(Ok(result));
+    while !network.events[CALLER].iter().any(|event| matches!(event, Event::CallEnded { .. })) {
+        network.poll_endpoint(HOST);
+        network.set_time(network.now + SECOND / 4);
+        network.poll_endpoint(CALLER);
+    }
+    assert_eq!(network.now - start, SECOND);
+}
