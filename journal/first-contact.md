@@ -78,5 +78,8 @@ Five client cores limit that load, so it shows only large effects.
 
 A session keeps the candidate address from which its response came, and nothing authenticates that source. In one simulator seed, the
 original response was lost, and a copy had the initiator's own address, which was also among the host's. The session's lease then expired.
-An initiator now prefers any other candidate to its own address. A copy whose source is a third, unreachable candidate still has that effect.
-Closing that needs a session that tries the other candidates until it is answered, which was not built.
+Preferring any other candidate to the node's own address left the same effect for a third, unreachable candidate.
+
+A session with several candidates now keeps them until its first pong. When a ping gets no answer, it pings each with a token of its own, and moves
+to the one whose token returns. Trying one address after another with a single token was rejected, because a late pong would confirm the wrong one.
+A further seed blocked UDP before the first pong, so a failed dial now also moves to the next candidate.

@@ -23,5 +23,9 @@ The grid is `smoke.toml` without its fault, with 100 workers, 20 shards and 30,0
 The earlier pacing of fallback dials is replaced by the probe budget. `scripts/check-mutations` names a test for each mechanism that
 stays, except prefetching, which changes no behavior.
 
-The link's durations now derive from four base values and the lease, in `link/timers.rs`. The values are those from before, except
+The link's durations now derive from four base values and the lease, in `timers.rs`. The values are those from before, except
 that the keep-alive interval follows the session count that the probes use.
+
+Handshakes now share those values, and one jitter, backoff and rate limiter, which removed 12 duration constants. The aim of 700 fewer lines in
+the two modules was missed: each remaining mechanism has a test that fails without it. The largest candidate is the job that opens a response, about 70 lines.
+It was kept without a new measurement, because [offloading](offload.md) halves a wide job's time.

@@ -21,6 +21,10 @@ sessions moved, and each move refilled the host's own budget. A client cannot se
 host's number of sessions, which a two-byte frame now reports. The cost: if UDP really stops between one worker and a host with
 5,000 sessions, the move takes up to 6 s instead of 1 s, and the host is suspect meanwhile.
 
+That wait is now skipped where it protects nothing: on a link with an open connection, and on a node that has moved another link and received
+no datagram since. The second rule replaces the refill of the budget. With 2,048 sessions, a test moves such links within 2 s. A single blocked pair
+still takes up to 6 s. Its worker sees the same as each of 5,000 does when the host pauses, and they can dial sooner only by dialling faster.
+
 **A probe is one SYN.** The kernel repeats a SYN after 1 s with no ping before it, so after a cut it often arrives first. With
 that repetition, the third design had 277 (109–425) connections.
 
@@ -30,7 +34,7 @@ of the sessions lost their first retransmission and then waited a backoff of 7.5
 pings that would have ended it. Resetting the backoff once gave 4.5 s (3.5–5). Limiting it at every arrival made pongs cause
 retransmissions without end. It is now limited whenever data arrives: 5 s (3.5–5.5) with 105 (100–200) connections, and 1 s at half
 the call rate (one run). The machine's own stalls count in those figures, so they do not separate the variants, and the target of 3 s
-is not shown for a host that is short of CPU.
+is not shown for a host that is short of CPU. [partition-recovery](partition-recovery.md) has the grid's figures.
 
 **Killed idle peers.** Once a closed port no longer ended a session, a host pinged and dialled 60,000 killed peers every second
 until their leases ended, and its core was full for 50 s. Only a link with a waiter now bypasses the budget, and pings to the others

@@ -46,7 +46,7 @@ use self::parameters::HostLimits;
 use self::responder::Responder;
 use crate::crypto::{self, Entropy, Secret, Tag};
 use crate::identity::Incarnation;
-use crate::packet::Source;
+use crate::packet::{SealedHeader, Source};
 use crate::time::{Timer, TimerSet};
 use crate::wire::{Malformed, Wire};
 use crate::{Address, Config, ConnectionId, Counters, NodeId, NodeKey, SessionError, SessionId, Time};
@@ -224,9 +224,15 @@ impl Handshakes {
         self.responder.insert_half_open(&mut self.context, agreement);
     }
 
-    /// Returns the half-open session that a packet names, as confirmed: only its encrypted response has revealed `id`.
-    pub fn take_half_open(&mut self, id: SessionId) -> Option<Agreement> {
-        self.responder.take_half_open(id).inspect(|_| self.confirm_session(id))
+    pub fn is_half_open(&mut self, id: SessionId) -> bool {
+        self.responder.half_open.get_mut(id).is_some()
+    }
+
+    /// Returns the half-open session of a sealed `packet`, if the packet is authentic.
+    pub fn take_half_open(&mut self, header: SealedHeader, header_length: usize, packet: &[u8]) -> Option<Agreement> {
+        let keys = &mut self.responder.half_open.get_mut(header.session)?.receive_keys;
+        keys.open(header.number, &mut packet.to_vec(), header_length)?;
+        self.responder.half_open.remove(header.session)
     }
 
     /// Forgets a handshake or a session that has ended.

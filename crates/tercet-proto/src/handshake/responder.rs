@@ -53,7 +53,7 @@ pub(super) struct Responder {
     /// First messages with a valid credential that wait for their continuations.
     incomplete: ExpiringMap<Fingerprint, Attempt>,
     /// Handshakes that become sessions only when the initiator has answered the response.
-    half_open: ExpiringMap<SessionId, Agreement>,
+    pub half_open: ExpiringMap<SessionId, Agreement>,
     /// Full handshakes that wait for a job.
     admission: Admission<Attempt>,
     /// Resumed handshakes that wait for the peer filter. Each has consumed a ticket, which bounds their number.
@@ -154,14 +154,6 @@ impl Responder {
         let Agreement { id, source, .. } = agreement;
         self.half_open.insert(id, agreement, context.now + context.config().handoff_timeout);
         self.repeat_response(context, id, source, 0);
-    }
-
-    pub fn take_half_open(&mut self, id: SessionId) -> Option<Agreement> {
-        let mut agreement = self.half_open.remove(id)?;
-        if let Role::Responder { response, .. } = &mut agreement.role {
-            response.clear();
-        }
-        Some(agreement)
     }
 
     fn expire_half_open(&mut self, context: &mut Context, now: Time) -> Option<()> {

@@ -169,8 +169,8 @@ impl Transport {
     /// Answers a `packet` of the unknown session `id`.
     pub fn send_reset(&mut self, source: Source, id: SessionId, packet: &[u8]) -> Result<(), Malformed> {
         self.check_partition(packet)?;
-        // A reset must not amplify.
-        if packet.len() < SealedHeader::MIN_OVERHEAD_BYTES {
+        // A reset must not amplify, or reveal the token of a session that may still start.
+        if packet.len() < SealedHeader::MIN_OVERHEAD_BYTES || self.handshakes.is_half_open(id) {
             return Err(Malformed);
         }
         self.context.counters.packets_dropped += 1;

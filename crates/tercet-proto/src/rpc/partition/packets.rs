@@ -3,7 +3,7 @@
 use super::{Partition, routing};
 use crate::handshake::HandshakeAction;
 use crate::link::LinkHandle;
-use crate::packet::{Header, Source};
+use crate::packet::{Header, SealedHeader, Source};
 use crate::wire::{Malformed, Wire};
 use crate::{IoEvent, SessionError, SessionId, Transmit};
 
@@ -22,14 +22,10 @@ impl Partition {
         let (header, header_length) = (Header::decode(&mut body)?, packet.len() - body.len());
         match header {
             // A session in its handshake is found too, since its reset token must stay secret.
-            Header::Sealed(header) => {
-                let id = header.session;
-                let key = self.transport.find_session(id).or_else(|| routing::accept_half_open_session(self, id));
-                key.and_then(|key| {
-                    self.update_link(key, |link| link.handle_sealed(source, header, header_length, packet))
-                })
-                .unwrap_or_else(|| self.transport.send_reset(source, id, packet))
-            }
+            Header::Sealed(header) => self
+                .update_link_by_id(header.session, |link| link.handle_sealed(source, header, header_length, packet))
+                .or_else(|| self.complete_half_open(source, header, header_length, packet))
+                .unwrap_or_else(|| self.transport.send_reset(source, header.session, packet)),
             Header::Reset { token } => {
                 let key = self.transport.find_by_reset_token(&token).ok_or(Malformed)?;
                 self.update_link(key, |link| link.fail(SessionError::Reset)).ok_or(Malformed)
@@ -55,6 +51,26 @@ impl Partition {
         while self.transport.handshakes.has_actions() {
             self.perform_next_action();
         }
+    }
+
+    /// The session reads its first message as an unconfirmed one, since that message may be old or a copy.
+    #[cold]
+    fn complete_half_open(
+        &mut self,
+        source: Source,
+        header: SealedHeader,
+        header_length: usize,
+        packet: &mut [u8],
+    ) -> Option<Result<(), Malformed>> {
+        let agreement = self.transport.handshakes.take_half_open(header, header_length, packet)?;
+        let key = routing::insert_accepted_session(self, agreement);
+        self.update_link(key, |link| {
+            let result = link.handle_sealed(source, header, header_length, packet);
+            if !link.is_confirmed() {
+                link.fail(SessionError::ProtocolViolation("the first sealed packet is not fresh".into()));
+            }
+            result
+        })
     }
 
     #[inline(never)]

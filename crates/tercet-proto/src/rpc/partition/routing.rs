@@ -9,7 +9,7 @@ use crate::io::SessionKey;
 use crate::link::Link;
 use crate::rpc::holder::{Capability, Dial, Origin};
 use crate::rpc::session::{Peer, Session, SessionState};
-use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
+use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
 /// A lookup does not wait for an older handshake, since its name may lead to another address by now.
 const MAX_JOINABLE_AGE: Duration = Duration::from_millis(250);
@@ -50,15 +50,8 @@ pub(super) fn accept_session(partition: &mut Partition, agreement: Agreement) {
     insert_accepted_session(partition, agreement);
 }
 
-pub(super) fn accept_half_open_session(partition: &mut Partition, id: SessionId) -> Option<SessionKey> {
-    let agreement = partition.transport.handshakes.take_half_open(id)?;
-    let key = insert_accepted_session(partition, agreement);
-    handle_confirmed_session(partition, key);
-    Some(key)
-}
-
 /// A session that is not admitted is closed before its first message is read.
-fn insert_accepted_session(partition: &mut Partition, agreement: Agreement) -> SessionKey {
+pub(super) fn insert_accepted_session(partition: &mut Partition, agreement: Agreement) -> SessionKey {
     let admission = admit_session(partition, agreement.node_id, &agreement.info);
     let peer = Peer::new(agreement.node_id, &partition.tables.node.quota);
     let key = partition.sessions.insert(&mut partition.tables, Session::new(agreement.id, peer, None));

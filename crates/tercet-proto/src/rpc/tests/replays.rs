@@ -63,6 +63,15 @@ fn complete_a_lookup_before_and_after_replays_exceed_the_session_limit() {
 }
 
 #[test]
+fn treat_the_first_message_of_a_half_open_session_as_a_possible_copy() {
+    let mut network = run_call_in_lost_session();
+    let uri = network.publish_object(HOST);
+    replay_lookups(&mut network, &uri, 64);
+    network.endpoints[HOST].start_shutdown();
+    wait_for_unknown_outcome(network);
+}
+
+#[test]
 fn close_an_idle_session_near_max_sessions_only_for_a_confirmed_one() {
     let mut network = Network::new(&Config { max_sessions: 16, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);
