@@ -135,12 +135,15 @@ mod tests {
     }
 
     #[test]
-    fn alternate_between_a_payload_and_all_streams() {
+    fn prefer_the_oldest_payload_without_starving_other_channels() {
         let mut sender = Sender::default();
         (1..=5).for_each(|index| sender.open(ChannelId(index)));
-        sender.mark_payload(ChannelId(5));
-        (1..=5).for_each(|index| sender.write(ChannelId(index), vec![0; 3000].into()));
+        (4..=5).for_each(|index| sender.mark_payload(ChannelId(index)));
+        (1..=5).for_each(|index| sender.write(ChannelId(index), vec![0; 10_000].into()));
         let segments = std::iter::from_fn(|| sender.take_stream_segment(PathKind::Connection, 1000));
-        assert_eq!(Vec::from_iter(segments.take(8).map(|segment| segment.channel.0)), [1, 5, 2, 5, 3, 5, 4, 1]);
+        assert_eq!(
+            Vec::from_iter(segments.take(16).map(|segment| segment.channel.0)),
+            [4, 4, 4, 4, 4, 4, 4, 1, 4, 4, 4, 5, 5, 5, 5, 2]
+        );
     }
 }

@@ -1,6 +1,6 @@
-//! The outgoing channels of a session: messages first, then streams in round-robin order, with the payloads between any two.
+//! The outgoing channels of a session: messages first, then mostly the oldest payload, and the rest in round-robin order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,8 @@ use crate::packet::{Ack, ChannelId, PathKind, SegmentHeader};
 
 /// A message backlog of this size is bulk data, which asks for a connection. Messages use an open one from half of it.
 pub(super) const BULK_BYTES: usize = 64 * KIB;
+/// Later calls and gifts wait for the oldest payload, so it gets this many segments for each one of the round-robin order.
+const PAYLOAD_TURNS: u8 = 7;
 
 #[derive(Default)]
 pub(crate) struct Sender {
@@ -28,6 +30,9 @@ struct Streams {
     channels: BTreeMap<ChannelId, Box<Stream>>,
     /// Streams with data to send.
     schedule: VecDeque<ChannelId>,
+    /// The payloads among them, and how many consecutive segments were taken out of turn.
+    payloads: BTreeSet<ChannelId>,
+    payload_turn_count: u8,
     backlog: Backlog,
     /// The message offset by which every open stream was announced.
     announcement_end: u64,
@@ -40,6 +45,8 @@ impl Empty for Streams {
     const EMPTY: &'static Self = &Self {
         channels: BTreeMap::new(),
         schedule: VecDeque::new(),
+        payloads: BTreeSet::new(),
+        payload_turn_count: 0,
         backlog: Backlog { unacknowledged: 0, unsent: 0, in_datagrams: 0 },
         announcement_end: 0,
         next_scan_at: Time::ZERO,
@@ -106,6 +113,7 @@ impl Sender {
     pub fn close(&mut self, channel: ChannelId) {
         if let Some(stream) = self.streams.channels.remove(&channel) {
             self.streams.backlog.replace(stream.channel.backlog(), Backlog::default());
+            self.streams.payloads.remove(&channel);
             self.streams.trim_schedule();
         }
     }
@@ -169,11 +177,8 @@ impl Sender {
     }
 
     pub(super) fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
-        let channel = self.has_stream_data().then(|| self.streams.schedule.pop_front())??;
-        self.update_stream(channel, |stream| {
-            stream.is_scheduled = false;
-            stream.channel.take(channel, path, max_length)
-        })?
+        let channel = self.has_stream_data().then(|| self.streams.select_channel())??;
+        self.update_stream(channel, |stream| stream.channel.take(channel, path, max_length))?
     }
 
     /// Returns the bytes of a segment that was just taken.
@@ -258,22 +263,27 @@ impl Streams {
         stream.channel.free_empty_tail();
         self.backlog.replace(before, stream.channel.backlog());
         if stream.channel.has_data() && !std::mem::replace(&mut stream.is_scheduled, true) {
-            let index = match stream.is_payload {
-                // Lost bytes may fill the window, so the streams behind a repair could not send.
-                _ if stream.channel.has_repair() => Some(0),
-                true => self.find_second_stream(),
-                false => None,
-            };
-            self.schedule.insert(index.unwrap_or(self.schedule.len()), channel);
+            // Lost bytes may fill the window, so the streams behind a repair could not send.
+            self.schedule.insert(if stream.channel.has_repair() { 0 } else { self.schedule.len() }, channel);
+        }
+        if stream.is_payload && stream.channel.has_data() {
+            self.payloads.insert(channel);
+        } else {
+            self.payloads.remove(&channel);
         }
         self.trim_schedule();
         Some(output)
     }
 
-    /// Returns the index in the schedule at which a payload neither waits for many streams nor starves them.
-    fn find_second_stream(&self) -> Option<usize> {
-        let is_stream = |id| self.channels.get(id).is_some_and(|stream| !stream.is_payload);
-        (0..self.schedule.len()).filter(|&index| is_stream(&self.schedule[index])).nth(1)
+    /// Returns the channel of the next segment, to which the caller must apply `update`.
+    fn select_channel(&mut self) -> Option<ChannelId> {
+        let next = self.channels.get_mut(self.schedule.front()?)?;
+        if !self.payloads.is_empty() && self.payload_turn_count < PAYLOAD_TURNS && !next.channel.has_repair() {
+            self.payload_turn_count += 1;
+            return self.payloads.first().copied();
+        }
+        (next.is_scheduled, self.payload_turn_count) = (false, 0);
+        self.schedule.pop_front()
     }
 
     /// Restores the invariant that the first scheduled stream has data.
