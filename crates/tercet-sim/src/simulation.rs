@@ -40,6 +40,14 @@ impl World {
         settings.is_dialable.then(|| text.parse().expect("the address is well-formed")).into_iter().collect()
     }
 
+    /// Whether `caller` can reach `node` only with datagrams, which were blocked within the last `duration`. A responder
+    /// never dials the unconfirmed source of a first message.
+    pub fn was_unreachable(&self, caller: usize, node: usize, duration: Duration) -> bool {
+        let links = [&self.network.links[caller][node], &self.network.links[node][caller]];
+        !self.scenario.nodes[node].is_dialable
+            && links.iter().any(|link| self.timeline.now.saturating_sub(duration) < link.udp_blocked_until)
+    }
+
     pub fn record_progress(&mut self, call: tercet_check::CallId) {
         self.ledger.progress_times.insert(call.reference, self.timeline.now);
     }
@@ -177,7 +185,11 @@ impl Simulation {
             true => CHECKS_DESPITE_LIES.contains(&kind),
             false => kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates(),
         };
-        match report.violations.iter().find(|violation| is_applicable(violation.kind)) {
+        let has_no_path = |violation: &tercet_check::Violation| {
+            let names_gift = |gift| violation.message.contains(&format!(" {gift} "));
+            violation.kind == ViolationKind::StalledGift && self.world.ledger.unreachable_gifts.iter().any(names_gift)
+        };
+        match report.violations.iter().find(|violation| is_applicable(violation.kind) && !has_no_path(violation)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
             None if is_complete && report.verdict == Verdict::Inconclusive => {
                 Err(format!("inconclusive history: {report}"))

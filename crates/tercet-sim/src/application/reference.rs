@@ -132,15 +132,11 @@ impl Application {
         world.scenario.find_node(self.endpoint.reference(id).object_id()?.host())
     }
 
-    /// Whether the gift `name` timed out waiting for a caller that can reach this node only with datagrams, which were
-    /// blocked. A responder never dials the unconfirmed source of a first message.
+    /// Whether the gift `name` timed out waiting for a caller that could not reach this node.
     fn has_lost_only_path(&self, world: &World, name: tercet_check::ReferenceId, error: &ReferenceError) -> bool {
         let ReferenceError::HandoffTimeout { timeout, peer, .. } = error else { return false };
         let Some(&caller) = world.ledger.gift_callers.get(&name) else { return false };
-        let links = [&world.network.links[caller][self.node], &world.network.links[self.node][caller]];
-        !world.scenario.nodes[self.node].is_dialable
-            && world.scenario.find_node(peer.node_id) == Some(caller)
-            && links.iter().any(|link| world.timeline.now < link.udp_blocked_until + *timeout / 2)
+        world.scenario.find_node(peer.node_id) == Some(caller) && world.was_unreachable(caller, self.node, *timeout / 2)
     }
 
     /// Records the confirmation or the failure of the reference `id`.
