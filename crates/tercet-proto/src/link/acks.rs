@@ -25,6 +25,8 @@ pub(super) struct AckScheduler {
     path: PathKind,
     /// The peer will soon retransmit message bytes unless the pending acknowledgement arrives.
     is_peer_timer_running: bool,
+    /// The current wait for replies began after a silence, so no call is likely to follow it soon.
+    is_exchange_isolated: bool,
     /// How often to repeat the report of a gap, to a peer that may have no short timer.
     gap_repeat_count: u8,
     unacknowledged_bytes: u32,
@@ -40,6 +42,7 @@ impl AckScheduler {
             is_urgent: false,
             path: PathKind::Datagram,
             is_peer_timer_running,
+            is_exchange_isolated: false,
             gap_repeat_count: 0,
             unacknowledged_bytes: 0,
             pong_token: 0,
@@ -96,6 +99,15 @@ impl AckScheduler {
         let threshold = if path == PathKind::Connection { CONNECTION_ACK_BYTES } else { DATAGRAM_ACK_BYTES };
         let deadline = if self.unacknowledged_bytes >= threshold { now } else { now + MAX_ACK_DELAY };
         self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Records the start or the end of a wait for replies. After an isolated one, a delay would only cost a wake-up.
+    pub fn record_awaiting(&mut self, now: Time, last_arrival: Time, is_awaiting: bool) {
+        if is_awaiting {
+            self.is_exchange_isolated = now - last_arrival > MAX_ACK_DELAY;
+        } else if self.is_exchange_isolated && self.is_peer_timer_running {
+            self.deadline = self.deadline.and(Some(now));
+        }
     }
 
     pub fn defer_until(&mut self, deadline: Time) {

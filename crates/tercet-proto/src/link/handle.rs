@@ -201,7 +201,10 @@ impl LinkHandle<'_> {
     /// While set, the link pings a silent peer, so that a failure shows quickly.
     #[inline]
     pub fn set_awaiting(&mut self, is_awaiting: bool) {
-        if self.get_mut().is_some_and(|(link, context)| link.liveness.set_awaiting(context.now, is_awaiting)) {
+        if let Some((link, context)) = self.get_mut()
+            && link.liveness.set_awaiting(context.now, is_awaiting)
+        {
+            link.acks.record_awaiting(context.now, link.liveness.last_arrival(), is_awaiting);
             self.schedule();
         }
     }

@@ -16,6 +16,22 @@ fn use_two_datagrams_for_each_sparse_call_and_one_final_acknowledgement() {
 }
 
 #[test]
+fn acknowledge_a_late_reply_at_once_only_after_a_silence() {
+    for (silence_ms, expected_count) in [(3, 0), (300, 1)] {
+        let mut network = Network::create_pair(100);
+        network.call_and_run(silence_ms);
+        network.link(CLIENT, HOST).set_awaiting(true);
+        network.call_and_run(5);
+        network.send_message(HOST, CLIENT, 100);
+        network.run_for(3);
+        let initial_count = network.datagram_count;
+        network.link(CLIENT, HOST).set_awaiting(false);
+        network.run_for(2);
+        assert_eq!(network.datagram_count - initial_count, expected_count, "silence_ms={silence_ms}");
+    }
+}
+
+#[test]
 fn repair_any_lost_datagram_without_waiting_for_the_deferral() {
     for reply_bytes in (1..8000).step_by(37) {
         for lost_offset in 0..=reply_bytes / 1100 + 1 {
