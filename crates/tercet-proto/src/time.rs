@@ -75,6 +75,7 @@ impl<K: Ord + Copy> TimerSet<K> {
         Self::default()
     }
 
+    #[inline]
     pub fn arm(&mut self, timer: &mut Timer, key: K, deadline: Time) {
         if timer.0.is_some_and(|armed| armed <= deadline) {
             return;
@@ -88,6 +89,7 @@ impl<K: Ord + Copy> TimerSet<K> {
         }
     }
 
+    #[inline]
     pub fn disarm(&mut self, timer: &mut Timer, key: K) {
         let Some(armed) = timer.0.take() else { return };
         match self.entries.binary_search(&(armed, key)) {

@@ -111,7 +111,7 @@ impl Wire<'_> for u8 {
 }
 
 impl Wire<'_> for u64 {
-    #[inline]
+    #[inline(never)]
     fn encode(&self, output: &mut Vec<u8>) {
         let mut value = *self;
         while value >= 0x80 {

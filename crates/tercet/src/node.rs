@@ -237,6 +237,7 @@ impl WeakNode {
     }
 
     /// Always succeeds, because a node that is shutting down still runs the calls that it has received.
+    #[inline]
     pub(crate) fn upgrade(&self) -> Node {
         Node(self.handle.upgrade().unwrap_or_else(|| {
             let guard = self.guard.upgrade().unwrap_or_else(|| Arc::new(ShutdownGuard(self.supervisor.clone())));

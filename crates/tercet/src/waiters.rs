@@ -33,6 +33,7 @@ impl CallTable {
         }
     }
 
+    #[inline]
     pub(crate) fn insert(&mut self, id: CallId) -> usize {
         let slot_index = self.slots.insert(Slot::Pending { id, waker: Waker::noop().clone() });
         self.slot_indexes.insert(id, slot_index);

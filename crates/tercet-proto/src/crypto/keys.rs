@@ -42,6 +42,7 @@ impl PacketKey {
     }
 
     /// Encrypts `packet[header_length..]` in place, then `body` into `output`, which ends with the tag.
+    #[inline]
     pub fn seal(&self, number: u64, packet: &mut [u8], header_length: usize, body: &[u8], output: &mut [u8]) {
         let (header, plaintext) = packet.split_at_mut(header_length);
         self.key
@@ -50,6 +51,7 @@ impl PacketKey {
     }
 
     /// Decrypts `packet[header_length..]` in place and returns the plaintext.
+    #[inline]
     pub fn open<'a>(&self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
         let (header, ciphertext) = packet.split_at_mut(header_length);
         Some(self.key.open_in_place(create_nonce(self.iv, number), Aad::from(header), ciphertext).ok()?)
@@ -102,6 +104,7 @@ impl KeySchedule {
     }
 
     /// Opens a packet of any epoch that is not erased. Only an authentic packet changes the schedule.
+    #[inline]
     pub fn open<'a>(&mut self, number: u64, packet: &'a mut [u8], header_length: usize) -> Option<&'a [u8]> {
         if let Some(key) = self.cached_key.as_ref().filter(|key| key.covers(number)) {
             return key.open(number, packet, header_length);

@@ -73,6 +73,7 @@ impl<T> Admission<T> {
         None
     }
 
+    #[inline]
     pub fn pop(&mut self) -> Option<T> {
         let later_classes = self.classes.range(self.last_served_class.wrapping_add(1)..);
         let Some((&class, _)) = later_classes.chain(&self.classes).next() else { return self.refusals.pop_front() };

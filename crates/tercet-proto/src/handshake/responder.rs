@@ -270,6 +270,7 @@ impl Responder {
         send_header(context, source, &Header::Retry(retry));
     }
 
+    #[inline]
     pub fn poll_job(&mut self, context: &mut Context) -> Option<HandshakeJob> {
         self.resumptions.pop_front().or_else(|| {
             let job = create_job(context, self.admission.pop()?);

@@ -58,6 +58,7 @@ impl PacketCipher {
     }
 
     /// Appends the header of the next packet.
+    #[inline]
     pub fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
         let (number, start) = (self.send_keys.ratchet(self.next_number, now), buffer.len());
         self.next_number = number + 1;

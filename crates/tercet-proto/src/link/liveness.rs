@@ -119,6 +119,7 @@ impl Liveness {
         since + compute_session_timeout(self.lease_duration())
     }
 
+    #[inline]
     pub fn deadline(&self, round_trip: Duration) -> Time {
         self.lease_expiry().min(self.next_ping_at()).min(self.suspect_at(round_trip))
     }

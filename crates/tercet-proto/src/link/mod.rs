@@ -289,6 +289,7 @@ impl Link {
         !self.is_initiator && !self.is_directly_reachable
     }
 
+    #[inline]
     fn compute_demand(&self) -> Demand {
         let awaits_answer = || self.sender.backlog().unacknowledged > 0 || self.liveness.is_probing();
         let needs_fallback = || !self.paths.datagram.is_working() || self.paths.is_probing_tcp();
@@ -460,6 +461,7 @@ impl Link {
     }
 
     /// A link without datagrams that still waits for a slot has expired because of the limit.
+    #[cold]
     fn create_expiry_error(&self, context: &Context) -> SessionError {
         if self.paths.datagram.address().is_none()
             && (self.paths.connection.is_queued(context) || context.pool.is_accept_waiting())
@@ -487,6 +489,7 @@ impl Link {
 /// The parts that datagrams and records share.
 impl Link {
     /// Returns the last packet and its destination, unless the link has no path.
+    #[cold]
     pub fn create_close_packet(&mut self, now: Time, reason: SessionError) -> Option<(Source, Bytes)> {
         let destination = match self.paths.datagram.address().filter(|_| self.paths.uses_datagrams()) {
             Some(address) => Source { local_ip: self.paths.datagram.local_ip(), ..Source::datagram(address) },
@@ -499,11 +502,13 @@ impl Link {
         Some((destination, buffer.into()))
     }
 
+    #[inline]
     fn write_acks(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
         let repeat_at = now + (self.round_trip() + MAX_ACK_DELAY);
         self.acks.write_frames(&mut self.receiver, buffer, end, repeat_at);
     }
 
+    #[inline]
     fn begin_packet(&mut self, now: Time, path: PathKind, buffer: &mut Vec<u8>) -> UnsealedPacket {
         self.recovery.set_ack_deferred(false);
         let packet = self.cipher.begin_packet(now, path, buffer);

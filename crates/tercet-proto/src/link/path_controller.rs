@@ -61,6 +61,7 @@ impl<'a> PathController<'a> {
     }
 
     /// Records a fresh packet, which may come from a new address or connection.
+    #[inline]
     pub(super) fn record_arrival(&mut self, source: Source, length: usize, is_first: bool) {
         let previous_address = self.link.paths.datagram.address();
         match (source.connection, previous_address) {

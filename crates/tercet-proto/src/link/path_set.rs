@@ -63,6 +63,7 @@ impl PathSet {
         self.has_bulk_streams(sender) || (message_bytes >= BULK_BYTES && !self.tokens.covers(message_bytes))
     }
 
+    #[inline]
     pub fn has_datagram_data(&self, sender: &Sender, is_repair_due: bool) -> bool {
         if sender.messages().has_data() {
             return !self.sends_messages_on_connection(sender);

@@ -155,6 +155,7 @@ impl SendChannel {
     }
 
     /// Frees the bytes before `offset`. Returns whether `gap` reports a new loss.
+    #[inline]
     pub(super) fn acknowledge(&mut self, offset: u64, gap: u64) -> bool {
         if !(self.acknowledged..=self.end).contains(&offset) {
             return false;

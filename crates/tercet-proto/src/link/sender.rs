@@ -234,6 +234,7 @@ impl Sender {
     }
 
     /// Frees spare capacity, except a small buffer for the next message if `keeps_buffer`.
+    #[inline]
     pub(super) fn shrink(&mut self, keeps_buffer: bool) {
         self.messages.shrink(keeps_buffer);
         if !self.has_streams() {

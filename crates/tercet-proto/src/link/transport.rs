@@ -143,6 +143,7 @@ impl Transport {
     }
 
     /// Returns the earliest deadline that belongs to no session.
+    #[inline]
     pub fn next_deadline(&self) -> Option<Time> {
         let Context { pool, transfers, .. } = &self.context;
         [self.handshakes.next_deadline(), pool.next_deadline(), transfers.next_deadline()].into_iter().flatten().min()

@@ -75,6 +75,7 @@ impl Grant {
     }
 
     /// Checks that the grant allows `method`.
+    #[inline]
     pub fn check_method(&self, method: &str) -> Result<(), RejectReason> {
         match &self.methods {
             Some(names) if !names.iter().any(|name| name == method) => Err(RejectReason::NotGranted {

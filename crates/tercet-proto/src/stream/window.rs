@@ -48,6 +48,7 @@ impl Window {
     }
 
     /// Returns the size that the reader can use within the lifetime of credit.
+    #[inline]
     pub fn compute_demand(&self, context: &StreamContext, sent_bytes: u64) -> usize {
         let (elapsed, lifetime) = (context.link.now() - self.resized_at, context.compute_credit_lifetime());
         let is_window_limited = self.was_drained && elapsed < 2 * context.link.min_round_trip();

@@ -96,6 +96,7 @@ impl SendQueue {
 
     /// Sends datagrams until none remains or the socket's send buffer is full. Silent peers get only half of that buffer,
     /// because the kernel holds datagrams for seconds while it tries to resolve an unreachable neighbor.
+    #[inline]
     pub fn flush(&mut self, socket: &dyn DatagramSocket) {
         let (mut index, mut offset) = (0, 0);
         let drops_silent = self.transmits.iter().any(|transmit| transmit.is_peer_silent) && socket.is_half_full();

@@ -236,6 +236,7 @@ fn admit_request(state: &mut State, request: &Request, now: Time) -> Option<Admi
     Some(Admission::Start(object))
 }
 
+#[inline(never)]
 fn run_destructor(node: &Node, object: Arc<HostedObject>, start: Time) {
     let interface = MethodName::from(object.interface_name());
     request::drop_object(object);

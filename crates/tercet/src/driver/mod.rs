@@ -273,6 +273,7 @@ impl Driver {
 }
 
 /// Returns the task that `event` requires, if any.
+#[inline(never)]
 fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> Option<BoxFuture<()>> {
     match event {
         IoEvent::Connect { connection, address } => {

@@ -90,6 +90,7 @@ impl Offload {
     }
 
     /// Adds `jobs` to the backlog. Sends `datagrams`, or adds them too; they remain if neither has room.
+    #[inline]
     pub fn submit(self: &Arc<Self>, jobs: Vec<HandshakeJob>, datagrams: &mut SendQueue, socket: &dyn DatagramSocket) {
         let is_burst = self.budget.shares_datagrams && datagrams.len() > ITEMS_PER_THREAD;
         if jobs.is_empty() && !is_burst && self.is_idle() {

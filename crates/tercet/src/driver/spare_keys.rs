@@ -20,6 +20,7 @@ impl SpareKeySchedule {
     }
 
     /// Computes at most one batch, and returns when the next one is due.
+    #[inline]
     pub fn compute_due_keys(&mut self, endpoint: &mut Endpoint, now: Time) -> Option<Time> {
         if self.next_batch_at <= now && endpoint.needs_spare_keys() {
             (0..BATCH_SIZE).for_each(|_| endpoint.compute_spare_key());

@@ -24,6 +24,7 @@ impl SpinBudget {
     }
 
     /// Accounts for an idle period of `duration`.
+    #[inline]
     pub fn record_idle_period(&mut self, duration: Duration) {
         let limit = self.limit();
         let credit = match duration {

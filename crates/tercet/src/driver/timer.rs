@@ -24,6 +24,7 @@ impl Timer {
     }
 
     /// Ready at `deadline` or shortly before it.
+    #[inline]
     pub fn poll_deadline(&mut self, context: &mut Context<'_>, runtime: &Executor, deadline: Time) -> Poll<()> {
         // A deadline that moves slightly later, as it does with every call, leaves the timer to fire early once.
         if self.armed_deadline.is_none_or(|armed| deadline < armed || deadline - armed > MAX_LEAD) {

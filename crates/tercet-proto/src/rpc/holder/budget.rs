@@ -121,6 +121,7 @@ impl CallBudgets {
 
     /// Wakes the holders of idle references that wait for the calls on other references of `peer`. Returns whether
     /// others may have capacity too, which must be woken later even if these make no call.
+    #[inline]
     pub fn wake_peer_waiters(&mut self, outbox: &mut Outbox, peer: SessionKey) -> bool {
         let Some(budget) = self.peers.get_mut(peer).filter(|budget| !budget.waiters.is_empty()) else { return false };
         let count = match budget.usage.total_bytes {

@@ -68,6 +68,7 @@ impl BulkMethods {
         method.sessions.pop_front()
     }
 
+    #[inline]
     pub fn next_deadline(&self, scheduler: &TransferScheduler) -> Option<Time> {
         self.0.iter().filter_map(|method| method.find_resume_time(scheduler)).min()
     }

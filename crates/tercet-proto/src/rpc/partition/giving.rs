@@ -107,6 +107,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
     }
 }
 
+#[inline(never)]
 fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
     let Tables { references, outbox, .. } = &mut partition.tables;
     if let Some(mut offer) = references.take_foreign_offer(gift.gift.reference, recipient.node_id, outbox.now()) {

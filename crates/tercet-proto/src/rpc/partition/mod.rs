@@ -307,6 +307,7 @@ impl Partition {
         }
     }
 
+    #[cold]
     fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
         self.tables.references.end_speculation(&mut self.tables.outbox, id);
         match self.tables.references[id].route {
@@ -320,6 +321,7 @@ impl Partition {
     }
 
     /// Describes the node that an unconfirmed reference waits for.
+    #[cold]
     fn describe_peer(&self, id: ReferenceId) -> PeerDescription {
         let reference = &self.tables.references[id];
         match (reference.capability(), self.sessions.get(reference.peer)) {

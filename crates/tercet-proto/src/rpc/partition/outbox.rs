@@ -182,7 +182,7 @@ struct UniqueQueue<K: Key> {
 }
 
 impl<K: Key> UniqueQueue<K> {
-    #[inline]
+    #[inline(never)]
     fn push(&mut self, key: K) {
         if self.order.back() != Some(&key) && self.members.insert(key, ()).is_none() {
             self.order.push_back(key);

@@ -33,6 +33,7 @@ impl Partition {
         }
     }
 
+    #[inline]
     pub fn handle_pool_events(&mut self) {
         while let Some((key, id)) = self.transport.context.pool.poll_closed(self.transport.context.now) {
             self.update_link(key, |link| link.detach_connection(id, false));

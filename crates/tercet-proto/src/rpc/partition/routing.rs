@@ -22,6 +22,7 @@ enum Selection {
 }
 
 /// Presents the capability of reference `id` in a session with its host.
+#[inline(never)]
 pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     let key = match select_session(partition, id) {
         Some(Selection::Use(key)) => key,
@@ -77,6 +78,7 @@ fn admit_session(partition: &mut Partition, node_id: NodeId, info: &SessionInfo)
 
 /// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`, and keeps an eighth of
 /// `max_sessions` free for unconfirmed sessions.
+#[inline(never)]
 pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKey) {
     let Some(Session { peer, .. }) = partition.sessions.get(key) else { return };
     let (node_id, Some(incarnation)) = (peer.node_id(), peer.info().map(|info| info.incarnation)) else { return };

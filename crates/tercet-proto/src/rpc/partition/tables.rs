@@ -119,6 +119,7 @@ impl Tables {
         &mut self.timers
     }
 
+    #[inline]
     pub(super) fn next_deadline(&mut self) -> Option<Time> {
         self.calls.arm_timers(&mut self.outbox);
         self.outbox.timers().next_deadline().into_iter().chain(self.timers.next_deadline()).min()

@@ -273,7 +273,7 @@ impl ActiveSession<'_> {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn compute_load(&self) -> Load {
         let usage = self.exports.usage();
         let gift_count = if self.context.is_loopback() { 0 } else { usage.gift_count as u32 };
@@ -370,6 +370,7 @@ impl ActiveSession<'_> {
         has_events
     }
 
+    #[inline(never)]
     fn handle_stream_event(&mut self, event: StreamEvent<StreamOwner>) {
         let context = &mut self.context;
         let (id, owner, payload, progress_at, error) = match event {

@@ -500,6 +500,7 @@ impl Export {
         }
     }
 
+    #[inline(never)]
     pub fn update_call(&mut self, context: &mut Context<'_>, position: Position, update: CallUpdate) {
         if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);

@@ -84,7 +84,7 @@ impl ExportTable {
     }
 
     /// Returns the call that would start next, if the session has no other queued call and no gift waits for it.
-    #[inline]
+    #[inline(never)]
     pub fn find_lone_call(&self) -> Option<(CallName, &IncomingCall)> {
         let reference = self.first_ready.filter(|_| self.usage.queued_count == 1 && self.delaying_gifts.is_empty())?;
         let call = &self.get(reference)?.queue.peek_startable()?.call;

@@ -106,6 +106,7 @@ impl Exports {
         Ok(())
     }
 
+    #[cold]
     fn start_lookup(
         &mut self,
         context: &mut Context<'_>,
@@ -122,6 +123,7 @@ impl Exports {
         Ok(())
     }
 
+    #[cold]
     fn start_revocation(
         &mut self,
         context: &mut Context<'_>,

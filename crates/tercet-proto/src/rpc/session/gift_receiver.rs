@@ -75,6 +75,7 @@ impl GiftReceiver {
         }
     }
 
+    #[inline(never)]
     pub fn handle_resolve(
         &mut self,
         context: &mut Context<'_>,
@@ -186,6 +187,7 @@ fn recall_calls(context: &mut Context<'_>, table: &mut ImportTable, id: Referenc
 }
 
 /// Releases what the sender set up for a message that is not delivered.
+#[cold]
 pub(super) fn refuse_message(context: &mut Context<'_>, message: &mut Message<'_>, error: StreamError) {
     if let count @ 1.. = message.count_channels() {
         context.with_streams(|streams, context| streams.refuse(context, count as u64, error));

@@ -293,6 +293,7 @@ impl Imports {
     }
 
     /// Skips a call that the host did not execute if the program can read its error, and otherwise breaks the reference.
+    #[cold]
     fn handle_dropped(&mut self, context: &mut Context<'_>, call: CallName, reason: RejectReason, stops_queue: bool) {
         let Some(id) = self.table.take_answered_call(context, call, true) else {
             // The reference has broken.

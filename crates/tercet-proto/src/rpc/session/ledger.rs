@@ -118,6 +118,7 @@ impl Ledger {
         self.0.as_ref()?.purge_at
     }
 
+    #[inline]
     pub fn purge(&mut self, now: Time, certificate_ttl: Duration) {
         let Some(records) = self.0.as_mut().filter(|records| records.purge_at <= Some(now)) else { return };
         records.redeemed.retain(|_, (_, last_expiry)| now < *last_expiry);

@@ -28,6 +28,7 @@ impl Redemption {
         self.fork.address
     }
 
+    #[inline(never)]
     pub(super) fn start(context: &mut Context<'_>, table: &mut ExportTable, frame: RedeemFrame) {
         let RedeemFrame { reference, claims, mac, start_window } = frame;
         let issuer = match context.tables.node.issuers.verify(context.peer.node_id(), &claims, &mac, context.now()) {

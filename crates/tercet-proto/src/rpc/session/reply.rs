@@ -92,6 +92,7 @@ fn admit_reply(
     if reply.payload.len() > LARGE_REPLY_BYTES { admit_large_reply(context, call, reply) } else { Ok(()) }
 }
 
+#[inline(never)]
 fn admit_streams(context: &mut Context<'_>, export: &mut Export, streams: &[StreamId]) {
     let limit = Limit::ReferencesPerPeer
         .check(context.streams.send_count() + streams.len(), context.config().max_references_per_peer);
@@ -104,6 +105,7 @@ fn admit_streams(context: &mut Context<'_>, export: &mut Export, streams: &[Stre
 }
 
 /// Removes a payload that nobody will read, and refuses one that has no room.
+#[inline(never)]
 fn admit_large_reply(context: &mut Context<'_>, call: &IncomingCall, reply: &mut Reply) -> Result<(), CallError> {
     let (has_attachments, is_suspect) = (reply.offers.len() + reply.streams.len() > 0, context.link.is_suspect());
     if context.peer.is_ended() || (call.flags.contains(CallFlags::DETACHED) && !has_attachments) {

@@ -120,6 +120,7 @@ fn decode_error(error: &libc::sock_extended_err, address: &SockaddrStorage) -> O
 }
 
 /// Returns for how long the machine has been suspended since it booted.
+#[inline]
 pub(super) fn read_suspended_time() -> Duration {
     static MAX_NANOSECONDS: AtomicI64 = AtomicI64::new(0);
     static CHECKED_AT: AtomicI64 = AtomicI64::new(0);
