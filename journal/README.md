@@ -36,6 +36,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [stampede-collapse](stampede-collapse.md) | A fallback to TCP overloads a busy host; certificates carry its expected delay. |
 | [datagrams-of-a-session](datagrams-of-a-session.md) | Each datagram costs a wake-up, so a session's life needs few of them. |
 | [silence](silence.md) | A silent session probes over TCP from a budget that both ends' sizes limit, and moves only if TCP alone answers. |
+| [partition-recovery](partition-recovery.md) | Slow recovery came from `Reconnecting`, which now starts no handshake beside one that is unanswered. |
 | [nat-mappings](nat-mappings.md) | A recipient reaches a host behind NAT with a new session through the mapping of an existing one. |
 | [link-heuristics](link-heuristics.md) | Of 33 mechanisms of the link that were switched off, three earned nothing and are removed. |
 | [deferred-acks](deferred-acks.md) | A sparse call takes two datagrams. |

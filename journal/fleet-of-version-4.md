@@ -28,7 +28,7 @@ results, and yielding to handshakes, gave 166 ms and 53 MiB. At an MTU of 1,500,
 
 - The artifacts' tail at peak is still far worse than without the scheduler in two of three runs. We suspect the same foreign delay.
 - After an 11 s partition, aea54ba recovered in 14 s with 67 failed unaffected jobs, and version 4 not within 33 s, with 195. Each is one
-  run. We have no plain-socket run to show how long the tunnels themselves take.
+  run. [partition-recovery](partition-recovery.md) has since found the cause.
 - A run at 1,000,000 calls/s on 224 machines is void: files were copied to them during it, and some tunnels stopped answering.
 
 ## A million seeds
