@@ -19,7 +19,7 @@ use crate::node::WeakNode;
 use crate::object::HostedObject;
 use crate::shared::{Shared, State, StateGuard};
 
-/// How long handlers may run before the driver sends their replies and reads the socket again.
+/// How long handlers may run before the driver sends their replies and reads the socket again, unless reading took longer.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 /// Destructors come after calls, except for this part of each slice, so that they keep up with a busy node.
 const DESTRUCTOR_TIME: Duration = Duration::from_micros(125);
@@ -35,6 +35,8 @@ pub(super) struct Dispatcher {
     notifications: Vec<Notification>,
     /// How many passes over the run queue the tasks need that the latest time slice has woken.
     yield_count: usize,
+    /// How long the driver last read while work waited. Calls get as long, or a flood would leave them no time.
+    pub read_duration: Duration,
     /// The moving average of the time that a handler runs before it first waits.
     mean_handler_duration: Duration,
 }
@@ -61,7 +63,14 @@ impl Dispatcher {
     }
 
     fn with_role(node: WeakNode, role: Role, mean_handler_duration: Duration) -> Self {
-        Self { node, role, notifications: Vec::new(), yield_count: 0, mean_handler_duration }
+        Self {
+            node,
+            role,
+            notifications: Vec::new(),
+            yield_count: 0,
+            read_duration: Duration::ZERO,
+            mean_handler_duration,
+        }
     }
 
     pub fn node(&self) -> &WeakNode {
@@ -95,7 +104,7 @@ impl Dispatcher {
             self.collect_events(&mut state, Endpoint::poll_ready_event);
             let slice_start = *slice_start.get_or_insert(now);
             let has_reached_limit = matches!(self.role, Role::External) && node.is_some();
-            let has_time = is_current && !has_reached_limit && now < slice_start + TIME_SLICE;
+            let has_time = is_current && !has_reached_limit && now < slice_start + TIME_SLICE.max(self.read_duration);
             let takes_request =
                 has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
             let mut request = if takes_request { state.endpoint.poll_request() } else { None };

@@ -180,6 +180,8 @@ impl Driver {
             false => self.has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
         };
         let has_datagrams = (0..).take_while(has_time).all(|_| receive_batch(shared, guard, &*socket, has_stalled));
+        let read_end = if has_stalled || self.has_queued_work { shared.now() } else { now };
+        self.dispatcher.read_duration = (read_end - now).min(MAX_READ_AFTER_STALL);
         if due_at.is_some() {
             shared.relock(guard.take()).0.endpoint.handle_timeout();
         }

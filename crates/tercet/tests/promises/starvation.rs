@@ -1,4 +1,4 @@
-//! A call ends soon after its timeout although its process lacks CPU time. Work advances the node's clock explicitly.
+//! Calls run and time out in a process that lacks CPU time. Work advances the node's clock explicitly.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -69,10 +69,15 @@ impl DatagramSocket for StarvedPlatform {
 #[tercet::interface(concurrent)]
 trait Service {
     async fn wait_forever(&self);
+    async fn compute(&self, duration: Duration);
     async fn accept_reference(&self, reference: ServiceRef);
 }
 
-impl Service for () {
+impl Service for StarvedPlatform {
+    async fn compute(&self, duration: Duration) {
+        self.advance_clock(duration);
+    }
+
     async fn wait_forever(&self) {
         std::future::pending().await
     }
@@ -81,7 +86,7 @@ impl Service for () {
 }
 
 async fn start_service(platform: &StarvedPlatform) -> ServiceRef {
-    ServiceRef::new(&Node::builder().platform(Arc::new(platform.clone())).start().await.unwrap(), ())
+    ServiceRef::new(&Node::builder().platform(Arc::new(platform.clone())).start().await.unwrap(), platform.clone())
 }
 
 async fn measure_lateness(platform: &StarvedPlatform, service: ServiceRef, timeout: Duration) -> Duration {
@@ -118,4 +123,33 @@ async fn timeout_takes_one_pass_over_the_run_queue_to_the_driver_and_one_to_the_
         let lateness = measure_lateness(&platform, service.clone(), TIMEOUT + pass_count * PASS_DURATION).await;
         assert!(lateness <= 2 * PASS_DURATION, "timeout {pass_count} was {lateness:?} late");
     }
+}
+
+/// Returns how long one second of calls takes.
+async fn measure_calls(platform: &StarvedPlatform) -> Duration {
+    let (service, start) = (start_service(platform).await, platform.now());
+    let calls = Vec::from_iter((0..1000).map(|_| service.compute(Duration::from_millis(1))));
+    futures_util::future::try_join_all(calls).await.unwrap();
+    platform.now() - start
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_get_as_much_time_as_a_socket_that_never_drains() {
+    let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(1)), ..Default::default() };
+    let duration = measure_calls(&platform).await;
+    assert!(duration <= Duration::from_millis(2500), "the calls took {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_get_a_share_of_a_thread_with_a_long_run_queue() {
+    let platform = StarvedPlatform::default();
+    let clock = platform.clone();
+    tokio::spawn(async move {
+        loop {
+            clock.advance_clock(Duration::from_millis(200));
+            tokio::task::yield_now().await;
+        }
+    });
+    let duration = measure_calls(&platform).await;
+    assert!(duration <= Duration::from_secs(4), "the calls took {duration:?}");
 }
