@@ -61,7 +61,8 @@ struct Teardown {
     releases: BytesMut,
     /// Present once the session has ended. An export is then abandoned before its next change.
     last_expiry: Option<Time>,
-    unabandoned: Vec<ReferenceNumber>,
+    /// Listed only after the releases, which usually leave few.
+    unabandoned: Option<Vec<ReferenceNumber>>,
 }
 
 struct Entry {
@@ -192,8 +193,7 @@ impl ExportTable {
     /// The peer's certificates remain valid until `last_expiry`.
     pub fn abandon_all(&mut self, context: &mut Context<'_>, last_expiry: Time) {
         let teardown = self.teardown.get_or_insert_default();
-        teardown.unabandoned = self.entries.iter().map(|(&number, _)| number).collect();
-        teardown.last_expiry = Some(last_expiry);
+        (teardown.last_expiry, teardown.unabandoned) = (Some(last_expiry), None);
         self.continue_teardown(context);
     }
 
@@ -208,6 +208,7 @@ impl ExportTable {
 
     fn run_teardown_unit(&mut self, context: &mut Context<'_>) {
         let Some(teardown) = &mut self.teardown else { return };
+        let list_numbers = || self.entries.iter().map(|(&number, _)| number).collect();
         if !teardown.releases.is_empty() {
             let mut rest = &teardown.releases[..];
             let release = match Frame::decode_with_prefix(&mut rest) {
@@ -221,7 +222,9 @@ impl ExportTable {
             let last_expiry = teardown.last_expiry.take();
             release.into_iter().for_each(|(number, certificates)| self.release(context, number, certificates));
             self.teardown.get_or_insert_default().last_expiry = last_expiry;
-        } else if let Some(number) = teardown.unabandoned.pop() {
+        } else if teardown.last_expiry.is_some()
+            && let Some(number) = teardown.unabandoned.get_or_insert_with(list_numbers).pop()
+        {
             self.update(context, number, |_, _| {});
         } else {
             self.teardown = None;
