@@ -14,7 +14,7 @@ const BATCH_SIZE: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    jobs: VecDeque<HandshakeJob>,
+    pub jobs: VecDeque<HandshakeJob>,
     transmits: VecDeque<(Transmit, Bytes)>,
     /// The destinations of the unfinished batches.
     busy_destinations: Vec<SocketAddr>,
@@ -36,18 +36,6 @@ impl Batch {
 }
 
 impl Backlog {
-    pub fn job_count(&self) -> usize {
-        self.jobs.len()
-    }
-
-    pub fn push_jobs(&mut self, jobs: Vec<HandshakeJob>) {
-        self.jobs.extend(jobs);
-    }
-
-    pub fn pop_job(&mut self) -> Option<HandshakeJob> {
-        self.jobs.pop_front()
-    }
-
     /// Returns the number of transmits that no thread has taken.
     pub fn transmit_count(&self) -> usize {
         self.transmits.len()

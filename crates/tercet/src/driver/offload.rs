@@ -85,7 +85,7 @@ impl Offload {
     /// Takes as many jobs from `endpoint` as the backlog has room for.
     pub fn poll_jobs(&self, endpoint: &mut Endpoint) -> Vec<HandshakeJob> {
         let max_job_count = if self.budget.max_thread_count > 0 { MAX_JOB_COUNT } else { DRIVER_JOB_COUNT };
-        let job_count = if self.is_idle() { 0 } else { self.state.lock().backlog.job_count() };
+        let job_count = if self.is_idle() { 0 } else { self.state.lock().backlog.jobs.len() };
         std::iter::from_fn(|| endpoint.poll_handshake()).take(max_job_count.saturating_sub(job_count)).collect()
     }
 
@@ -97,7 +97,7 @@ impl Offload {
             return datagrams.flush(socket);
         }
         let is_direct = self.update(|State { backlog, thread_count, .. }| {
-            backlog.push_jobs(jobs);
+            backlog.jobs.extend(jobs);
             let is_shared = is_burst || backlog.has_transmits() || (self.budget.shares_datagrams && *thread_count > 0);
             if is_shared && backlog.transmit_count() < MAX_TRANSMIT_COUNT {
                 backlog.push_transmits(datagrams);
@@ -133,7 +133,7 @@ impl Offload {
     /// Starts a thread if the backlog is worth one. Each thread starts the next, since a start takes as long as several jobs.
     fn start_thread(self: &Arc<Self>) {
         let mut state = self.state.lock();
-        let item_count = state.backlog.job_count() + state.backlog.transmit_count();
+        let item_count = state.backlog.jobs.len() + state.backlog.transmit_count();
         if state.is_thread_starting || item_count <= ITEMS_PER_THREAD * (state.thread_count + 1) {
             return;
         }
@@ -169,7 +169,7 @@ impl Offload {
 
     /// Returns [`HandshakeJob::is_incoming`], or `None` without a job.
     fn run_job(&self) -> Option<bool> {
-        let job = self.update(|state| state.backlog.pop_job())?;
+        let job = self.update(|state| state.backlog.jobs.pop_front())?;
         let is_incoming = job.is_incoming();
         self.shared.mailbox.post_handshake(job.run());
         Some(is_incoming)
@@ -185,7 +185,7 @@ impl Offload {
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = change(&mut state);
-        self.is_idle.store(state.backlog.job_count() == 0 && !state.backlog.has_transmits(), Release);
+        self.is_idle.store(state.backlog.jobs.is_empty() && !state.backlog.has_transmits(), Release);
         output
     }
 }
