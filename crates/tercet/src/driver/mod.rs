@@ -171,7 +171,7 @@ impl Driver {
     fn receive_input<'a>(&mut self, shared: &'a Shared, guard: &mut Option<StateGuard<'a>>) -> Option<bool> {
         let (socket, now) = (self.socket.upgrade()?, self.shared.now());
         let due_at = self.deadline.filter(|&deadline| deadline <= now);
-        self.turn.start_iteration(due_at.unwrap_or(now));
+        self.turn.start_iteration(due_at.unwrap_or(now), self.has_queued_work);
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
         let has_time = |&batch_index: &usize| match has_stalled {

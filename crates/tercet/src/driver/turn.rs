@@ -22,11 +22,12 @@ pub(super) struct Turn {
 }
 
 impl Turn {
-    pub fn start_iteration(&mut self, due_at: Time) {
-        self.yield_end = due_at + STALL_THRESHOLD;
+    pub fn start_iteration(&mut self, due_at: Time, has_queued_work: bool) {
+        let follows_slow_pass = has_queued_work && self.end - due_at > STALL_THRESHOLD;
+        self.yield_end = if follows_slow_pass { Time::ZERO } else { due_at + STALL_THRESHOLD };
     }
 
-    /// Waits for one pass over the run queue, unless the iteration is late.
+    /// Waits for one pass over the run queue, unless the iteration is late or has a backlog from a slow pass.
     pub async fn yield_to_woken_tasks(&mut self, runtime: &Executor) {
         let start = runtime.now();
         if start <= self.yield_end {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tercet::platform::{BoxFuture, Datagram, DatagramSocket, Platform, Sockets, StreamSocket};
 use tercet::{Config, Node, Remote};
 use tercet_proto::{Entropy, Transmit};
@@ -125,31 +126,38 @@ async fn timeout_takes_one_pass_over_the_run_queue_to_the_driver_and_one_to_the_
     }
 }
 
-/// Returns how long one second of calls takes.
-async fn measure_calls(platform: &StarvedPlatform) -> Duration {
-    let (service, start) = (start_service(platform).await, platform.now());
-    let calls = Vec::from_iter((0..1000).map(|_| service.compute(Duration::from_millis(1))));
-    futures_util::future::try_join_all(calls).await.unwrap();
-    platform.now() - start
-}
-
 #[tokio::test(start_paused = true)]
-async fn calls_get_as_much_time_as_a_socket_that_never_drains() {
+async fn calls_get_a_share_of_the_time_beside_a_socket_that_never_drains() {
     let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(1)), ..Default::default() };
-    let duration = measure_calls(&platform).await;
-    assert!(duration <= Duration::from_millis(2500), "the calls took {duration:?}");
+    let (service, start) = (start_service(&platform).await, platform.now());
+    try_join_all((0..1000).map(|_| service.compute(Duration::from_millis(1)))).await.unwrap();
+    let duration = platform.now() - start;
+    assert!(duration <= Duration::from_secs(4), "one second of calls took {duration:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn calls_get_a_share_of_a_thread_with_a_long_run_queue() {
-    let platform = StarvedPlatform::default();
-    let clock = platform.clone();
+#[tercet::interface]
+trait Sleeper {
+    async fn block_thread(&self, duration: Duration);
+}
+
+impl Sleeper for () {
+    async fn block_thread(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
+}
+
+/// Uses the system's clock, because a driver on a simulated platform yields after every iteration.
+#[tokio::test]
+async fn busy_driver_runs_many_time_slices_for_each_slow_pass_over_the_run_queue() {
+    let sleeper = SleeperRef::new(&Node::builder().start().await.unwrap(), ());
+    let (sender, pass_count) = tokio::sync::watch::channel(0);
     tokio::spawn(async move {
         loop {
-            clock.advance_clock(Duration::from_millis(200));
+            std::thread::sleep(Duration::from_millis(100));
+            sender.send_modify(|count| *count += 1);
             tokio::task::yield_now().await;
         }
     });
-    let duration = measure_calls(&platform).await;
-    assert!(duration <= Duration::from_secs(4), "the calls took {duration:?}");
+    try_join_all((0..200).map(|_| sleeper.block_thread(Duration::from_micros(500)))).await.unwrap();
+    assert!(*pass_count.borrow() < 50, "200 time slices took {} passes", *pass_count.borrow());
 }
