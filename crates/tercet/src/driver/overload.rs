@@ -27,6 +27,8 @@ pub(super) struct OverloadDetector {
     excess_interval_count: u32,
     /// True until the partition is idle, or an interval passes without a refusal or an excess.
     is_overloaded: bool,
+    /// Since when the driver has not drained its socket. The queue is then there and at the callers, where its growth is hidden.
+    undrained_since: Option<Time>,
 }
 
 /// A call that may be refused, and has later calls of its session behind it.
@@ -43,6 +45,11 @@ impl OverloadDetector {
         (self.excess_interval_count, self.is_overloaded) = (0, false);
     }
 
+    #[inline]
+    pub fn record_read(&mut self, has_more_datagrams: bool, now: Time) {
+        self.undrained_since = has_more_datagrams.then(|| self.undrained_since.unwrap_or(now));
+    }
+
     /// Returns how long `call` has waited if it must be refused.
     #[inline]
     pub fn admit_call(&mut self, call: WaitingCall, queued_call_count: usize, now: Time) -> Result<(), Duration> {
@@ -54,6 +61,7 @@ impl OverloadDetector {
                 refused_call_count: 0,
                 excess_interval_count: if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 },
                 is_overloaded: self.is_overloaded && (has_excess || self.refused_call_count > 0),
+                undrained_since: self.undrained_since,
             };
         }
         let delay = now - call.arrived_at;
@@ -64,6 +72,7 @@ impl OverloadDetector {
             2..OVERLOAD_INTERVAL_COUNT => is_too_late,
             OVERLOAD_INTERVAL_COUNT.. => delay >= slack.min(ONSET_DELAY),
         };
+        self.is_overloaded |= self.undrained_since.is_some_and(|since| now - since >= ONSET_DELAY);
         if is_too_late || (self.is_overloaded && delay > TARGET_DELAY) {
             self.refused_call_count += 1;
             return Err(delay);
@@ -105,6 +114,18 @@ mod tests {
         assert_eq!(simulate_queue(30, |_, length| 5000 - length), (10_000, 0, 4999));
         // Twice the capacity for three seconds.
         assert_eq!(simulate_queue(15, |millisecond, _| if millisecond < 3000 { 2 } else { 0 }), (6000, 0, 0));
+    }
+
+    #[test]
+    fn socket_that_stays_undrained_is_an_overload() {
+        for (has_drained, delay_ms, is_admitted) in [(false, 500, false), (false, 300, true), (true, 500, true)] {
+            let (mut detector, now) = (OverloadDetector::default(), Time::ZERO + ONSET_DELAY);
+            detector.record_read(!has_drained, Time::ZERO);
+            detector.record_idle();
+            detector.record_read(true, now);
+            let call = WaitingCall { arrived_at: now.saturating_sub(Duration::from_millis(delay_ms)), deadline: None };
+            assert_eq!(detector.admit_call(call, 0, now).is_ok(), is_admitted);
+        }
     }
 
     #[test]
