@@ -18,6 +18,8 @@ pub(super) struct Backlog {
     transmits: VecDeque<(Transmit, Bytes)>,
     /// The destinations of the unfinished batches.
     busy_destinations: Vec<SocketAddr>,
+    pub thread_count: usize,
+    pub is_thread_starting: bool,
 }
 
 /// Transmits that one thread sends.

@@ -55,27 +55,14 @@ pub(super) struct Offload {
     shared: Arc<Shared>,
     socket: Weak<dyn DatagramSocket>,
     budget: Arc<ThreadBudget>,
-    state: Mutex<State>,
+    backlog: Mutex<Backlog>,
     /// True if the backlog is idle. A lone call then needs no lock here.
     is_idle: AtomicBool,
 }
 
-#[derive(Default)]
-struct State {
-    backlog: Backlog,
-    thread_count: usize,
-    is_thread_starting: bool,
-}
-
-impl State {
-    fn lacks_threads(&self) -> bool {
-        self.thread_count == 0 || self.backlog.transmit_count() >= MAX_TRANSMIT_COUNT
-    }
-}
-
 impl Offload {
     pub fn new(shared: Arc<Shared>, socket: Weak<dyn DatagramSocket>, budget: Arc<ThreadBudget>) -> Arc<Self> {
-        Arc::new(Self { shared, socket, budget, state: Mutex::default(), is_idle: true.into() })
+        Arc::new(Self { shared, socket, budget, backlog: Mutex::default(), is_idle: true.into() })
     }
 
     pub fn is_idle(&self) -> bool {
@@ -85,7 +72,7 @@ impl Offload {
     /// Takes as many jobs from `endpoint` as the backlog has room for.
     pub fn poll_jobs(&self, endpoint: &mut Endpoint) -> Vec<HandshakeJob> {
         let max_job_count = if self.budget.max_thread_count > 0 { MAX_JOB_COUNT } else { DRIVER_JOB_COUNT };
-        let job_count = if self.is_idle() { 0 } else { self.state.lock().backlog.jobs.len() };
+        let job_count = if self.is_idle() { 0 } else { self.backlog.lock().jobs.len() };
         std::iter::from_fn(|| endpoint.poll_handshake()).take(max_job_count.saturating_sub(job_count)).collect()
     }
 
@@ -96,9 +83,10 @@ impl Offload {
         if jobs.is_empty() && !is_burst && self.is_idle() {
             return datagrams.flush(socket);
         }
-        let is_direct = self.update(|State { backlog, thread_count, .. }| {
+        let is_direct = self.update(|backlog| {
             backlog.jobs.extend(jobs);
-            let is_shared = is_burst || backlog.has_transmits() || (self.budget.shares_datagrams && *thread_count > 0);
+            let is_shared =
+                is_burst || backlog.has_transmits() || (self.budget.shares_datagrams && backlog.thread_count > 0);
             if is_shared && backlog.transmit_count() < MAX_TRANSMIT_COUNT {
                 backlog.push_transmits(datagrams);
             }
@@ -112,8 +100,10 @@ impl Offload {
 
     /// Sends one batch of the backlog, and what the threads cannot. Returns whether any datagram left.
     pub fn send_share(&self) -> bool {
+        let lacks_threads =
+            |backlog: &Backlog| backlog.thread_count == 0 || backlog.transmit_count() >= MAX_TRANSMIT_COUNT;
         let mut has_sent = false;
-        while (!has_sent || self.state.lock().lacks_threads()) && self.send_batch() {
+        while (!has_sent || lacks_threads(&self.backlog.lock())) && self.send_batch() {
             has_sent = true;
         }
         has_sent
@@ -121,25 +111,25 @@ impl Offload {
 
     /// Runs the driver's share of the jobs. Returns whether there were any.
     pub fn run_share(&self) -> bool {
-        let job_count = if self.state.lock().thread_count == 0 { DRIVER_JOB_COUNT } else { 1 };
+        let job_count = if self.backlog.lock().thread_count == 0 { DRIVER_JOB_COUNT } else { 1 };
         (0..job_count).map_while(|_| self.run_job()).count() > 0
     }
 
     /// Whether datagrams wait in the backlog.
     pub fn has_unsent_datagrams(&self) -> bool {
-        self.state.lock().backlog.transmit_count() > 0
+        self.backlog.lock().transmit_count() > 0
     }
 
     /// Starts a thread if the backlog is worth one. Each thread starts the next, since a start takes as long as several jobs.
     fn start_thread(self: &Arc<Self>) {
-        let mut state = self.state.lock();
-        let item_count = state.backlog.jobs.len() + state.backlog.transmit_count();
-        if state.is_thread_starting || item_count <= ITEMS_PER_THREAD * (state.thread_count + 1) {
+        let mut backlog = self.backlog.lock();
+        let item_count = backlog.jobs.len() + backlog.transmit_count();
+        if backlog.is_thread_starting || item_count <= ITEMS_PER_THREAD * (backlog.thread_count + 1) {
             return;
         }
         let Ok(permit) = self.budget.permits.clone().try_acquire_owned() else { return };
-        state.is_thread_starting = true;
-        drop(state);
+        backlog.is_thread_starting = true;
+        drop(backlog);
         let offload = self.clone();
         let run_thread = move || {
             let _permit = permit;
@@ -150,7 +140,7 @@ impl Offload {
     }
 
     fn run_thread(self: &Arc<Self>) {
-        self.update(|state| (state.is_thread_starting, state.thread_count) = (false, state.thread_count + 1));
+        self.update(|backlog| (backlog.is_thread_starting, backlog.thread_count) = (false, backlog.thread_count + 1));
         self.start_thread();
         let mut poll_end = Instant::now();
         loop {
@@ -162,30 +152,30 @@ impl Offload {
                 None => break,
             }
         }
-        self.update(|state| state.thread_count -= 1);
+        self.update(|backlog| backlog.thread_count -= 1);
         // The driver retries what a full socket has refused, and ends only once the backlog is idle.
         self.shared.mailbox.notify();
     }
 
     /// Returns [`HandshakeJob::is_incoming`], or `None` without a job.
     fn run_job(&self) -> Option<bool> {
-        let job = self.update(|state| state.backlog.jobs.pop_front())?;
+        let job = self.update(|backlog| backlog.jobs.pop_front())?;
         let is_incoming = job.is_incoming();
         self.shared.mailbox.post_handshake(job.run());
         Some(is_incoming)
     }
 
     fn send_batch(&self) -> bool {
-        let Some(mut batch) = self.update(|state| state.backlog.take_batch()) else { return false };
+        let Some(mut batch) = self.update(|backlog| backlog.take_batch()) else { return false };
         let has_sent = self.socket.upgrade().is_some_and(|socket| batch.send(&*socket));
-        self.update(|state| state.backlog.finish_batch(batch));
+        self.update(|backlog| backlog.finish_batch(batch));
         has_sent
     }
 
-    fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
-        let output = change(&mut state);
-        self.is_idle.store(state.backlog.jobs.is_empty() && !state.backlog.has_transmits(), Release);
+    fn update<T>(&self, change: impl FnOnce(&mut Backlog) -> T) -> T {
+        let mut backlog = self.backlog.lock();
+        let output = change(&mut backlog);
+        self.is_idle.store(backlog.jobs.is_empty() && !backlog.has_transmits(), Release);
         output
     }
 }
