@@ -74,6 +74,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [driver-heuristics](driver-heuristics.md) | Prefetching earned 2% and is gone; polling, extra reads and timer rearming earn their place. |
 | [wide-jobs](wide-jobs.md) | The grid split wide jobs itself. Removed in grid-without-polling, because that is the library's job. |
 | [spinning](spinning.md) | The driver polls only between close packets. |
+| [cold-wake-ups](cold-wake-ups.md) | At peak, a wake-up less and denser code each save 2%; fewer locks and clock readings save nothing. |
 | [call-cost](call-cost.md) | The profile of a small call is flat, so gains come from many small changes. |
 
 ## Payloads, Python and the build cluster

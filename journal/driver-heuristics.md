@@ -22,5 +22,5 @@ Polling is bimodal under load: in 4 of 21 runs with it, the p50 was 88 to 168 µ
 
 ## A lone call
 
-Its profile is system calls, tokio and clock reads; no function of the library reaches 2%. Its locks are not contended, and merging them
-was not tried.
+Its profile is system calls, tokio and clock reads; no function of the library reaches 2%. Its locks are not contended, and merging some
+[gained nothing](cold-wake-ups.md).
