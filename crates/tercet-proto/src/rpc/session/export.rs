@@ -281,6 +281,8 @@ impl Export {
         if self.error().is_some() {
             return;
         }
+        // Another copy of a first message may also have resolved a promise, and run its calls.
+        let is_proof = self.withheld_drops.is_none() && !self.is_promise();
         let previous_state = std::mem::replace(&mut self.state, State::Broken(Box::new(error.clone())));
         if self.release.is_none() {
             if matches!(
@@ -289,7 +291,7 @@ impl Export {
             ) {
                 log_refusal(context, &error);
             }
-            let first_unstarted = self.withheld_drops.is_none().then(|| self.queue.first_unstarted());
+            let first_unstarted = is_proof.then(|| self.queue.first_unstarted());
             context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted });
         }
         self.discard_calls(context, Position(0));

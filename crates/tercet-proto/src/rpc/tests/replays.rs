@@ -188,3 +188,46 @@ fn report_no_refusal_of_a_call_that_ran_in_a_continuation_which_the_later_copy_l
     network.endpoints[HOST].start_shutdown();
     wait_for_unknown_outcome(network);
 }
+
+#[test]
+fn prove_nothing_about_a_pipelined_call_that_an_earlier_copy_has_run() {
+    for stops_before_verdict in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = network.issue_certificate(reference);
+        let gift = network.endpoints[CALLEE].redeem(certificate);
+        let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+        let (_, promise) = network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+        network.endpoints[CALLEE].reference(promise.unwrap()).start_call(OutgoingCall::default()).unwrap();
+        network.poll_endpoint(CALLEE);
+        network.cut = Some([CALLEE, HOST]);
+        let (request, mut result) = (network.take_request(HOST).unwrap(), OutgoingMessage::default());
+        result.references.push(network.endpoints[HOST].create_object().1.into());
+        network.endpoints[HOST].request(request.id).finish(Ok(result));
+        assert!(network.take_request(HOST).is_some(), "the pipelined call has not run");
+        let recipient = network.endpoints[CALLEE].0.tables.node.id;
+        network.endpoints[HOST].evict(recipient);
+        network.run_for(Duration::from_secs(2));
+        network.cut = None;
+        if stops_before_verdict {
+            network.endpoints[HOST].0.update_all_sessions(|session| {
+                let context = &session.context;
+                let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
+                let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
+                let key = &context.peer.info().unwrap().verifying_key;
+                context.tables.node.issuers.insert(context.issuer_id(), issuer, key);
+            });
+            network.run_until(|network| network.endpoints[HOST].queued_call_count() == 2);
+            network.endpoints[HOST].0.update_all_sessions(|session| session.stop_serving());
+        }
+        network.run_for(Duration::from_secs(12));
+        let is_unknown =
+            |event: &&Event| matches!(event, Event::CallEnded { result: Err(CallError::OutcomeUnknown(_)), .. });
+        let events = &network.events[CALLEE];
+        assert_eq!(
+            events.iter().filter(is_unknown).count(),
+            2,
+            "stops_before_verdict={stops_before_verdict}: {events:?}"
+        );
+    }
+}
