@@ -80,12 +80,12 @@ define_config! {
         /// Time after a full handshake for which two nodes resume sessions without public-key work; 0 disables
         /// resumption. The lower of the two peers' values applies. Default: 24 h.
         ticket_lifetime = Duration::from_hours(24), in Duration::ZERO..=Duration::from_hours(7 * 24);
-        /// Longest time for which a stream or large payload waits for a connection slot, for memory, or behind earlier
+        /// Longest time for which a stream or large payload waits for the network link, for memory, or behind earlier
         /// streams of its reference. Its progress timeout is suspended meanwhile. Default: 1 h.
         stream_queue_timeout = Duration::from_hours(1), in Duration::from_millis(1)..=YEAR;
     }
-    /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Sessions wait
-    /// for a slot beyond it. Default: 16,384.
+    /// Most TCP connections, dialled and accepted. The node lowers it to 3/4 of the descriptor limit. Bulk data uses
+    /// datagrams beyond it. Default: 16,384.
     max_connections: usize = 16_384, in 1..=MAX_SIZE;
     /// Largest encoded argument list or result. Default: 16 MiB.
     max_message_bytes: usize = 16 * MIB, in KIB..=1024 * MIB;
