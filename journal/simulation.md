@@ -63,7 +63,10 @@ behind unanswered calls, and 8,843,662 revocations. Later code does not pass tha
 | 185906, 587528; 372028, 524548, 532917, 728272 | By their traces: a round trip that spanned a pause; a handshake that was dropped with its placeholders | d9157c2; 2de9c39 |
 | 1392106, 1604413 | An initiator dialled the false source of a replayed response. | It tries its other candidates. |
 | 122780, 719942, 918763 and three more | The check was wrong: replays carry a payload through a partition. I first blamed waits for connection slots. Five of the six timed out exactly 30 s after their last progress. | Such a replay counts as possible progress of a large payload. |
-| 378451, 395940, 956227, 2083880 | The check was wrong: UDP was blocked between a caller and an undialable node, which never dials an unconfirmed source. | That caller's calls and gifts may time out. |
+| 378451, 395940, 956227, 2083880, 2319501 | The check was wrong: UDP was blocked between a caller and an undialable node, which never dials an unconfirmed source. | That caller's calls, gifts and lease may time out. |
+
+Open: two handoffs in 540,000 fresh seeds of 379c3b9 timed out beside a pool of one connection (1230226, 1269760). They were not
+diagnosed; none has in 780,000 seeds of later commits. No single commit has passed a million seeds yet.
 
 ## Wrong expectations
 

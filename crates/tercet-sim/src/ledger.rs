@@ -75,8 +75,8 @@ pub struct Ledger {
     pub replayable_runs: FxHashSet<CallId>,
     /// Whether a host refused a call whose large payload, which names the call, had not arrived.
     pub has_unnamed_refusal: bool,
-    /// The gifts on which a call timed out while their holder could not reach their host.
-    pub unreachable_gifts: Vec<GiftId>,
+    /// The references whose call or lease timed out while their holder could not reach their host.
+    pub unreachable_references: Vec<ReferenceId>,
     pub terminated_nodes: Vec<usize>,
     pub faulted_nodes: Vec<usize>,
     pub clock_stops: Vec<tercet_check::Outage>,

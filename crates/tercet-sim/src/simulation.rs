@@ -6,7 +6,7 @@ use tercet_check::{Options, Verdict, ViolationKind};
 use tercet_proto::Address;
 
 use crate::application::Application;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, to_gift_id};
 use crate::lying_giver::CHECKS_DESPITE_LIES;
 use crate::network::{Network, PORT};
 use crate::process::Process;
@@ -186,8 +186,11 @@ impl Simulation {
             false => kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates(),
         };
         let has_no_path = |violation: &tercet_check::Violation| {
-            let names_gift = |gift| violation.message.contains(&format!(" {gift} "));
-            violation.kind == ViolationKind::StalledGift && self.world.ledger.unreachable_gifts.iter().any(names_gift)
+            self.world.ledger.unreachable_references.iter().any(|&reference| match violation.kind {
+                ViolationKind::StalledGift => violation.message.contains(&format!(" {} ", to_gift_id(reference))),
+                ViolationKind::DropWhileHeld => violation.message.ends_with(&format!(" {reference}")),
+                _ => false,
+            })
         };
         match report.violations.iter().find(|violation| is_applicable(violation.kind) && !has_no_path(violation)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),

@@ -66,7 +66,7 @@ impl Application {
             && let Some(target) = self.references.iter().find(|held| held.name == call.reference)
             && self.find_host(world, target.id).is_some_and(|host| world.was_unreachable(self.node, host, timeout / 2))
         {
-            world.ledger.unreachable_gifts.push(to_gift_id(call.reference));
+            world.ledger.unreachable_references.push(call.reference);
         }
         assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
         if let Err(CallError::NotExecuted(RejectReason::Throttled { .. })) = result {

@@ -172,6 +172,13 @@ impl Application {
                 if self.find_host(world, id).is_some_and(|host| world.ledger.terminated_nodes.contains(&host)) {
                     world.ledger.permit_failure(Operation::Hold(name));
                 }
+                if let Err(ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. })) = result
+                    && self
+                        .find_host(world, id)
+                        .is_some_and(|host| world.was_unreachable(self.node, host, lease_duration / 2))
+                {
+                    world.ledger.unreachable_references.push(name);
+                }
                 self.record_outcome(world, Operation::Hold(name), result);
             }
             (previous, current) => assert_eq!(previous, current, "broken reference {name} recovered"),
