@@ -1,19 +1,24 @@
 //! The link's capacity: the throughput that a periodic probe above the last estimate achieves.
 
-/// In bytes per second.
-const INITIAL_ESTIMATE: f64 = 6.25e6;
+/// In bytes per second, as are all rates here.
+pub(super) const MIN_RATE: f64 = 250e3;
+const INITIAL_ESTIMATE: f64 = 12.5e6;
+/// Replaces it if unscheduled transfers have built a queue before the first sample.
+const CONGESTED_INITIAL_ESTIMATE: f64 = 4e6;
 /// A sample averages this many rounds, and a probe lasts as long.
 const SAMPLE_ROUNDS: usize = 3;
 /// A cycle starts with a probe, whose result is the highest sample of this many rounds.
 const RESULT_ROUNDS: usize = SAMPLE_ROUNDS + 2;
 const CYCLE_ROUNDS: usize = 160;
 /// A throttled round counts as this many, because the estimate is then too high or the delay is foreign.
-const THROTTLED_ROUND_WEIGHT: usize = 8;
+const THROTTLED_ROUND_WEIGHT: usize = 4;
 pub(super) const PROBE_GAIN: f64 = 1.15;
 /// A probe that raises the estimate by this factor is repeated at once.
-const MIN_GROWTH: f64 = 1.07;
+const MIN_GROWTH: f64 = 1.04;
 /// A stall can spoil a probe, so it lowers the estimate by at most this factor, unless the previous cycle confirms it.
 const MAX_DECLINE: f64 = 0.9;
+/// An overloaded link that delivers less of the estimate disproves it. The lowest gain alone never causes that.
+const MIN_DELIVERED_SHARE: f64 = 0.7;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Round {
@@ -23,6 +28,9 @@ pub(super) struct Round {
     /// Transfers used the rate. Other rounds show what the program or the CPU allowed, so they never lower the estimate.
     pub is_limited: bool,
     pub has_queue: bool,
+    pub has_backlog: bool,
+    /// Admitted bytes accumulate behind a long queue. TCP hides their losses, and its full buffers stop the admission.
+    pub is_overloaded: bool,
     /// Delay or loss kept the rate far below the estimate.
     pub is_throttled: bool,
 }
@@ -70,6 +78,11 @@ impl CapacityEstimator {
         cycle.peak_sample = cycle.peak_sample.max(sample);
         if !round.has_queue {
             *estimate = estimate.max(sample);
+        } else if round.has_backlog && cycle.first_estimate == 0.0 {
+            *estimate = estimate.min(CONGESTED_INITIAL_ESTIMATE);
+        } else if round.is_overloaded && throughput < MIN_DELIVERED_SHARE * *estimate {
+            *estimate = (MAX_DECLINE * *estimate).max(MIN_RATE);
+            cycle.min_estimate *= MAX_DECLINE;
         }
         if !rounds.iter().all(|round| round.is_limited) {
             return None;
@@ -77,7 +90,8 @@ impl CapacityEstimator {
         let is_throttled = round.is_throttled && cycle.round_count >= RESULT_ROUNDS;
         cycle.round_count += if is_throttled { THROTTLED_ROUND_WEIGHT } else { 1 };
         let has_result = cycle.round_count == RESULT_ROUNDS;
-        if has_result {
+        // Without a queue, a low throughput shows slow or paused peers.
+        if has_result && rounds.iter().any(|round| round.has_queue) {
             *estimate = cycle.peak_sample.max(cycle.min_estimate);
         }
         if cycle.round_count >= CYCLE_ROUNDS || (has_result && *estimate > MIN_GROWTH * cycle.first_estimate) {

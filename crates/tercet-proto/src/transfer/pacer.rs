@@ -16,8 +16,8 @@ const MAX_REFUND: Duration = Duration::from_millis(8);
 const MAX_DEBT: Duration = Duration::from_millis(20);
 /// A grant leaves as one burst, so it is small unless that would cost too much CPU time at the link's rate.
 const GRANT_DURATION: Duration = Duration::from_micros(200);
-/// What seven datagrams of the base size carry.
-const MIN_GRANT_BYTES: usize = 8120;
+/// What eight datagrams of the base size carry.
+const MIN_GRANT_BYTES: usize = 9280;
 const MAX_GRANT_BYTES: usize = MIB;
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl Pacer {
             contended_until: self.contention.find_end().max(self.congested_until),
             congested_until: self.congested_until,
             max_node_bytes: self.count_bytes((self.controller.peak_round_trip() + MAX_BURST) * 3 / 2),
-            max_flow_bytes: self.count_bytes(self.controller.queue_depth() / 8),
+            max_flow_bytes: self.count_bytes(self.controller.queue_depth() / 16),
         }
     }
 
@@ -108,7 +108,7 @@ impl Pacer {
     }
 
     fn find_start(&self, now: Time) -> Time {
-        self.free_at.max(now.saturating_sub(MAX_BURST.min(self.controller.queue_depth() / 3)))
+        self.free_at.max(now.saturating_sub(MAX_BURST.min(self.controller.queue_depth() / 4)))
     }
 
     fn count_bytes(&self, duration: Duration) -> usize {

@@ -7,29 +7,27 @@ use std::time::Duration;
 
 use smart_default::SmartDefault;
 
-use super::capacity::{CapacityEstimator, PROBE_GAIN, Round};
+use super::capacity::{CapacityEstimator, MIN_RATE, PROBE_GAIN, Round};
 use crate::Time;
 
-/// In bytes per second, as are all rates here.
-const MIN_RATE: f64 = 250e3;
 /// A round lasts a round trip, and at least a few ticks of the runtime's timer.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(4);
 const MIN_GAIN: f64 = 0.75;
 /// A round below this gain hastens the next probe.
-const THROTTLED_GAIN: f64 = 0.9;
+const THROTTLED_GAIN: f64 = 0.8;
 /// The gain after `STARTUP_ROUNDS` rounds without a queue.
 const STARTUP_GAIN: f64 = 2.0;
 const STARTUP_ROUNDS: u32 = 8;
 /// A round with a loss lowers the highest gain by this. The n-th round after it adds n times `LOSS_RECOVERY`.
 const LOSS_DECREASE: f64 = 0.02;
-const LOSS_RECOVERY: f64 = 0.001;
+const LOSS_RECOVERY: f64 = 0.0005;
 /// Behind a queue, the rate is at most this multiple of the latest throughput, since the capacity may have fallen.
 const MAX_OVERLOAD: f64 = 2.0;
 const MIN_QUEUE_DEPTH: Duration = Duration::from_millis(1);
 /// Transfers use no more of a deeper queue than this.
 const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
 /// The factors of `queue_depth` and `peak_round_trip` in each round.
-const DEPTH_GROWTH: f64 = 1.01;
+const DEPTH_GROWTH: f64 = 1.003;
 const ROUND_TRIP_DECAY: f64 = 0.9;
 
 /// What sessions have observed during a period.
@@ -42,6 +40,8 @@ pub(super) struct Observations {
     pub admitted_bytes: isize,
     pub delivered_bytes: usize,
     pub has_loss: bool,
+    /// A session holds far more admitted bytes than its limit.
+    pub has_backlog: bool,
 }
 
 impl Observations {
@@ -51,6 +51,7 @@ impl Observations {
         self.admitted_bytes += other.admitted_bytes;
         self.delivered_bytes += other.delivered_bytes;
         self.has_loss |= other.has_loss;
+        self.has_backlog |= other.has_backlog;
     }
 }
 
@@ -96,19 +97,23 @@ impl RateController {
         if duration < min_duration {
             return;
         }
-        let Observations { admitted_bytes, delivered_bytes, max_delay, has_loss, .. } = std::mem::take(&mut self.round);
+        let Observations { admitted_bytes, delivered_bytes, max_delay, has_loss, has_backlog, .. } =
+            std::mem::take(&mut self.round);
         (self.round_start, self.minimums) = (now, (delay, round_trip));
         self.peak_round_trip = round_trip.max(self.peak_round_trip.mul_f64(ROUND_TRIP_DECAY));
         self.update_loss_limits(has_loss, max_delay);
 
-        let target_delay = self.queue_depth / 6 + (round_trip - delay) / 16;
+        let target_delay = self.queue_depth / 6 + (round_trip - delay) / 8;
         let (seconds, admitted_bytes) = (duration.as_secs_f64(), admitted_bytes as f64);
+        let is_overloaded = has_backlog && delay > 2 * MAX_QUEUE_DEPTH;
         let round = Round {
             seconds,
             admitted_bytes,
             delivered_bytes: delivered_bytes as f64,
             // Lost bytes fill the limit on bytes in flight, which then admits much less than the rate.
-            is_limited: admitted_bytes >= self.rate * seconds / if has_loss { 8.0 } else { 2.0 },
+            is_limited: is_overloaded || admitted_bytes >= self.rate * seconds / if has_loss { 8.0 } else { 2.0 },
+            has_backlog,
+            is_overloaded,
             has_queue: has_loss || delay > target_delay,
             is_throttled: self.rate < THROTTLED_GAIN * self.capacity.estimate(),
         };

@@ -147,6 +147,7 @@ impl TransferScheduler {
                 flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
                 unused_bytes
             });
+            self.observations.has_backlog |= usage.expected_bytes + usage.unacknowledged_bytes > MIN_NODE_LIMIT_BYTES;
             self.observations.admitted_bytes -= unused_bytes as isize;
         }
     }

@@ -140,7 +140,7 @@ fn create_observations(delay: Duration, admitted_bytes: f64, delivered_bytes: f6
         max_delay: delay,
         admitted_bytes: admitted_bytes as isize,
         delivered_bytes: delivered_bytes as usize,
-        has_loss: false,
+        ..Observations::default()
     }
 }
 
@@ -254,6 +254,17 @@ fn follow_a_capacity_that_falls_and_rises() {
 }
 
 #[test]
+fn lower_the_rate_when_full_send_buffers_stop_the_admission() {
+    let (mut controller, mut now, delay) = (RateController::default(), Time::ZERO, 97 * MILLISECOND);
+    for _ in 0..40 {
+        now = now + BASE_ROUND_TRIP + delay;
+        controller.round = Observations { has_backlog: true, ..create_observations(delay, 5e4, 5e4) };
+        controller.update_rate(now);
+    }
+    assert!(controller.rate() < 5e5, "rate={}", controller.rate());
+}
+
+#[test]
 fn leave_a_few_transfers_unscheduled_beside_ordinary_messages() {
     let (mut transfers, keys, mut now) = (Transfers::default(), create_keys(500), Time::ZERO);
     let (scheduler, (transfer_keys, message_keys)) =
@@ -264,6 +275,7 @@ fn leave_a_few_transfers_unscheduled_beside_ordinary_messages() {
         for &key in transfer_keys {
             assert_eq!(scheduler.poll_allowance(now, key, None), usize::MAX);
             scheduler.consume_allowance(now, key, MIB);
+            scheduler.record_delivery(now, key, MIB);
         }
     }
     // On a slow link, a transfer rarely completes a record.
