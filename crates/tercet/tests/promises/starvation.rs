@@ -103,26 +103,39 @@ async fn measure_lateness(platform: &StarvedPlatform, service: ServiceRef, timeo
 #[tokio::test(start_paused = true)]
 async fn timeout_does_not_wait_for_a_socket_that_never_drains() {
     let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(50)), ..Default::default() };
+    let clock = platform.clone();
+    tokio::spawn(async move {
+        loop {
+            clock.advance_clock(Duration::from_millis(50));
+            tokio::task::yield_now().await;
+        }
+    });
     let lateness = measure_lateness(&platform, start_service(&platform).await, TIMEOUT).await;
     assert!(lateness <= Duration::from_secs(1), "the timeout was {lateness:?} late");
 }
 
 #[tokio::test(start_paused = true)]
-async fn timeout_takes_one_pass_over_the_run_queue_to_the_driver_and_one_to_the_caller() {
+async fn timeout_waits_for_few_passes_over_a_long_run_queue() {
     const PASS_DURATION: Duration = Duration::from_secs(1);
+    const TASK_COUNT: u32 = 300;
     let platform = StarvedPlatform::default();
     let service = start_service(&platform).await;
-    let (clock, target) = (platform.clone(), service.clone());
-    tokio::spawn(async move {
-        loop {
-            clock.advance_clock(PASS_DURATION);
-            target.accept_reference(target.clone()).detach().unwrap();
-            tokio::task::yield_now().await;
-        }
-    });
+    for index in 0..TASK_COUNT {
+        let (platform, service) = (platform.clone(), service.clone());
+        tokio::spawn(std::future::poll_fn(move |context| {
+            platform.advance_clock(PASS_DURATION / TASK_COUNT);
+            if index % 100 == 0 {
+                service.accept_reference(service.clone()).detach().unwrap();
+            }
+            context.waker().wake_by_ref();
+            Poll::<()>::Pending
+        }));
+    }
     for pass_count in 0..6 {
         let lateness = measure_lateness(&platform, service.clone(), TIMEOUT + pass_count * PASS_DURATION).await;
-        assert!(lateness <= 2 * PASS_DURATION, "timeout {pass_count} was {lateness:?} late");
+        // One pass to the driver, one to the caller, and one because a driver on a simulated platform always yields. It
+        // then rejoins the run queue after up to 61 tasks.
+        assert!(lateness <= PASS_DURATION * 13 / 4, "timeout {pass_count} was {lateness:?} late");
     }
 }
 
