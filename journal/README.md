@@ -19,7 +19,7 @@ One file for each design decision, with the options that lost. Figures are those
 | [waivers](waivers.md) | The holder tells the host which calls later gifts do not require, so a fence is a position and one bit. |
 | [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [lying-givers](lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
-| [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved runtime still delivers it late. |
+| [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
 | [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
 
 ## Sessions and transport
@@ -63,8 +63,8 @@ One file for each design decision, with the options that lost. Figures are those
 |---|---|
 | [service-order](service-order.md) | One fixed order of work replaces the driver's time slices and weights. |
 | [admission-and-idle-sessions](admission-and-idle-sessions.md) | Established peers are served before a stampede's handshakes. |
-| [overload](overload.md) | A call is refused when it would start, and only heavy callers have a queue. |
-| [teardown](teardown.md) | Timers and releases run in steps of 256, and socket errors are read in batches. |
+| [overload](overload.md) | A call is refused when it would start, and only heavy callers have a queue. They then refuse their own excess. |
+| [teardown](teardown.md) | Timers and releases run in steps of 64, and socket errors are read in batches. |
 | [session-heuristics](session-heuristics.md) | Three heuristics were removed, eight got a test, and four are undecided. |
 | [blocked-handlers](blocked-handlers.md) | A watchdog replaces a driver that user code blocks. |
 | [handler-scheduling](handler-scheduling.md) | Handlers on the driver's task. Replaced by blocked-handlers and service-order. |

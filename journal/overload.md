@@ -38,15 +38,15 @@ light client's p99 is 1.6 to 1.7 ms.
 - The kernel's timestamp is no safe base for a call's deadline. It is wall-clock time, and a datagram that fills a gap releases
   calls that arrived later.
 
-## What remains
+## Many slow callers
 
 With thousands of slow callers each call has its own datagram and acknowledgement, which took half of the host's time before
-callers batched. With 1,000 and 2,000 clients, the light client's p99 was 11 to 105 ms.
+callers batched. With 1,000 and 2,000 clients, the light client's p99 was 11 to 105 ms. The backoff below has replaced the batching.
 
 ## A whole machine past the knee
 
 `workloads/fleet/overload.toml` with 642 processes on four cores, 16,000 calls/s, and steps of up to 16 times that for 35 s. The
-target was that failures stop within 3 s of the load falling. It is missed.
+target was that failures stop within 3 s of the load falling. These first attempts missed it.
 
 | Variant | Goodput, thousand calls/s | Failed calls from 13 s after the fall | Runs |
 |---|---|---|---|
@@ -66,3 +66,47 @@ caller refuse its others. Synchronous refusals would also hit detached and dropp
 The workers take three of the four cores, and their timers are up to 17 s late. When all 600 are runnable, a scheduler or a hot
 shard gets 1% of a core, so a host can neither serve nor refuse. The schedulers' late assignments then start jobs whose calls
 were drawn for the highest step, so the offered load does not fall when the step ends.
+
+## Callers back off
+
+A timeline by the second showed four causes that totals had hidden.
+
+1. A refusal costs a host as much as a cheap call. After an `Overloaded` refusal, a session now earns 1.25 tokens for each result,
+   and refuses a call that has waited 100 ms for one. It never refuses one that is detached, cancelled, has streams or precedes a gift. A
+   refusal near the call's own deadline starts no backoff. The `Skip` frame for a refused call waits until a call or gift needs it.
+2. The hottest shard ran 4 to 63 calls a second, where it had run 7,264: it read for 100 ms and ran calls for 0.5 ms. Calls now get as long as the reads.
+3. The queue is then in the socket and at the callers, so the detector saw no growth. A socket that stays undrained for 2 s is an overload.
+4. The grid offered the overload's work long after its end. It now scores such work as failed once it is 2 s late.
+
+These runs are shorter: 8, 6 and 8 s at 4, 8 and 16 times the calls, and 18 s after them. Compilers took up to half of the four cores, so
+only the two rows that alternated are comparable in goodput.
+
+| Change, cumulative | Goodput, thousand calls/s | Median time to a failure, s | Failed calls from 3 s after the fall | `recovery_s` | Runs |
+|---|---|---|---|---|---|
+| aea54ba with its own grid, alternating with the last row | 34.6 (31.2–36.1) | 9.2 | 55% (50–56) | Over 8 | 3 |
+| Before | 40.4 (36.7–44.3) | 9.4 | 45% (38–55) | Over 8 | 3 |
+| 1 and 4, the driver of [late-timeouts](late-timeouts.md), and inherited quanta | 35.2 | 2.1 | 8.6% | 3.7 | 1 |
+| 2 | 57.0 | 6.0 | 10.6% | 7.0 | 1 |
+| 3 | 41.2 (38.8–57.5) | 2.1 | 7.2% (5.7–7.3) | 3.2 (3.2–4.3) | 3 |
+
+The gains of 1 and 4 were not separated. In the last row no job failed that was due over 3 s after the fall, against 11 to 15% for aea54ba. The last
+call that failed on a working reference was due 5.1 s (3.6–5.3) after it. One run of the full length had 2.8 s, a `recovery_s` of 2.9, and
+30 to 38 thousand calls/s from the second 5 s of the overload until its end.
+
+`stress overload work_us=200`, one run each before changes 2 and 3: goodput was 102% at 2x, 100% at 10x, and 71% at 5x with 2,000 clients.
+The light client's p99 in that last run was 393 ms.
+
+### Wrong guesses
+
+- Gifts timed out behind their scheduler's calls, so its share of the host seemed too small. A busy session now inherits a quantum from each
+  gift that waits for it. The grid showed no gain from that, because the cause was 2; only a unit test covers it.
+- A cancelled call seemed as refusable as any other. The simulator found that its caller never learns of the refusal.
+- Deferred `Decide` frames relied on a later call, which a throttled session may never send. They now leave after a timer.
+
+## Open
+
+- All but 0.3 points of the remaining 7% are calls on references whose handoffs failed during the overload. That error is permanent, and the grid's
+  jobs keep calling.
+- Calls behind an unconfirmed handoff, and to a host too starved to answer, still fail only after 10 to 15 s.
+- A host can refuse a giver's call before the recipient has redeemed the gift behind it, which fails the gift. The giver knows of the gift, and could
+  mark the call.

@@ -3,7 +3,7 @@
 ## Problem
 
 A host that ended many sessions or references served nobody else meanwhile. The table has the longest unrelated call, in ms, on
-a host with one core of a busy virtual machine. The aim was 10 ms, which neither case reaches.
+a host with one core of a busy virtual machine. The aim is 10 ms.
 
 | Change, cumulative | `scale-references`: 30 peers release 60,000 each | `scale-sessions`: 60,000 peers are killed |
 |---|---|---|
@@ -23,5 +23,22 @@ a host with one core of a busy virtual machine. The aim was 10 ms, which neither
   datagrams: ICMP errors share the receive buffer, and tokio's budget let their task read fewer than the driver caused. The last row was not
   measured without the one before it.
 
-A fixed step would starve the timers of a driver that gets few turns, so a late step is larger. The timeouts of calls, handoffs and
-revocations are never postponed. A holder still breaks all its references to one failed host in one step.
+## Smaller steps
+
+Timing each phase of the host's iterations showed what was left.
+
+| Case | Cause | Change | Longest iteration or wait in the socket, ms, before; after |
+|---|---|---|---|
+| `scale-sessions` | 256 pings took 10 ms to send. The step grew with that lateness, which made it later. | A fixed step of 64. A busy driver's [share of its thread](late-timeouts.md) keeps the timers from starving. | 19; under 10 |
+| `scale-references` | One batch of datagrams had about 200,000 `Release` frames to decode | They are queued undecoded | 46; 19 and 22 |
+
+These are single runs on a core of which compilers took up to half. The exports of an ended session are also listed only after its releases; that
+was not timed alone.
+
+At the caller, the longest unrelated call of `scale-references` now took 16 ms (13–16) in three runs, and 4 to 10 ms while the host was idle.
+
+## Open
+
+- Neither case has shown 10 ms at the caller. It needs a quiet machine.
+- A burst of redemptions is handled as it is read, for up to 30 ms.
+- A holder still breaks all its references to one failed host in one step. The timeouts of calls, handoffs and revocations are never postponed.
