@@ -69,6 +69,16 @@ Each of 3,000 workers got one of 16 combinations of four changes. Medians of abo
 | A thread from six items, and one more for every three | 4,117; with polling, 4,043 | No |
 | The driver leaves all jobs and sends to running threads | 4,689; with polling, 4,469 | No |
 
+## Result
+
+`peak-short` on the idle machine, three alternating runs without and with the timers, the polling thread, the attributes and the acknowledgement.
+The worst run before them waited for its host's CPUs.
+
+| | Job p50, ms | Job p99, ms | Cores |
+|---|---|---|---|
+| Before | 1.87 (1.79–2.21) | 5.70 (5.57–10.1) | 17.8 (17.2–19.6) |
+| After | 1.82 (1.79–1.84) | 5.31 (5.25–5.63) | 17.1 (16.9–17.3) |
+
 ## Wrong guesses
 
 - Locks, clock readings and stack arrays looked large in the profile. They gained nothing at peak; presumably the next function takes their cache misses.
