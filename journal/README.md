@@ -52,7 +52,9 @@ One file for each design decision, with the options that lost. Figures are those
 |---|---|
 | [stream-credit](stream-credit.md) | Real bytes are charged, not reservations. |
 | [transfer-scheduler](transfer-scheduler.md) | A node paces its own link, and finishes the shortest transfer first. |
-| [connection-slots](connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. |
+| [connection-slots](connection-slots.md) | The responder grants connections explicitly, so a peer can tell a queue from a dead host. Its queues are replaced by admitted-transfers. |
+| [admitted-transfers](admitted-transfers.md) | Bulk data without a free slot continues in datagrams. |
+| [payload-priority](payload-priority.md) | A payload precedes streams in the scheduler and on its connection. |
 | [pool-fairness](pool-fairness.md) | Waiting in the kernel's accept queue. Replaced by connection-slots. |
 | [streamed-byte](streamed-byte.md) | The floor of a byte is one cipher pass and one copy through the kernel. |
 | [reply-memory](reply-memory.md) | A handler is not polled while its session's replies exceed their limit. |

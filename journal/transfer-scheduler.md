@@ -69,6 +69,4 @@ become a transfer suspended `call_timeout`. Now only streams and payloads above 
   session repairs one gap in a round trip.
 - Both directions follow the same round trip. If both are full, the total is 1.25 to 1.35 times the link's time.
 - With uneven sizes the median was 107 ms where the ideal is 10 ms; slow start and the dial take several round trips.
-- 2,000 uploads of 3 MiB on loopback take 1.25 to 2 times as long as without the scheduler, probably because more bytes use datagrams.
-- The slot queues remain for `max_connections` and for peers without UDP, and the token bucket still chooses the path.
-- After 5,000 uploads of 8 MiB on loopback, 74 MiB stay resident although the heap is back at 6.5 MiB.
+- The token bucket still chooses the path.

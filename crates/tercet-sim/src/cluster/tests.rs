@@ -16,8 +16,8 @@ use crate::workload::{Bottleneck, Plan, Scale, Scenario, to_address};
 
 /// The link needs 0.12 s for these bytes.
 const PAYLOAD_BYTES: usize = 290 * KIB;
-/// Half of `handoff_timeout`, since a gift waits for the giver's earlier calls.
-const MAX_CALL_DURATION: Duration = Duration::from_secs(5);
+/// Under a third of `handoff_timeout`, since a gift waits for the giver's earlier calls.
+const MAX_CALL_DURATION: Duration = Duration::from_secs(3);
 
 #[tercet::interface]
 trait Store {
@@ -97,7 +97,9 @@ async fn measure_calls(client_count: usize, stream_count: usize, stream_bytes: u
 #[test]
 fn payloads_do_not_starve_behind_streams() {
     let mut durations = Vec::new();
-    for load @ (client_count, stream_count, stream_bytes) in [(2, 16, 2_000_000), (8, 1, 2_000_000), (24, 1, 60_000)] {
+    for load @ (client_count, stream_count, stream_bytes) in
+        [(2, 16, 2_000_000), (4, 32, 2_000_000), (8, 1, 2_000_000), (8, 4, 200_000), (24, 1, 60_000)]
+    {
         for is_upload in [true, false] {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
             let duration =
