@@ -36,6 +36,7 @@ These are single runs on a core of which compilers took up to half. The exports 
 was not timed alone.
 
 At the caller, the longest unrelated call of `scale-references` now took 16 ms (13–16) in three runs, and 4 to 10 ms while the host was idle.
+That of `scale-sessions` took 21 ms (16–29), and 31 ms (23–34) in the 10 s before the peers were killed.
 
 ## Open
 
