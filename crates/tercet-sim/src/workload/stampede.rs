@@ -19,8 +19,6 @@ const WINDOW: Duration = Duration::from_millis(500);
 const MAX_MEAN_TRANSFER_BYTES: usize = 1000 * KIB;
 /// The most time that the transfers may take, as a multiple of what the link needs for their payload.
 const MAX_DURATION_RATIO: f64 = 1.15;
-/// The same under a delay that the transfers do not cause.
-const MAX_DELAYED_DURATION_RATIO: f64 = 1.5;
 const MAX_DROPPED_SHARE: f64 = 0.02;
 
 impl Plan {
@@ -101,8 +99,7 @@ pub fn check_stampede(plan: &Plan, operations: &[&Operation], counters: &mut Cov
     let get_count = |name: &str| counters.get(name).copied().unwrap_or(0);
     let dropped_share = get_count("link bytes dropped") as f64 / get_count("link bytes sent") as f64;
     let (ended_count, suspicion_count) = (durations.len(), get_count("peers suspected"));
-    let max_ratio = if bottleneck.foreign_delay[1].is_zero() { MAX_DURATION_RATIO } else { MAX_DELAYED_DURATION_RATIO };
-    let max_duration = ideal_duration.max(WINDOW).mul_f64(max_ratio);
+    let max_duration = ideal_duration.max(WINDOW).mul_f64(MAX_DURATION_RATIO);
     let checks = [
         (ended_count == expected_count, format!("{ended_count} of {expected_count} transfers ended")),
         (last <= max_duration, format!("the transfers took {last:.2?}; expected at most {max_duration:.2?}")),
