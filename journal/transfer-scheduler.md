@@ -63,10 +63,52 @@ and the delay was under 1 ms, so it sank toward its minimum. Each row has one 30
 The last row gains nothing more, and would keep 12 ms of queue on a 100 Mbit/s link. Those runs also showed that a medium reply that had
 become a transfer suspended `call_timeout`. Now only streams and payloads above 66 KiB do.
 
+## A rate from throughput
+
+That fix was not enough: the artifacts' p99.9 was still 11 to 16 s in two of three fleet runs. Any controller that integrates delay sinks
+under delay that it does not cause. It was replaced, and the sections above describe its predecessor.
+
+- Measured throughput sets the capacity, as in BBR. Delay and loss only choose a gain of at least 0.75. The separate mode for
+  competing with TCP is gone.
+- Up to four transfers need no grants. Before, any three sessions with 1 KiB of messages started the scheduler, so a shard always ran it.
+- Each direction subtracts the other's one-way delay. The target delay and the bursts follow the delay at which the queue drops.
+
+Nine virtual machines ran a scaled peak (24 shards on two of them, 30,000 calls/s, 45 artifacts a second). The shards' machines had
+600 Mbit/s and up to 6 ms of jitter. Without those conditions, one of two such fleets showed a mild form of the regression.
+
+| Three alternating runs | Artifact p99, ms | Its p99.9, s | Job p99, ms |
+|---|---|---|---|
+| aea54ba | 524 (512–565) | 1.04 (0.99–1.20) | 56 (44–58) |
+| 379c3b9 | 2,884 (1,933–2,949) | 13.5 (10.9–18.6) | 48 (44–50) |
+| This design, before its last tuning | 565 (512–565) | 1.03 (0.98–1.21) | 53 (51–58) |
+| a5661ef, two runs on another fleet | 565, 549 | 1.21, 1.08 | |
+
+The next figures are from single runs of the simulator's stampede unless stated, as multiples of the link's time.
+
+| Change | Effect |
+|---|---|
+| The new rate with the old test for contention | No gain on virtual machines: p99 778 ms, against 541 for 379c3b9 and 270 for aea54ba. Leaving a few transfers unscheduled is probably most of the fix. |
+| One-way delays | Both directions 1.27 to 1.19; jitter of 1 to 20 ms 2.33 to 1.17 |
+| Exact room for a `Data` header, and no size probes in short paced transfers | 1.12 to 1.07 together |
+| Paced bytes stay in datagrams, whose losses are visible | Uploads behind a 5 ms queue 1.32 to 1.14 |
+| The mean delay of a round instead of its minimum (rejected) | Jitter 1.21 to 2.12 |
+| Restarting a probe until it has used the rate (rejected) | It never ended, and up to 24% was dropped |
+| Correcting a sample by the growth of the delay (rejected) | No gain |
+| An initial estimate of 4 MB/s (rejected) | All of seeds 0 to 11 pass, but a node under foreign delay starts at 3.6 MB/s, which a test forbids |
+
+The constants come from random searches over seeds 2, 5, 8, 10 and 11, so those seeds are no independent evidence. Two defects
+appeared late. The last bytes of a stream are never acknowledged, so 6% of the throughput was not counted. On a saturated 20 Mbit/s link,
+128 of 11,859 gifts timed out with a53a05f, against 1 of 11,972 before it. With a draft of a5661ef, which lowers the estimate behind a
+backlog and a long queue, 2 of 11,579 did.
+
 ## Open
 
-- Queues of 1 to 5 ms give 1.2 to 1.8 times the link's time, with up to 25% dropped at 100 Mbit/s. Grants leave as bursts, and a
-  session repairs one gap in a round trip.
-- Both directions follow the same round trip. If both are full, the total is 1.25 to 1.35 times the link's time.
-- With uneven sizes the median was 107 ms where the ideal is 10 ms; slow start and the dial take several round trips.
-- The token bucket still chooses the path.
+- Beside ten TCP flows the share fell from 43% to 14% (10 to 34). We suspect the two rules that lower the estimate behind a backlog,
+  since TCP's queue also triggers them. No test covers competition with real flows.
+- Seeds 2 and 11 of the simulator's stampede (both directions, 100 Mbit/s) fail, with 1.17 and 1.14 and drops of 2.9% and 6%. Compressed
+  acknowledgements seem to inflate the outgoing estimate.
+- docs/performance.md has the other misses: queues of 1 and 5 ms, both directions, 10 Gbit/s, uneven sizes and the share of a long transfer.
+  Its runs shared their cores with a soak, and need repeating on idle ones.
+- 2,000 uploads of 3 MiB on loopback took 1.25 to 2 times as long as without the scheduler. That was not measured again.
+- The token bucket stays, because it chooses the path of unscheduled sessions.
+- After 5,000 uploads of 8 MiB on loopback, 74 MiB stay resident although the heap is back at 6.5 MiB.
