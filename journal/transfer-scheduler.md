@@ -109,6 +109,4 @@ backlog and a long queue, 2 of 11,579 did.
   acknowledgements seem to inflate the outgoing estimate.
 - docs/performance.md has the other misses: queues of 1 and 5 ms, both directions, 10 Gbit/s, uneven sizes and the share of a long transfer.
   Its runs shared their cores with a soak, and need repeating on idle ones.
-- 2,000 uploads of 3 MiB on loopback took 1.25 to 2 times as long as without the scheduler. That was not measured again.
 - The token bucket stays, because it chooses the path of unscheduled sessions.
-- After 5,000 uploads of 8 MiB on loopback, 74 MiB stay resident although the heap is back at 6.5 MiB.
