@@ -454,3 +454,5 @@ slice, and is sound. Reading found no further wrong answer in waivers and fences
 | The simulated stampede runs ten seeds, not two | Stricter, but it **omits seeds 2 and 11, which fail**. |
 | The grid scores an operation of an overload as failed instead of starting it 2 s late | Failures count. The time to recover no longer includes that backlog, so it is **not comparable** with earlier figures. |
 | The rate controller's tests and the mutations | The limits are the same or stricter. Mutations went with their mechanisms, or were duplicates; `compete_with_a_foreign_queue` has none now. |
+| The tests of the skip barrier, the mask of abandoned calls and stored certificates | Yes: their successors check each drop exactly, and parse the format of 0.1.0. |
+| A timeout may be 3.25 passes over the run queue late, not 2, with 300 tasks instead of one | Stricter in effect: if the driver always yields, the new test fails and the old one passes. |
