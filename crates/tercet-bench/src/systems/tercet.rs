@@ -214,7 +214,9 @@ impl Client for TercetClient {
             }
             Operation::Compute => match self.reference.compute().timeout(COMPUTE_TIMEOUT).await {
                 Err(
-                    CallError::NotExecuted(RejectReason::Overloaded { .. } | RejectReason::Throttled { .. } | RejectReason::Expired { .. })
+                    CallError::NotExecuted(
+                        RejectReason::Overloaded { .. } | RejectReason::Throttled { .. } | RejectReason::Expired { .. },
+                    )
                     | CallError::OutcomeUnknown(UnknownReason::Timeout { .. } | UnknownReason::Blocked { .. }),
                 ) => return Err(NotServed.into()),
                 result => result?,
