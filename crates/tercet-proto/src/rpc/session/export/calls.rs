@@ -1,0 +1,261 @@
+//! The calls of an export, from their arrival to their start or their drop.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use super::Export;
+use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
+use crate::rpc::ids::{CallName, Position, Waiver};
+use crate::rpc::partition::ExportMessage;
+use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
+use crate::rpc::session::{Context, StreamOwner};
+use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, StreamError, Time};
+
+impl Export {
+    #[inline]
+    pub fn enqueue(&mut self, context: &mut Context<'_>, queued: QueuedCall) {
+        self.stream_count += queued.message.streams.len();
+        self.expiry.scan_at = self.expiry.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
+        self.queue.push(context.tables.spare_queues(), queued);
+    }
+
+    /// A truncated queue must not move, or a fence would seem to have passed the calls that were discarded.
+    pub fn skip_to(&mut self, position: Position) {
+        if self.accepts_calls() {
+            self.queue.skip_to(position);
+        }
+    }
+
+    #[inline(never)]
+    pub fn update_call(&mut self, context: &mut Context<'_>, position: Position, update: CallUpdate) {
+        if let Some(queued) = self.queue.find_queued(position) {
+            queued.call.apply_update(update);
+            queued.is_expired |= matches!(update, CallUpdate::Expire);
+            let scan_at = queued.deadline().min(queued.call.made_at + queued.call.timeout / 2);
+            self.expiry.request_scan(&self.queue, context.now(), scan_at);
+        } else if let Some(call) = self.queue.find_running(position) {
+            let id = context.create_request_id(CallName { reference: self.number, position });
+            let was_cancelled = call.flags.contains(CallFlags::CANCELLED);
+            call.apply_update(update);
+            match update {
+                CallUpdate::SetTimeout(_) => context.emit(Event::RequestDeadlineChanged(id, call.deadline())),
+                CallUpdate::Cancel | CallUpdate::Expire if !was_cancelled => context.emit(Event::RequestCancelled(id)),
+                _ => {}
+            }
+        } else if self.drops.is_undecided(position) {
+            if let CallUpdate::Waive(waiver) = update {
+                self.drops.apply_waiver(position, waiver);
+            } else if matches!(update, CallUpdate::RetractSkip) && self.accepts_calls() {
+                // The calls that the holder has made since it detached this one follow the update.
+                self.fail_from(context, self.queue.next_position(), ReferenceError::CallDropped);
+            }
+        }
+    }
+
+    pub fn complete_payload(&mut self, context: &Context<'_>, position: Position, payload: Vec<u8>) {
+        self.record_blocked_time(context.now());
+        self.queue.complete_payload(position, payload, context.now());
+        self.expiry.request_scan(&self.queue, context.now(), Time::ZERO);
+    }
+
+    pub fn fail_payload(&mut self, context: &mut Context<'_>, position: Position, error: &StreamError) {
+        let Some(queued) = self.queue.find_queued(position) else { return };
+        let (timeout, is_detached) = (queued.call.timeout, queued.call.is_detached());
+        // After a closed port, the holder aborts the payloads of a broken reference, whose calls have not expired.
+        let is_port_closed =
+            matches!(error, StreamError::Broken(ReferenceError::Session(crate::SessionError::PortClosed(_))));
+        match *error {
+            StreamError::Broken(ReferenceError::Limit(error)) if is_detached => {
+                self.fail_from(context, position, error.into())
+            }
+            _ if is_detached || is_port_closed => self.fail_from(context, position, ReferenceError::IncompleteCall),
+            StreamError::Broken(ReferenceError::Limit(error)) => self.drop_call(context, position, error.into()),
+            _ => self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None }),
+        }
+    }
+
+    /// Starts the next call, unless it has expired or must wait. A request is large, so it is written to `output`.
+    #[inline]
+    pub fn start_call(&mut self, context: &mut Context<'_>, schedule: Schedule, output: &mut Option<Request>) {
+        let Some((queued, object)) = self.queue.peek_startable().filter(|_| self.is_ready()).zip(self.object.as_ref())
+        else {
+            return;
+        };
+        let (now, deadline) = (context.now(), queued.deadline());
+        let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
+        let is_droppable = self.is_droppable(&queued.call);
+        if is_droppable {
+            let Poll::Ready(is_expired) = self.expiry.poll_expired(context, queued) else { return };
+            if is_expired {
+                return self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by: None });
+            }
+        }
+        if self.start_deadline.is_some_and(|deadline| deadline <= now) {
+            self.start_deadline = None;
+            context.send(&ImportFrame::RequestAccept(self.number));
+            return;
+        }
+        // A call can arrive before its export's grant is known.
+        if let Err(reason) = self.rights.check_method(&queued.call.method) {
+            return self.drop_call(context, position, reason);
+        }
+        let (method, message, metadata) = self.queue.start_first(schedule);
+        (self.expiry.busy_until, self.is_blocker_reported) = (now + timeout, false);
+        context.link.counters().calls_handled += 1;
+        *output = Some(Request {
+            id: context.create_request_id(CallName { reference: self.number, position }),
+            object: object.key,
+            caller: context.peer.node_id(),
+            method,
+            message,
+            deadline: Some(deadline).filter(|&time| time < Time::MAX),
+            is_cancelled: flags.contains(CallFlags::CANCELLED),
+            metadata,
+            arrived_at: arrived_at.max(self.blocked_until),
+            later_call_count: 0,
+            is_refusable: is_droppable && !context.is_loopback() && !object.options.serves_during_drain,
+        });
+    }
+
+    /// Tells the holder of a call that is no longer queued and will not run, and fails the gifts that depend on it.
+    /// Only the holder knows whether anyone will read the error, so later calls wait for its decision.
+    #[cold]
+    pub fn report_drop(
+        &mut self,
+        context: &mut Context<'_>,
+        position: Position,
+        (flags, waiver): (CallFlags, Waiver),
+        reason: RejectReason,
+    ) {
+        // The driver may refuse a call after gifts were confirmed behind it. Those that do not require the call prove
+        // that the holder skips it, and must not depend on its `Decide`.
+        let precedes_gift = self.forks.refuse_dependents(&mut context.tables.outbox, position, waiver);
+        let is_skipped = flags.allows_skip() || waiver != Waiver::NONE || precedes_gift;
+        let stops_queue = !is_skipped && self.queue.last_started() <= position;
+        self.drops.record_drop(position, waiver, stops_queue);
+        let call = CallName { reference: self.number, position };
+        let frame = ImportFrame::Dropped { call, reason, stops_queue };
+        match self.withheld_drops.as_mut() {
+            Some(frames) => frames.push(frame),
+            None => _ = context.send(&frame),
+        }
+    }
+
+    /// Records that no other presentation of the certificate can run calls.
+    pub(super) fn mark_unique(&mut self, context: &mut Context<'_>) {
+        self.withheld_drops.take().unwrap_or_default().iter().for_each(|frame| _ = context.send(frame));
+    }
+
+    /// Applies the holder's decision about the dropped call at `position`.
+    pub fn apply_decision(&mut self, context: &mut Context<'_>, position: Position, is_skipped: bool, waiver: Waiver) {
+        if self.drops.apply_decision(position, waiver) && !is_skipped {
+            self.truncate_queue(context, position);
+        }
+    }
+
+    /// See [`RequestHandle::check_start`](crate::RequestHandle::check_start).
+    pub fn check_start(&self, position: Position, now: Time, is_late: bool) -> Result<(), RequestError> {
+        if let Some(error @ (ReferenceError::Revoked | ReferenceError::GiftExpired)) = self.error() {
+            return Err(RequestError::Refused(error.to_string()));
+        }
+        // Later calls and gifts may already have started behind a call that no longer blocks the queue.
+        let Some(call) = self.queue.blocking_call().filter(|call| call.position == position) else { return Ok(()) };
+        let is_window_closed = self.start_deadline.is_some_and(|deadline| deadline <= now);
+        if self.is_droppable(call) && (is_late || is_window_closed || self.error().is_some()) {
+            return Err(RequestError::Overloaded { delay: now - call.arrived_at });
+        }
+        Ok(())
+    }
+
+    /// Ends whatever the blocking handler may await from its caller, once that has been silent for `timeout`. Returns
+    /// when to check again.
+    pub fn interrupt_blocking_call(&mut self, context: &mut Context<'_>, timeout: Duration) -> Option<Time> {
+        let call = self.queue.blocking_call()?;
+        // The call may have come through a wormhole, long after the caller's last packet.
+        let deadline = context.link.last_arrival().max(call.arrived_at) + timeout;
+        if context.now() < deadline {
+            return Some(deadline);
+        }
+        let (position, attachments) = (call.position, call.attachments.as_deref());
+        for &stream in attachments.iter().flat_map(|attachments| &attachments.streams) {
+            context.fail_stream(stream, StreamError::Timeout { timeout });
+        }
+        let callbacks = attachments.map_or(&[][..], |attachments| &attachments.references);
+        callbacks.iter().for_each(|&callback| context.tables.expire_calls(callback, context.link.key(), timeout));
+        // The handler may call back again.
+        let next_check = (!callbacks.is_empty()).then(|| context.now() + timeout / 8);
+        self.update_call(context, position, CallUpdate::Cancel);
+        next_check
+    }
+
+    /// Drops the calls that have expired behind a blocking call, and names that call to a holder whose calls are delayed.
+    pub(super) fn expire_calls(&mut self, context: &mut Context<'_>) {
+        let scan = match self.expiry.scan_calls(context, &self.queue, &self.forks, self.stream_count > 0) {
+            Ok(scan) => scan,
+            Err(position) => return self.fail_from(context, position, ReferenceError::CallDropped),
+        };
+        let method = self.find_blocking_method().cloned();
+        for (position, timeout) in scan.expired {
+            let blocked_by = method.as_ref().map(MethodName::to_string);
+            self.drop_call(context, position, RejectReason::Expired { timeout, blocked_by });
+        }
+        if let Some(method) = method.filter(|_| scan.is_delayed && !self.is_blocker_reported) {
+            self.is_blocker_reported = true;
+            let call = CallName { reference: self.number, position: self.queue.first_unstarted() };
+            context.send(&ImportFrame::Blocked { call, method });
+        }
+    }
+
+    #[inline]
+    fn is_droppable(&self, call: &IncomingCall) -> bool {
+        !call.is_detached() && !self.forks.waits_for(call.position)
+    }
+
+    pub(super) fn find_blocking_method(&self) -> Option<&MethodName> {
+        let own_method = self.queue.blocking_call().map(|call| &call.method);
+        own_method.or_else(|| self.parent.as_ref()?.blocking_method.as_ref())
+    }
+
+    #[cold]
+    fn drop_call(&mut self, context: &mut Context<'_>, position: Position, reason: RejectReason) {
+        self.record_blocked_time(context.now());
+        let Some(queued) = self.queue.remove_queued(position) else { return };
+        let counters = context.link.counters();
+        match reason {
+            RejectReason::Expired { .. } => counters.calls_expired += 1,
+            RejectReason::NotGranted { .. } => {}
+            _ => counters.calls_refused += 1,
+        }
+        context.tables.report_dropped_call(&queued.message.payload);
+        let terms = (queued.call.flags, queued.call.waiver);
+        discard_call(context, queued);
+        self.report_drop(context, position, terms, reason);
+    }
+
+    /// Removes the queued calls from `start` on, without answering them.
+    pub(super) fn discard_calls(&mut self, context: &mut Context<'_>, start: Position) {
+        while let Some(last) = self.queue.queued().back().filter(|last| start <= last.call.position)
+            && let Some(queued) = self.queue.remove_queued(last.call.position)
+        {
+            discard_call(context, queued);
+        }
+    }
+
+    pub(super) fn fail_streams(&self, context: &mut Context<'_>, error: &ReferenceError) {
+        let is_own = |owner: &StreamOwner| matches!(*owner, StreamOwner::Export(number) if number == self.number);
+        let streams = context.streams.iter().filter(|(_, owner)| is_own(owner)).take(self.stream_count);
+        for id in streams.map(|(id, _)| id).collect::<Vec<_>>() {
+            context.fail_stream(id, StreamError::Broken(error.clone()));
+        }
+    }
+}
+
+fn discard_call(context: &mut Context<'_>, queued: QueuedCall) {
+    if let Some(promise) = queued.call.promise {
+        context.tables.outbox.post_to_export(context.create_export_address(promise), ExportMessage::Discard);
+    }
+    if let Some((stream, _)) = queued.missing_payload {
+        context.fail_stream(stream, StreamError::Stopped);
+    }
+    context.tables.outbox.discard_message(queued.message);
+}
