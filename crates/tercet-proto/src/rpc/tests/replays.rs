@@ -64,7 +64,7 @@ fn complete_a_lookup_before_and_after_replays_exceed_the_session_limit() {
 
 #[test]
 fn treat_the_first_message_of_a_half_open_session_as_a_possible_copy() {
-    let mut network = run_call_in_lost_session();
+    let mut network = run_call_in_lost_session(OutgoingCall::default());
     let uri = network.publish_object(HOST);
     replay_lookups(&mut network, &uri, 64);
     network.endpoints[HOST].start_shutdown();
@@ -113,20 +113,35 @@ fn start_no_call_of_a_delayed_first_message_after_its_deadline() {
     }
 }
 
-/// Runs a call in a first message. Its caller learns neither of that session nor of its end, and retransmits.
-fn run_call_in_lost_session() -> Network {
-    let mut network = Network::new(&Config::default());
-    let reference = network.obtain_reference(CALLER, HOST);
-    let certificate = network.issue_certificate(reference);
-    let gift = network.endpoints[CALLEE].redeem(certificate);
-    network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
-    network.poll_endpoint(CALLEE);
-    network.cut = Some([CALLEE, HOST]);
-    assert!(network.take_request(HOST).is_some());
+/// Ends the recipient's session at the host while they are cut off from each other, and then removes the cut.
+fn evict_recipient_and_heal(network: &mut Network) {
     let recipient = network.endpoints[CALLEE].0.tables.node.id;
     network.endpoints[HOST].evict(recipient);
     network.run_for(Duration::from_secs(2));
     network.cut = None;
+}
+
+/// Moves the host's issuers to a partition that never answers, since the test network delivers no partition messages.
+fn withhold_verdicts(network: &mut Network) {
+    network.endpoints[HOST].0.update_all_sessions(|session| {
+        let context = &session.context;
+        let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
+        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
+        context.tables.node.issuers.insert(context.issuer_id(), issuer, &context.peer.info().unwrap().verifying_key);
+    });
+}
+
+/// Runs `call` in a first message. Its caller learns neither of that session nor of its end, and retransmits.
+fn run_call_in_lost_session(call: OutgoingCall) -> Network {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+    network.poll_endpoint(CALLEE);
+    network.cut = Some([CALLEE, HOST]);
+    assert!(network.take_request(HOST).is_some());
+    evict_recipient_and_heal(&mut network);
     network
 }
 
@@ -141,22 +156,15 @@ fn wait_for_unknown_outcome(mut network: Network) {
 
 #[test]
 fn report_no_refusal_of_a_call_that_an_earlier_copy_of_the_first_message_has_run() {
-    let mut network = run_call_in_lost_session();
+    let mut network = run_call_in_lost_session(OutgoingCall::default());
     network.endpoints[HOST].start_shutdown();
     wait_for_unknown_outcome(network);
 }
 
 #[test]
 fn prove_nothing_by_a_break_that_precedes_the_verdict_on_the_certificate() {
-    let mut network = run_call_in_lost_session();
-    // The giver's partition never answers, since the test network delivers no partition messages.
-    let host = &mut network.endpoints[HOST].0;
-    host.update_all_sessions(|session| {
-        let context = &session.context;
-        let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
-        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
-        context.tables.node.issuers.insert(context.issuer_id(), issuer, &context.peer.info().unwrap().verifying_key);
-    });
+    let mut network = run_call_in_lost_session(OutgoingCall::default());
+    withhold_verdicts(&mut network);
     network.run_until(|network| network.endpoints[HOST].queued_call_count() == 1);
     network.endpoints[HOST].0.update_all_sessions(|session| session.stop_serving());
     wait_for_unknown_outcome(network);
@@ -164,27 +172,10 @@ fn prove_nothing_by_a_break_that_precedes_the_verdict_on_the_certificate() {
 
 #[test]
 fn report_no_refusal_of_a_call_that_ran_in_a_continuation_which_the_later_copy_lacks() {
-    let mut network = Network::new(&Config::default());
-    let reference = network.obtain_reference(CALLER, HOST);
-    let certificate = network.issue_certificate(reference);
-    let gift = network.endpoints[CALLEE].redeem(certificate);
     let mut call = OutgoingCall::default();
     call.message.payload = vec![0; 2000];
-    network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
-    network.poll_endpoint(CALLEE);
-    network.cut = Some([CALLEE, HOST]);
-    assert!(network.take_request(HOST).is_some());
-    let recipient = network.endpoints[CALLEE].0.tables.node.id;
-    network.endpoints[HOST].evict(recipient);
-    network.run_for(Duration::from_secs(2));
-    network.cut = None;
-    let host = &mut network.endpoints[HOST].0;
-    host.update_all_sessions(|session| {
-        let context = &session.context;
-        let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
-        let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
-        context.tables.node.issuers.insert(context.issuer_id(), issuer, &context.peer.info().unwrap().verifying_key);
-    });
+    let mut network = run_call_in_lost_session(call);
+    withhold_verdicts(&mut network);
     network.endpoints[HOST].start_shutdown();
     wait_for_unknown_outcome(network);
 }
@@ -205,18 +196,9 @@ fn prove_nothing_about_a_pipelined_call_that_an_earlier_copy_has_run() {
         result.references.push(network.endpoints[HOST].create_object().1.into());
         network.endpoints[HOST].request(request.id).finish(Ok(result));
         assert!(network.take_request(HOST).is_some(), "the pipelined call has not run");
-        let recipient = network.endpoints[CALLEE].0.tables.node.id;
-        network.endpoints[HOST].evict(recipient);
-        network.run_for(Duration::from_secs(2));
-        network.cut = None;
+        evict_recipient_and_heal(&mut network);
         if stops_before_verdict {
-            network.endpoints[HOST].0.update_all_sessions(|session| {
-                let context = &session.context;
-                let address = crate::rpc::ids::SessionAddress { partition: 1, ..context.address() };
-                let issuer = crate::rpc::node::Issuer { address, quota: context.tables.node.quota.clone() };
-                let key = &context.peer.info().unwrap().verifying_key;
-                context.tables.node.issuers.insert(context.issuer_id(), issuer, key);
-            });
+            withhold_verdicts(&mut network);
             network.run_until(|network| network.endpoints[HOST].queued_call_count() == 2);
             network.endpoints[HOST].0.update_all_sessions(|session| session.stop_serving());
         }
