@@ -33,7 +33,7 @@ drivers sleep more often than one.
 ## Choice
 
 Inline. With a handler blocked for 90 s, 20 other peers had a p99 of 0.9 ms and a maximum of 32 ms (one run). The longest
-call of another peer in `stress blocking` was 1 to 38 ms over nine blocks at the three sites.
+call of another peer in a load test was 1 to 38 ms over nine blocks at the three sites.
 
 - Drivers never wake the watchdog, since that would add a system call to each sparse call. It checks every 40 ms, and every
   5 ms while it sees a busy driver. A current-thread runtime has no watchdog.

@@ -8,7 +8,7 @@ timeouts, and a 100 KiB call beside 3,000 uploads took up to 8 s.
 **Design.** The responder grants slots in order, and the initiator then dials. Each datagram repeats its sender's state
 of that negotiation, so no message needs an acknowledgement. Short and slow transfers use a token bucket in datagrams.
 
-Figures are single runs of the stress program with a one-core host, on a machine whose other cores were busy.
+Figures are single runs of a load test with a one-core host, on a machine whose other cores were busy.
 
 | Step | Case | Before | After |
 |---|---|---|---|

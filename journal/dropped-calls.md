@@ -27,6 +27,6 @@ confirmed gifts that waited for earlier calls. The export is now truncated at th
 ## Overload
 
 Dropping alone leaves each started call with no time for its reply, and refusing costs a packet for each call. The driver
-therefore refuses earlier, and a refused caller collects its next calls for a while. `overload work_us=200`, one run each:
+therefore refuses earlier, and a refused caller collects its next calls for a while. With 200 µs of work a call, one run each:
 goodput 1.04 of capacity at twice the load and 0.99 at ten times, a light client's p99 of 2 ms, recovery in 0.4 s. These
 changes were measured only together.

@@ -424,7 +424,7 @@ three things failed that were attributed to the machine, and did not recur in th
 | Defect | Found by | Status |
 |---|---|---|
 | **A wrong answer.** A call ran in a continuation of a first message, and that session was lost. The call reached the next session after its confirmation, was refused there, and ended as `NotExecuted`. | Reading, then a test | Fixed in `d11b2d0` |
-| **A wrong answer.** The same for a call pipelined on a promise, if the host stopped serving before it had judged the certificate. | Reading, then a test | Fixed in `7f339f6` by the checker, without another review |
+| **A wrong answer.** The same for a call pipelined on a promise, if the host stopped serving before it had judged the certificate. | Reading, then a test | Fixed in `7f339f6` by the model that found it, without another review |
 | A call ignored its own timeout while its large result arrived, once its reference was dropped: 4.2 s instead of 1 s. | A run | Fixed in `d11b2d0` |
 | A result that a closed port interrupted reported a broken reference, which was not broken. | A run | Fixed in `7c05e25` |
 | Gifts behind calls of up to 300 KB time out on a saturated link. | Runs | Not seen at `a5661ef`; see below |

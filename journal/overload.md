@@ -13,7 +13,7 @@ start, not when it arrives, so that a session's refusals share a packet with its
 CoDel's rule, a standing delay, was rejected without a trial: a batch of 10,000 calls and a deep pipeline both have one, and
 both must complete. The detector instead requires that the queue keeps growing.
 
-`stress overload work_us=200`, single runs except the last row:
+One overloaded host with 200 µs of work a call, single runs except the last row:
 
 | Change, cumulative | Load | Goodput | Recovery |
 |---|---|---|---|
@@ -93,7 +93,7 @@ The gains of 1 and 4 were not separated. In the last row no job failed that was 
 call that failed on a working reference was due 5.1 s (3.6–5.3) after it. One run of the full length had 2.8 s, a `recovery_s` of 2.9, and
 30 to 38 thousand calls/s from the second 5 s of the overload until its end.
 
-`stress overload work_us=200`, one run each before changes 2 and 3: goodput was 102% at 2x, 100% at 10x, and 71% at 5x with 2,000 clients.
+With 200 µs of work a call, one run each before changes 2 and 3: goodput was 102% at 2x, 100% at 10x, and 71% at 5x with 2,000 clients.
 The light client's p99 in that last run was 393 ms.
 
 ### Wrong guesses

@@ -22,7 +22,7 @@ that shows its effect, or a benchmark, or was removed. `scripts/check-mutations`
 | `MAX_UNCHARGED_BYTES` | 0 | Undecided: the same CPU time in one run of 50,000 calls, and the machine has no instruction counter |
 | `prioritize`, and slower renewals of an unused session | 0 | Undecided: not measured |
 
-`stress overload work_us=200 factor=5 clients=2000`, median and range of three alternating runs on a busy machine:
+2,000 clients offer a host five times its capacity, at 200 µs of work a call. Median and range of three alternating runs on a busy machine:
 
 | Switched off | Goodput, % of capacity | Light client's p50, ms |
 |---|---|---|

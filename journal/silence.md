@@ -3,7 +3,7 @@
 At aea54ba a session that had no answer for 1 s moved to TCP and kept the connection. The pacing of those dials was a limit
 of each node, which does nothing for 5,000 nodes with one session each.
 
-Method: `link-recovery link_mbit=10000 fault_s=1.5` of the stress cases: 5,000 clients, 5,000 calls a second in each direction,
+Method: a fault of 1.5 s on a link of 10 Gbit/s, with 5,000 clients, 5,000 calls a second in each direction,
 and a host on one core, which that load keeps half busy. The machine was shared, and its speed varied by about 2x between runs.
 
 | Design | Host's peak connections after a 1.5 s cut |

@@ -5,7 +5,7 @@
 A host that ended many sessions or references served nobody else meanwhile. The table has the longest unrelated call, in ms, on
 a host with one core of a busy virtual machine. The aim is 10 ms.
 
-| Change, cumulative | `scale-references`: 30 peers release 60,000 each | `scale-sessions`: 60,000 peers are killed |
+| Change, cumulative | Mass release: 30 peers release 60,000 each | Mass kill: 60,000 peers are killed |
 |---|---|---|
 | Version 3 | 677 (432–1,418), three runs | Not measured here |
 | Closed ports no longer end sessions | 696, one run | 4,550, one run |
@@ -17,9 +17,9 @@ a host with one core of a busy virtual machine. The aim is 10 ms.
 
 ## Wrong guesses
 
-- The stall of `scale-references` seemed to be the end of a session. Most of it was `Release` frames ahead of the other peer's
+- The stall of the mass release seemed to be the end of a session. Most of it was `Release` frames ahead of the other peer's
   datagram in the socket. Queueing a release costs far less than performing it.
-- The stall of `scale-sessions` seemed to be timers, and then the queue of links. The unrelated peer had moved to TCP, which pointed at lost
+- The stall of the mass kill seemed to be timers, and then the queue of links. The unrelated peer had moved to TCP, which pointed at lost
   datagrams: ICMP errors share the receive buffer, and tokio's budget let their task read fewer than the driver caused. The last row was not
   measured without the one before it.
 
@@ -29,14 +29,14 @@ Timing each phase of the host's iterations showed what was left.
 
 | Case | Cause | Change | Longest iteration or wait in the socket, ms, before; after |
 |---|---|---|---|
-| `scale-sessions` | 256 pings took 10 ms to send. The step grew with that lateness, which made it later. | A fixed step of 64. A busy driver's [share of its thread](late-timeouts.md) keeps the timers from starving. | 19; under 10 |
-| `scale-references` | One batch of datagrams had about 200,000 `Release` frames to decode | They are queued undecoded | 46; 19 and 22 |
+| Mass kill | 256 pings took 10 ms to send. The step grew with that lateness, which made it later. | A fixed step of 64. A busy driver's [share of its thread](late-timeouts.md) keeps the timers from starving. | 19; under 10 |
+| Mass release | One batch of datagrams had about 200,000 `Release` frames to decode | They are queued undecoded | 46; 19 and 22 |
 
 These are single runs on a core of which compilers took up to half. The exports of an ended session are also listed only after its releases; that
 was not timed alone.
 
-At the caller, the longest unrelated call of `scale-references` now took 16 ms (13–16) in three runs, and 4 to 10 ms while the host was idle.
-That of `scale-sessions` took 21 ms (16–29), and 31 ms (23–34) in the 10 s before the peers were killed.
+At the caller, the longest unrelated call of the mass release now took 16 ms (13–16) in three runs, and 4 to 10 ms while the host was idle.
+That of the mass kill took 21 ms (16–29), and 31 ms (23–34) in the 10 s before the peers were killed.
 
 ## Open
 

@@ -33,7 +33,7 @@ merging older ones also fails the gifts between them. Drops that no gift require
 
 ## Cost under overload
 
-Stress case `overload factor=10 duration_s=5` on a loaded machine, before callers had a [backoff](overload.md):
+Ten times a host's capacity for 5 s, on a loaded machine, before callers had a [backoff](overload.md):
 
 | `Decide` for a refusal that stops nothing | Before waivers | With waivers |
 |---|---|---|

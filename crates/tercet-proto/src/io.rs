@@ -1,4 +1,4 @@
-//! The values that the transport exchanges with its driver.
+//! The values that an endpoint exchanges with its driver's sockets.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -26,7 +26,7 @@ impl Wire<'_> for SessionId {
 }
 
 new_key_type! {
-    /// The dense, local index of a session. It stays reserved until `release_session`.
+    /// The dense, local index of a session. It stays reserved until the partition removes the session.
     pub(crate) struct SessionKey;
 }
 

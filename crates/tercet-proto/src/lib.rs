@@ -1,6 +1,6 @@
 //! Sans-IO state machines of the Tercet protocol. Applications use the `tercet` crate instead.
 //!
-//! An [`Endpoint`] is one node. It owns no socket, clock or source of randomness: a driver feeds it
+//! An [`Endpoint`] is one partition of a node. It owns no socket, clock or source of randomness: a driver feeds it
 //! time and packets, and polls it for events and packets. It has two layers:
 //!
 //! - `link` turns datagrams and TCP connections into authenticated sessions with reliable,

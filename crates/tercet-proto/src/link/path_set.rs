@@ -1,7 +1,7 @@
 //! The choice between a link's two paths.
 //!
 //! Small messages use datagrams even beside a connection, so that they pass bulk transfers. Short and slow streams use
-//! datagrams unless a connection is open. Bulk data waits for a connection, unless dials fail.
+//! datagrams unless a connection is open. Bulk data waits for a connection, unless it gets no slot or dials fail.
 
 use super::Sender;
 use super::acks::AckScheduler;

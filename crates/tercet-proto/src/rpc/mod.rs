@@ -1,4 +1,4 @@
-//! References, calls and handoffs, over the transport's reliable channels.
+//! References, calls and handoffs, over the reliable channels of links.
 //!
 //! | Module | Owns |
 //! |---|---|

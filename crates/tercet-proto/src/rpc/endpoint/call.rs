@@ -12,7 +12,7 @@ pub struct CallHandle<'a> {
 }
 
 impl CallHandle<'_> {
-    /// Changes the time without progress after which the call and its streams fail.
+    /// Changes the timeout of the call and its streams. It is a fixed deadline, unless the call has streams.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.partition.tables.calls.set_timeout(&mut self.partition.tables.outbox, self.id, timeout);
     }
