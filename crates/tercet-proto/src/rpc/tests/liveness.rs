@@ -231,6 +231,22 @@ fn hand_off_at_once_after_a_suspend_has_stopped_the_hosts_clock() {
 }
 
 #[test]
+fn correct_the_hosts_clock_after_a_suspend_that_caused_no_suspicion() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_for(SECOND);
+    network.clock_lags[HOST] = 4 * SECOND;
+    network.run_for(5 * SECOND);
+    // The host's first packet has no echo, and its frame needs no answer, since it names an unknown reference.
+    let frame = crate::rpc::frame::ImportFrame::RequestAccept(crate::rpc::ids::ReferenceNumber(1000));
+    network.endpoints[HOST].0.update_all_sessions(|session| _ = session.context.send(&frame));
+    network.run_for(SECOND / 2);
+
+    let certificate = network.issue_certificate(reference);
+    assert_eq!(certificate.claims.issued_at - network.endpoints[HOST].0.transport.now(), Duration::ZERO);
+}
+
+#[test]
 fn drain_until_a_gift_that_has_no_certificate_yet_is_redeemed() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);

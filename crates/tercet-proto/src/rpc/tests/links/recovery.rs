@@ -95,6 +95,18 @@ fn back_off_beyond_a_second_and_resume_at_the_first_answer() {
 }
 
 #[test]
+fn resume_at_the_first_answer_at_any_point_of_a_backoff() {
+    for outage_ms in (10_000..30_000).step_by(1300) {
+        let mut network = Network::create_pair(100);
+        network.set_firewall(HOST, Firewall::Drop, Firewall::Drop);
+        network.call_and_run(outage_ms);
+        network.set_firewall(HOST, Firewall::Accept, Firewall::Drop);
+        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == 100);
+        assert!(elapsed_ms < 1600, "outage_ms={outage_ms} elapsed_ms={elapsed_ms}");
+    }
+}
+
+#[test]
 fn acknowledge_stream_bytes_at_once_on_request() {
     for (is_requested, expected_ms) in [(false, 15..20), (true, 1..4)] {
         let mut network = Network::create_pair(0);
