@@ -34,6 +34,11 @@ impl RunQueue {
         self.new.push_back(key);
     }
 
+    /// Like [`Self::push`], without the priority of a new session.
+    pub fn push_busy(&mut self, key: SessionKey) {
+        self.old.push_back((key, 0));
+    }
+
     /// Returns the session to serve. It stays queued until [`Self::remove_current`].
     #[inline]
     pub fn select(&mut self, now: Time, count_waiting_gifts: impl FnOnce(SessionKey) -> usize) -> Option<SessionKey> {

@@ -103,7 +103,11 @@ impl Sessions {
         self.total_load = self.total_load + *load - previous_load;
         if !*is_in_run_queue && session.exports.is_runnable() {
             *is_in_run_queue = true;
-            self.run_queue.push(key);
+            // A caller that backs off keeps its backlog, so its session only appears to have been idle.
+            match session.exports.is_backing_off(tables.outbox.now()) {
+                true => self.run_queue.push_busy(key),
+                false => self.run_queue.push(key),
+            }
         }
         if previous_state != session.peer.state() {
             self.update_indexes(key, previous_state);

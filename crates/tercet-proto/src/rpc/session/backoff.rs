@@ -17,6 +17,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The backoff ends after this time, and after two of the host's delays, without a refusal.
 const MIN_DURATION: Duration = Duration::from_secs(2);
 
+/// Returns the end of the backoff that a refusal at `now` starts, of a call that had waited for `host_delay`.
+pub(super) fn compute_backoff_end(now: Time, host_delay: Duration) -> Time {
+    now + MIN_DURATION.max(host_delay.saturating_mul(2))
+}
+
 #[derive(Default)]
 pub(super) struct Backoff {
     token_count: f32,
@@ -32,7 +37,7 @@ impl Backoff {
     pub fn record_refusal(&mut self, now: Time, host_delay: Duration) {
         self.token_count = (self.token_count - EXCESS_TOKENS).max(0.0);
         (self.host_delay, self.next_probe) = (host_delay, now + PROBE_INTERVAL);
-        self.end = now + MIN_DURATION.max(host_delay.saturating_mul(2));
+        self.end = compute_backoff_end(now, host_delay);
     }
 
     pub fn record_result(&mut self) {

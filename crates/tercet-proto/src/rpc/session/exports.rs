@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use super::backoff::compute_backoff_end;
 use super::dispatcher::Dispatcher;
 use super::drain::AwaitedCertificates;
 use super::drop_log::UNDECIDED_DROP_BYTES;
@@ -25,6 +26,8 @@ use crate::{ReferenceError, Request, RequestError, RevokerId, StreamId, Time};
 pub(in crate::rpc) struct Exports {
     pub(super) table: ExportTable,
     dispatcher: Dispatcher,
+    /// Until when the peer backs off, because this node has refused one of its calls as overloaded.
+    backoff_end: Time,
     pub(super) redeemer: Redeemer,
     pub(super) gifts: GiftSender,
     /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
@@ -246,6 +249,9 @@ impl Exports {
 
     #[inline]
     pub fn finish_call(&mut self, context: &mut Context<'_>, name: CallName, result: &mut Result<Reply, RequestError>) {
+        if let Err(RequestError::Overloaded { delay }) = *result {
+            self.backoff_end = compute_backoff_end(context.now(), delay);
+        }
         reply::finish_call(context, (&mut self.table, &mut self.gifts, &mut self.dispatcher.throttle), name, result);
     }
 }
@@ -268,6 +274,10 @@ impl Exports {
     #[inline]
     pub fn is_runnable(&self) -> bool {
         self.dispatcher.is_runnable(&self.table)
+    }
+
+    pub fn is_backing_off(&self, now: Time) -> bool {
+        now < self.backoff_end
     }
 
     pub fn is_congested(&self) -> bool {

@@ -79,3 +79,20 @@ fn ignore_the_refusal_of_a_call_that_was_close_to_its_deadline() {
     start_calls(&mut network, CALLER, reference, 50);
     assert_eq!(serve_requests(&mut network, 200), 50);
 }
+
+#[test]
+fn serve_a_light_caller_before_one_that_backs_off() {
+    for (delay_s, expected_callers) in [(1, [CALLEE, CALLER]), (3, [CALLER, CALLEE])] {
+        let (mut network, reference) = overload_host(None);
+        let light_reference = network.obtain_reference(CALLEE, HOST);
+        network.run_for(Duration::from_secs(delay_s));
+        // Both calls arrive before the host starts one.
+        for (holder, reference) in [(CALLER, reference), (CALLEE, light_reference)] {
+            start_calls(&mut network, holder, reference, 1);
+            network.poll_endpoint(holder);
+        }
+        let callers = [(); 2].map(|()| network.take_request(HOST).unwrap().caller);
+        let expected_callers = expected_callers.map(|index| network.endpoints[index].0.tables.node.id);
+        assert_eq!(callers, expected_callers, "delay_s={delay_s}");
+    }
+}
