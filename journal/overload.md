@@ -103,8 +103,50 @@ The light client's p99 in that last run was 393 ms.
 - A cancelled call seemed as refusable as any other. The simulator found that its caller never learns of the refusal.
 - Deferred `Decide` frames relied on a later call, which a throttled session may never send. They now leave after a timer.
 
+## A caller that backs off appeared to be idle
+
+The 393 ms were a regression. A caller that backs off keeps its backlog, so its session is empty at the host and entered the run queue as
+new, with the light client's priority. The host now queues it as busy until the backoff that its last refusal started has ended.
+
+`stress overload work_us=200` on four shared cores at a raised priority. Each pair of rows is three alternating runs, and six at 2x with 2,000 clients.
+
+| Load; clients | Build | Goodput, % | Light client's p50, ms | Its p99, ms |
+|---|---|---|---|---|
+| 5x; 2,000 | aea54ba | 87 (82–93) | 1.4 (1.4–1.5) | 77 (66–382) |
+| | Before | 71 (67–73) | 16 (16–25) | 251 (242–272) |
+| 5x; 2,000 | aea54ba | 81 (77–88) | 1.6 (1.5–1.6) | 99 (73–230) |
+| | After | 92 (89–95) | 1.5 (1.4–1.5) | 254 (84–361) |
+| The same for 18 s, not 6 | aea54ba | 78 (74–88) | 1.6 (1.5–1.6) | 8.2 (5.7–8.7) |
+| | After | 93 (84–94) | 1.4 (1.4–1.6) | 8.1 (5.4–19) |
+| 2x; 2,000 | aea54ba | 94 (88–98) | 6.5 (1.8–16) | 294 (264–384) |
+| | After | 90 (84–94) | 1.4 (1.4–1.6) | 234 (180–422) |
+| 10x; 1,000 | aea54ba | 82 (75–95) | 1.5 (1.5–1.6) | 12 (8.8–16) |
+| | After | 95 (95–105) | 1.4 | 10 (9.9–31) |
+| 2x; 100 | aea54ba | 100 (97–102) | 1.3 (1.3–1.4) | 3.8 (2.9–6.2) |
+| | After | 98 (97–100) | 1.3 | 4.8 (4.5–7.6) |
+| 10x; 100 | aea54ba | 90 (84–96) | 1.3 (1.2–1.3) | 4.3 (3.5–5.4) |
+| | After | 94 (94–98) | 1.2 (1.2–1.3) | 3.9 (3.3–4.8) |
+| The same with 30 s timeouts | aea54ba | 88 (86–96) | 1.3 | 4.7 (3.2–6.7) |
+| | After | 95 (91–108) | 1.4 (1.3–1.4) | 5.0 (3.7–8.4) |
+
+In 6 s the light client makes about 100 calls, so two slow ones decide its p99. The median and the goodput showed the regression.
+
+## `StalledGift` on a machine that is too small
+
+`leak.toml` on two cores, with 400 workers, 20 shards, 2 schedulers, 7,500 calls/s, 40,000 handoffs a minute and 40 artifacts/s for 60 s, reported 8 to 217
+stalled gifts in four runs before that change, and 0 to 263 in five after it. One run with 2,500 calls/s, 20,000 handoffs and 25 artifacts/s reported none.
+
+We suspected that the gifts waited for their givers. The histories of two runs, with 336 such gifts, refute that:
+
+- Every earlier call of the giver had started or ended at most 0.1 s after the confirmation.
+- The 301 whose host a call identifies were on two shards. The fastest call of any caller took 3.0 s (0.3–4.7) to start there at that time.
+- For all but one of those, no later call of the recipient started on that host during the 5 s, through any reference.
+
+So the reports are true, and show an overloaded host that the workload does not declare. Both runs were also void for their lateness. The checker is unchanged.
+
 ## Open
 
+- A starved host delays even its lightest callers by seconds. The queue is probably its socket, which is not fair; we have not traced it.
 - All but 0.3 points of the remaining 7% are calls on references whose handoffs failed during the overload. That error is permanent, and the grid's
   jobs keep calling.
 - Calls behind an unconfirmed handoff, and to a host too starved to answer, still fail only after 10 to 15 s.
