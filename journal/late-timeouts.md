@@ -53,5 +53,5 @@ of the one-hour soak, but we traced neither.
 ## A false report
 
 Under overload, `leak.toml` also reported `GiftOrder`. The grid recorded a gift, and issued its certificate up to 17 s later, when
-the giver had already read the earlier call's error. It now waits for the reference first. Since then, nine overloaded runs of
+the giver had already read the earlier call's error. It now waits for the reference first. Since then, 17 overloaded runs of
 `leak.toml` had no `GiftOrder`, and seven of `overload.toml` on four cores had no violation.

@@ -135,6 +135,7 @@ In 6 s the light client makes about 100 calls, so two slow ones decide its p99. 
 
 `leak.toml` on two cores, with 400 workers, 20 shards, 2 schedulers, 7,500 calls/s, 40,000 handoffs a minute and 40 artifacts/s for 60 s, reported 8 to 217
 stalled gifts in four runs before that change, and 0 to 263 in five after it. One run with 2,500 calls/s, 20,000 handoffs and 25 artifacts/s reported none.
+In four more runs each, simultaneous and with the cores swapped, it was 143 (76–161) before and 138 (90–207) after, and 89% (87–93) and 91% (87–95) of handoffs succeeded.
 
 We suspected that the gifts waited for their givers. The histories of two runs, with 336 such gifts, refute that:
 
