@@ -13,7 +13,7 @@ The grid is `smoke.toml` without its fault, with 100 workers, 20 shards and 30,0
 | Replacing a timer that is far too early | Grid: thousands of context switches | 47.9 (46.1–49.1) | 60.4 (58.9–61.4) | Kept |
 | `prioritize` | Grid: job p50, ms | 1.20 (0.89–2.14) | 1.31 (1.15–2.72) | Kept: better with each seed, but within the noise |
 | Prefetching a batch's sessions | 5,000 sessions, 10,000 calls a second: host's CPU, % | 48 (45–50) | 50 (50–51) | Kept; see also [call-cost](call-cost.md) |
-| The initiator redials first | Failures in 8,000 simulator seeds | 0 | 2 | Kept |
+| The initiator redials first | Failures in 8,000 simulator seeds | 0 | 2 | Kept. Later, 30,000 seeds had no `MaskedFaults` failure without it, so it may no longer be needed. |
 | Cancelling a probe before its second SYN | Connections after a cut | 78 (0–829) | 277 (109–425) | Kept; see [silence](silence.md) |
 | Comparing both paths before a move | Sessions that moved after a cut | 431 (0–1,588) | 615 (0–1,604) | Kept, with a longer timeout |
 | Doubling the stall timeout | Failures in 8,000 seeds | 0 | 0 | Removed in 299c0d3; reports of progress replace it |

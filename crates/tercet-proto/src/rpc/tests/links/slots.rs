@@ -175,3 +175,22 @@ fn accept_at_most_256_connections_for_bulk_data() {
     }
     assert_eq!((network.nodes[HOST].stream_bytes, network.dial_count), (300 * STREAM_BYTES, 256));
 }
+
+#[test]
+fn delay_the_responders_redial_so_that_dials_do_not_cross() {
+    let config = Config { paths: Paths::TcpOnly, ..Config::default() };
+    let mut network = Network::create_star(&config, 0);
+    network.add_node(&config, true);
+    network.connect(CLIENT, HOST);
+    network.run_for(100);
+    network.call_and_run(100);
+    assert_eq!(network.dial_count, 1);
+    network.close_connections();
+    network.nodes[CLIENT].is_paused = true;
+    network.send_message(HOST, CLIENT, 100);
+    network.run_until(|network| !network.peer_statistics(HOST, CLIENT).has_connection);
+    let elapsed_ms = network.run_until(|network| network.dial_count == 2);
+    assert!((2..20).contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
+    network.nodes[CLIENT].is_paused = false;
+    network.run_until(|network| network.nodes[CLIENT].message_bytes == 100);
+}
