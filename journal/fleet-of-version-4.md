@@ -1,7 +1,7 @@
 # What the fleet and a million seeds showed about protocol version 4
 
-docs/performance.md has the method. Its tables used ee85962 with the changes of 5be69fa and 1e0e8eb, before the last five fixes. Its rows on
-the killed shard, power loss and overload, and the 19 s recovery, used 768fb6e, before the fix of the transfer rate.
+docs/performance.md has the method, and the figures of [the third fleet](#the-third-fleet). Fleets A and B ran ee85962 with the changes of
+5be69fa and 1e0e8eb, with 60 s of peak and separate stampedes. Their faults and overload ran 768fb6e.
 
 | Three runs each | aea54ba | Version 4 |
 |---|---|---|
@@ -24,7 +24,9 @@ first-result p99 of 3.7 s and 518 MiB, because the shard's core was the limit an
 results, and yielding to handshakes, gave 166 ms and 53 MiB. At an MTU of 1,500, that version had 664 ms and 3 connections, against
 6.4 s and 1,927 for aea54ba, and 324 ms without downloads. All are single runs. [transfer-scheduler](transfer-scheduler.md) has the next failure, at ordinary peak.
 
-## Not explained
+## Not explained at the time
+
+[transfer-scheduler](transfer-scheduler.md) and [partition-recovery](partition-recovery.md) have the causes of the first two.
 
 - The artifacts' tail at peak is still far worse than without the scheduler in two of three runs. We suspect the same foreign delay.
 - After an 11 s partition, aea54ba recovered in 14 s with 67 failed unaffected jobs, and version 4 not within 33 s, with 195. Each is one
@@ -51,3 +53,33 @@ overloaded, with 5,000 calls/s: 44 million calls and 31 million gifts, most of t
 in 71 s. It failed: three calls were pending for 19 to 23 s against a bound of 15, and 3 calls and 50 handoffs of healthy workers failed.
 
 Each of the six fuzz targets ran for an hour without a sanitizer, and found nothing.
+
+## The third fleet
+
+It ran a5661ef, which lacks only the run queue's fix for throttled callers (e82945d). Its tunnels were noisier, with a round trip of 13 ms at p99.
+
+| Three alternating runs | aea54ba | a5661ef | Plain sockets |
+|---|---|---|---|
+| Peak job p50, ms | 7.8 (7.8–10.0) | 7.9 (7.9–8.8) | 7.2 (7.0–7.7) |
+| Peak job p99, ms | 47 (31–53) | 40 (38–58) | 44 (40–71) |
+| Cores | 21.8 (21.7–22.8) | 21.6 (21.6–22.3) | 16.1 (16.0–16.2) |
+| Artifact p99.9, s | 0.98 (0.87–1.03) | 0.93 (0.84–1.08) | 0.97 (0.88–0.97) |
+| Cold stampede p99, ms | 45 (27–131) | **120 (80–145)** | 31 (24–43) |
+| With downloads: first result p99, ms | 1,870 (1,200–2,420) | 158 (116–377) | 63 (55–75) |
+| Residents' p99, ms; shard's MiB; connections | 62; 509; 4,625 | 14; 52; 51 | 42; 75; 5,057 |
+
+At peak, the two versions and plain sockets cannot be told apart at p99, because the tunnels set it. The artifacts' tail is gone.
+Recovery from a partition took 1.8 s instead of 19 s and more. In the 20 s after an overload, 0.4% of calls failed instead of 9%; part of
+that is the grid, which no longer offers an overload's load after its end.
+
+Open:
+
+- **The cold stampede may have regressed.** The ranges overlap, but aea54ba was faster in two of three pairs. The core is near its limit
+  there, so a few µs a peer decide the queue.
+- Plain sockets move 500 MB in about the stampede's second, so the network is not the limit of the transfers. Tercet's median transfer ends
+  after 1.7 s, later than gRPC's, and one run of three in each direction took two to three times as long. We did not profile those.
+- Recovery after the killed shard was 6.8 s, against 0.1 s on an earlier fleet. Unaffected jobs missed the same latency limit in that
+  period, so it may be noise.
+
+The first fault run was lost: its start time had passed when the command reached the machines. The budget did not allow 1,000 machines,
+twice the cores for a million calls a second, 38cb950, or this fleet at an MTU of 1,500.
