@@ -166,7 +166,10 @@ impl Handshakes {
     }
 
     pub fn needs_spare_keys(&self) -> bool {
-        self.context.spare_keys.len() < self.context.config().spare_key_count
+        let Context { node, counters, spare_keys, .. } = &self.context;
+        // A client of a single host is unlikely to need another key.
+        let full_count = counters.handshakes_completed - counters.handshakes_resumed;
+        spare_keys.len() < node.config.spare_key_count && (full_count > 1 || !node.addresses.is_empty())
     }
 
     pub fn compute_spare_key(&mut self) {
