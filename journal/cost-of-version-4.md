@@ -1,7 +1,7 @@
 # Cost of version 4
 
 Did protocol version 4 make the cases slower that release aea54ba already served well? The main job's p99 improved by 28 to 40%.
-The p99 of a cold stampede on one core is 72 times the release's, a reference takes 72% more memory, and an idle session 12% more.
+The p99 of a cold stampede on one core was 72 times the release's until [a fix](#spare-keys). A reference takes 72% more memory, and an idle session 12% more.
 
 ## Method
 
@@ -59,7 +59,7 @@ Cells are medians and ranges. A ratio is bold if the ranges do not overlap; thre
 | Peak job p99 | 50% of aea54ba | 72% | Missed |
 | Wide job p99 | 40% of aea54ba, and 20 ms | 60%, 30 ms | Missed |
 | `stampede`, CPU | 3x below the best peer before the first reply | 1.7x in total | The share before the reply was not measured |
-| `stampede`, p99 | 10 ms at 10,000 peers/s | 199 ms at 5,000 | Missed |
+| `stampede`, p99 | 10 ms at 10,000 peers/s | 3.3 ms at 5,000, after the fix | Not measured at 10,000 |
 | `resumed`, CPU | 3.5x below the best peer | 2.3x below tarpc's earlier 178 µs | Missed |
 | `fan_in` | 1.2x the floor | 1.75x | Missed |
 | `pipelined` | 2.5x below the best peer | 1.5x | Missed |
@@ -71,8 +71,15 @@ Cells are medians and ranges. A ratio is bold if the ranges do not overlap; thre
 | Certificate | 1 µs | 0.65 µs | Met |
 | Idle session | 3 KiB | 3.8 KiB | Missed |
 
+## Spare keys
+
+The stampede's tail was in the generators. The rule that a client of one host computes no spare keys had been removed, because no test
+failed without it. Each of the 5,000 new clients then computed 32 keys, in a few processes. With the rule restored, three alternating runs on
+an Intel Xeon have a p99 of 3.26 (3.16–7.41) ms instead of 211 (206–217). The rule applies only to nodes that advertise no address; we have
+not shown that it explains [the fleet's cold stampede](fleet-of-version-4.md#the-third-fleet).
+
 ## Open
 
-- The regressions of the stampede's p99 and of memory occur in every run, and have not been profiled or bisected.
+- The regressions of memory occur in every run, and have not been profiled or bisected.
 - Fan-in is 5 to 15% worse in all three of its measures, though their ranges overlap.
 - Not measured: the grid's `stampede`, `peak-short` on gRPC and plain sockets, `isolation`, `overload` and `message_streams`.

@@ -67,7 +67,7 @@ Five client cores limit that load, so it shows only large effects.
 | A retry's delay is at most 2 s | A full queue gives 1.7 s, and the initiator has its own limit | Removed |
 | No backoff after the first failed dial | No test failed | Removed; the backoff starts at 25 ms |
 | Backoff limited to a 16th of the lease | No test failed | Removed |
-| A client of one host computes no spare keys | No test failed | Removed |
+| A client of one host computes no spare keys | No test failed, but [a benchmark did](cost-of-version-4.md#spare-keys) | Removed, then restored with a test |
 | Retries for queued handshakes | No effect on this load | Kept with a test: only they stop the dials of a stampede through a URI, which [once collapsed](stampede-collapse.md) a fleet |
 | The expected delay slows retransmissions | p99 523 (465 to 534) against 421 (391 to 557) ms | Kept, with a new test |
 | Addresses that needed a connection are dialled at once; so are all, on a node that never received a datagram | 250 ms more for each session | Kept, with a new test |

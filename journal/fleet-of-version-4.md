@@ -56,7 +56,7 @@ Each of the six fuzz targets ran for an hour without a sanitizer, and found noth
 
 ## The third fleet
 
-It ran a5661ef, which lacks only the run queue's fix for throttled callers (e82945d). Its tunnels were noisier, with a round trip of 13 ms at p99.
+It ran a5661ef, which lacks the run queue's fix for throttled callers (e82945d) and the rule on [spare keys](cost-of-version-4.md#spare-keys). Its tunnels were noisier, with a round trip of 13 ms at p99.
 
 | Three alternating runs | aea54ba | a5661ef | Plain sockets |
 |---|---|---|---|
@@ -83,3 +83,9 @@ Open:
 
 The first fault run was lost: its start time had passed when the command reached the machines. The budget did not allow 1,000 machines,
 twice the cores for a million calls a second, 38cb950, or this fleet at an MTU of 1,500.
+
+## A million seeds again
+
+At a5661ef, 2 of seeds 0 to 999,999 fail, instead of 41. In both, a call ends late: 767272 after 47.8 s without progress against a bound of
+45 s, and 815486 after 56.0 s against 47.4 s. Neither is diagnosed. Some of the earlier failures were errors of the checks, and two checks
+now excuse blocked UDP to a node that cannot be dialled; [independent-check](independent-check.md) reviews those changes.

@@ -456,3 +456,6 @@ slice, and is sound. Reading found no further wrong answer in waivers and fences
 | The rate controller's tests and the mutations | The limits are the same or stricter. Mutations went with their mechanisms, or were duplicates; `compete_with_a_foreign_queue` has none now. |
 | The tests of the skip barrier, the mask of abandoned calls and stored certificates | Yes: their successors check each drop exactly, and parse the format of 0.1.0. |
 | A timeout may be 3.25 passes over the run queue late, not 2, with 300 tasks instead of one | Stricter in effect: if the driver always yields, the new test fails and the old one passes. |
+
+The same check ran again at `5e46e9f`, after the run queue's fix: 722,868 calls, 96,699 gifts, 18,645 order races, 20,559 unknown outcomes
+and 474 faults, with no violation. A model that wrote neither has read that fix and `7f339f6`, and found no defect.
