@@ -21,6 +21,8 @@ use crate::Bytes;
 const MAX_SIZE_HINT: usize = 4096;
 /// A shorter value is copied, which costs little and lets an error name its field.
 const MIN_KEPT_BYTES: usize = 4096;
+/// Three bytes can encode 255 `Some` around a nil. A payload may have this many in total, and two more for each byte.
+const BASE_SOME_LIMIT: usize = 65_536;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -32,7 +34,7 @@ pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a,
 /// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
 #[inline(always)]
 pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: usize) -> Result<T, String> {
-    let mut decoder = Decoder { payload: buffer, offset, ..Decoder::default() };
+    let mut decoder = Decoder::new(buffer, offset);
     match T::deserialize(&mut decoder) {
         Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
@@ -44,7 +46,7 @@ pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: 
 /// Decodes the payload again to find the failing field. Tracking the path allocates, so valid payloads skip it.
 #[cold]
 fn explain_error<T: DeserializeOwned>(payload: Cow<'_, [u8]>, error: Error) -> String {
-    match serde_path_to_error::deserialize::<_, T>(&mut Decoder { payload, ..Decoder::default() }) {
+    match serde_path_to_error::deserialize::<_, T>(&mut Decoder::new(payload, 0)) {
         Err(located) if located.path().iter().len() > 0 => format!("`{}`: {error}", located.path()),
         _ => error.to_string(),
     }
@@ -68,6 +70,7 @@ enum Token {
 #[derive(Default)]
 struct Decoder<'a> {
     payload: Cow<'a, [u8]>,
+    initial_length: usize,
     offset: usize,
     /// Whether `payload` is only what followed the value that took its buffer.
     is_buffer_taken: bool,
@@ -75,9 +78,15 @@ struct Decoder<'a> {
     wrappers: WrapperDepth,
     /// How many `Some` of the `SOME_NIL_TYPE` value at `offset` were visited.
     visited_some_count: u8,
+    total_some_count: usize,
 }
 
-impl Decoder<'_> {
+impl<'a> Decoder<'a> {
+    #[inline(always)]
+    fn new(payload: Cow<'a, [u8]>, offset: usize) -> Self {
+        Self { initial_length: payload.len(), payload, offset, ..Self::default() }
+    }
+
     #[inline(always)]
     fn read_range(&mut self, length: usize) -> Result<Range<usize>> {
         if length > self.payload.len() - self.offset {
@@ -121,6 +130,11 @@ impl Decoder<'_> {
             return Ok(Token::Nil);
         }
         self.visited_some_count += 1;
+        self.total_some_count += 1;
+        let limit = BASE_SOME_LIMIT + 2 * self.initial_length;
+        if self.total_some_count > limit {
+            return Err(Error::new(format_args!("the payload has more than {limit} `Some` around nil values")));
+        }
         self.offset = start;
         Ok(token)
     }

@@ -231,3 +231,12 @@ fn text_is_accepted_only_if_it_is_valid_utf8() {
         assert!(decode::<String>(&payload).is_err(), "prefix_length = {prefix_length}");
     }
 }
+
+#[test]
+fn nested_options_cost_work_in_proportion_to_their_bytes() {
+    let shallow_options = vec![Some(Some(Some(Some(Some(Some(())))))); 100_000];
+    let mut payload = encode(&shallow_options);
+    assert_eq!(decode(&payload), Ok(shallow_options));
+    payload.iter_mut().skip(7).step_by(3).for_each(|some_count| *some_count = 100);
+    assert!(decode::<serde::de::IgnoredAny>(&payload).unwrap_err().contains("`Some` around nil values"));
+}
