@@ -89,3 +89,13 @@ twice the cores for a million calls a second, 38cb950, or this fleet at an MTU o
 At a5661ef, 2 of seeds 0 to 999,999 fail, instead of 41. In both, a call ends late: 767272 after 47.8 s without progress against a bound of
 45 s, and 815486 after 56.0 s against 47.4 s. Neither is diagnosed. Some of the earlier failures were errors of the checks, and two checks
 now excuse blocked UDP to a node that cannot be dialled; [independent-check](independent-check.md) reviews those changes.
+
+## Soak and fuzzing again
+
+Both used a5661ef. `leak.toml` ran for an hour on eight cores, with 334 processes, 5,000 calls/s and 20,000 handoffs a minute. Its 29 million
+calls and 12 million gifts had no violation, and no operation of a healthy worker failed. Memory grew 1.07x, and was reclaimed in 71 s.
+The verdict is still `fail`: the job p99 was 32 ms against a limit of 10.5, on a machine whose other cores were saturated.
+
+Five fuzz targets found nothing in an hour. After 38 minutes, `payload` timed out on 458 KB of nested options, in which three bytes
+cost 245 visitor calls. 0da7242 limits their total. That input now takes 1.4 s under the sanitizer instead of over 30; the target has run
+for only 45 s since.

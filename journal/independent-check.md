@@ -459,3 +459,9 @@ slice, and is sound. Reading found no further wrong answer in waivers and fences
 
 The same check ran again at `5e46e9f`, after the run queue's fix: 722,868 calls, 96,699 gifts, 18,645 order races, 20,559 unknown outcomes
 and 474 faults, with no violation. A model that wrote neither has read that fix and `7f339f6`, and found no defect.
+
+**The last run, at `0da7242`, failed one rule.** It had 719,595 calls, 96,551 gifts, 17,976 order races, 21,094 unknown outcomes and 484
+faults. Four calls ended with `CallDropped` although no abandoned call explains it. Three are on one promise, whose first pipelined call
+was refused as `ShuttingDown` and was awaited. By the code, any refusal on an unresolved promise breaks it, because a callee that is not the
+host cannot fail the gifts behind that call. The rule allows no such break. The fourth call was not traced. The other 28 rules held, so no
+outcome was false and no order was wrong. Neither the rule nor the library was changed.
