@@ -70,6 +70,8 @@ pub(crate) enum IfExists {
 pub(crate) fn write_secret_file(path: &Path, text: String, if_exists: IfExists) -> io::Result<()> {
     let (text, path) = (Zeroizing::new(text), std::path::absolute(path)?);
     let directory = path.parent().unwrap_or(&path);
+    // Opening it can fail, which must leave an earlier file in place.
+    let directory_file = cfg!(unix).then(|| File::open(directory)).transpose()?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     writeln!(file, "{}", *text)?;
     file.as_file().sync_all()?;
@@ -81,7 +83,7 @@ pub(crate) fn write_secret_file(path: &Path, text: String, if_exists: IfExists) 
         }
         IfExists::Replace => file.persist(&path)?,
     };
-    if cfg!(unix) { File::open(directory)?.sync_all() } else { Ok(()) }
+    directory_file.map_or(Ok(()), |directory| directory.sync_all())
 }
 
 pub(crate) fn read_secret_file<T: FromStr<Err = ParseError>>(path: &Path) -> io::Result<T> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 /// Reads start small and grow while the source fills them, since a reader may keep a buffer of the same size.
-const MIN_READ_BYTES: usize = 16 * 1024;
+pub(super) const MIN_READ_BYTES: usize = 16 * 1024;
 const MAX_READ_BYTES: usize = 256 * 1024;
 const MAX_POOLED_BUFFERS: usize = 32;
 

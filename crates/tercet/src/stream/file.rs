@@ -1,18 +1,20 @@
 //! Streams from and to files. System calls that may block run on the blocking pool, with the chunks as their buffers.
 
-use std::fs::{File, Metadata, Permissions};
+use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::SystemTime;
 
 use bytes::Bytes;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 
 use super::ByteStream;
-use super::buffer::{BufferAllocator, ReadBuffer};
+use super::blocking::{Cancellation, run_job, spawn_job};
+use super::buffer::{BufferAllocator, MIN_READ_BYTES, ReadBuffer};
 
 /// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -20,6 +22,8 @@ const MAX_BATCH_BYTES: usize = 1024 * 1024;
 pub(crate) struct FileReader {
     file: Arc<File>,
     pub(super) expected_length: Option<u64>,
+    /// The length and modification time of a regular file when the stream was created.
+    initial_version: Option<(u64, Option<SystemTime>)>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
     /// Cleared if the file system cannot read without blocking.
@@ -28,11 +32,12 @@ pub(crate) struct FileReader {
 
 impl FileReader {
     pub(super) fn new(mut file: File) -> Self {
-        let metadata = file.metadata().ok().filter(Metadata::is_file);
-        let expected_length = metadata.and_then(|metadata| metadata.len().checked_sub(file.stream_position().ok()?));
+        let initial_version = file.metadata().ok().filter(Metadata::is_file).as_ref().map(get_version);
+        let expected_length = initial_version.and_then(|(length, _)| length.checked_sub(file.stream_position().ok()?));
         Self {
             file: Arc::new(file),
             expected_length,
+            initial_version,
             allocator: BufferAllocator::default(),
             read: None,
             supports_cached_reads: true,
@@ -41,6 +46,34 @@ impl FileReader {
 
     /// Returns an empty chunk at the end of the file.
     pub(super) fn poll_read(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
+        // A file under /proc/sys has the length 0, and ends after its first read however short that was.
+        let max_length = if self.expected_length == Some(0) { max_length.max(MIN_READ_BYTES) } else { max_length };
+        let chunk = ready!(self.poll_chunk(context, max_length))?;
+        if chunk.is_empty() {
+            self.check_end()?;
+        }
+        Poll::Ready(Ok(chunk))
+    }
+
+    /// Fails if the reads have ended because the file was truncated. The length of an unchanged file can be false.
+    fn check_end(&mut self) -> io::Result<()> {
+        let Some(initial_version @ (initial_length, _)) = self.initial_version else { return Ok(()) };
+        let version @ (length, _) = get_version(&self.file.metadata()?);
+        if version != initial_version
+            && let position = self.file.stream_position()?
+            && !(initial_length..=length).contains(&position)
+        {
+            return Err(io::Error::new(
+                io::ErrorKind::UnexpectedEof,
+                format!(
+                    "the file of initially {initial_length} bytes was truncated; it was read up to offset {position}"
+                ),
+            ));
+        }
+        Ok(())
+    }
+
+    fn poll_chunk(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
         let read = match &mut self.read {
             Some(read) => read,
             None => {
@@ -49,10 +82,10 @@ impl FileReader {
                     return Poll::Ready(Ok(self.allocator.create_chunk(buffer, length)));
                 }
                 let file = self.file.clone();
-                self.read.insert(spawn_blocking(move || {
+                self.read.insert(spawn_job(move || {
                     let length = rustix::io::retry_on_intr(|| rustix::io::read(&file, buffer.as_mut()))?;
                     Ok((buffer, length))
-                }))
+                })?)
             }
         };
         let result = ready!(Pin::new(read).poll(context));
@@ -71,6 +104,10 @@ impl FileReader {
             }
         }
     }
+}
+
+fn get_version(metadata: &Metadata) -> (u64, Option<SystemTime>) {
+    (metadata.len(), metadata.modified().ok())
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
@@ -98,33 +135,18 @@ pub(super) async fn write_stream(mut stream: ByteStream, mut file: File) -> io::
             batch.push(chunk);
         }
         length += batch_bytes as u64;
-        file =
-            spawn_blocking(move || batch.iter().try_for_each(|chunk| file.write_all(chunk)).map(|()| file)).await??;
+        file = run_job(move |cancellation| write_batch(&file, &batch, cancellation).map(|()| file)).await?;
     }
     Ok((file, length))
 }
 
-pub(super) async fn save_stream(stream: ByteStream, path: &Path) -> io::Result<u64> {
-    let path = std::path::absolute(path)?;
-    let target = path.clone();
-    let temporary_file = spawn_blocking(move || create_replacement(&target)).await?;
-    let (file, temporary_path) = temporary_file.map_err(|error| add_path(error, &path))?.into_parts();
-    let (file, length) = write_stream(stream, file).await?;
-    spawn_blocking(move || {
-        file.sync_all()?;
-        temporary_path.persist(&path).map_err(|error| add_path(error.error, &path))?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all().map(|()| length)
+fn write_batch(mut file: &File, batch: &[Bytes], cancellation: &Cancellation) -> io::Result<()> {
+    // A drop must not wait for the reader of a pipe, and need not wait for a file without a name.
+    let is_shared_file = file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.nlink() > 0);
+    batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared_file {
+        true => cancellation.run_effect(|| file.write_all(bytes)),
+        false => cancellation.check_active().and_then(|()| file.write_all(bytes)),
     })
-    .await?
-}
-
-/// Creates the temporary file that will replace `path`, with at most its permissions. The umask also applies.
-fn create_replacement(path: &Path) -> io::Result<tempfile::NamedTempFile> {
-    let mode = match path.metadata() {
-        Ok(metadata) if !metadata.is_file() => return Err(io::Error::other("not a regular file")),
-        metadata => metadata.map_or(0o666, |metadata| metadata.permissions().mode() & 0o777),
-    };
-    tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(path.parent().unwrap_or(path))
 }
 
 pub(super) fn add_path(error: io::Error, path: &Path) -> io::Error {

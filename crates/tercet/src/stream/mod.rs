@@ -1,8 +1,10 @@
 //! Byte streams as arguments and results.
 
+mod blocking;
 mod buffer;
 mod file;
 mod release;
+mod save;
 mod sender;
 mod source;
 mod writer;
@@ -110,12 +112,13 @@ impl ByteStream {
     /// # Ok(()) });
     /// ```
     pub async fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = path.as_ref();
-        let file = tokio::fs::File::open(path).await.map_err(|error| file::add_path(error, path))?;
-        Ok(Self::from_file(file.into_std().await))
+        let path = path.as_ref().to_owned();
+        blocking::run_job(move |_| File::open(&path).map(Self::from_file).map_err(|error| file::add_path(error, &path)))
+            .await
     }
 
-    /// Creates a stream of the bytes of `file`, from its current position.
+    /// Creates a stream of the bytes of `file`, from its current position. The stream fails if the file is truncated
+    /// before its end is read, and includes what is appended until then.
     pub fn from_file(file: File) -> Self {
         Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }
@@ -153,13 +156,22 @@ impl ByteStream {
     /// Stores the rest of the stream as the file `path`, and returns its length.
     ///
     /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
-    /// fails or this future is dropped before that, nothing is left behind.
+    /// fails or this future is dropped before that, nothing is left behind. The directory must be readable.
+    ///
+    /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
+    /// its owner, group and permissions as far as this process can set them, and never gains a reader.
     pub async fn save(self, path: impl AsRef<Path>) -> io::Result<u64> {
-        file::save_stream(self, path.as_ref()).await
+        self.save_with_sync(path, true).await
+    }
+
+    /// Like [`save`](Self::save), but synchronizes the file only if `is_durable`. For the Python package.
+    #[doc(hidden)]
+    pub async fn save_with_sync(self, path: impl AsRef<Path>, is_durable: bool) -> io::Result<u64> {
+        save::save_stream(self, path.as_ref(), is_durable).await
     }
 
     /// Writes the rest of the stream at the current position of `file`, without synchronizing it. Returns the file and
-    /// the number of bytes written.
+    /// the number of bytes written. A regular file does not change after this future is dropped.
     pub async fn write_to_file(self, file: File) -> io::Result<(File, u64)> {
         file::write_stream(self, file).await
     }

@@ -6,6 +6,7 @@ mod calls;
 mod deadlines;
 mod dynamic;
 mod evolution;
+mod files;
 mod grants;
 mod handoff;
 mod interceptors;

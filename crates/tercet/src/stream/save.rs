@@ -1,0 +1,159 @@
+//! Replaces a file atomically and durably with the bytes of a stream.
+
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use tempfile::TempPath;
+
+use super::ByteStream;
+use super::blocking::{Cancellation, run_job};
+use super::file::{add_path, write_stream};
+
+pub(super) async fn save_stream(stream: ByteStream, path: &Path, is_durable: bool) -> io::Result<u64> {
+    let target = std::path::absolute(path)?;
+    let (file, replacement) = run_job(|_| Replacement::create(target)).await.map_err(|error| add_path(error, path))?;
+    let (file, length) = write_stream(stream, file).await?;
+    let commit = run_job(move |cancellation| replacement.commit(&file, is_durable, cancellation));
+    commit.await.map(|()| length).map_err(|error| add_path(error, path))
+}
+
+struct Replacement {
+    /// The file to replace, which is not a symbolic link.
+    path: PathBuf,
+    /// Opened in advance, because that can fail.
+    directory: File,
+    /// `None` for a file without a name, which the kernel removes even if the process is killed.
+    temporary_path: Option<TempPath>,
+}
+
+impl Replacement {
+    fn create(mut path: PathBuf) -> io::Result<(File, Self)> {
+        // This also lets the kernel refuse a loop of links, or a link that this user may not follow.
+        let mode = if find_regular_file(&path)?.is_some() { 0o600 } else { 0o666 };
+        while let Ok(link_target) = path.read_link() {
+            #[cfg(target_os = "linux")]
+            linux::refuse_descriptor_link(get_directory(&path))?;
+            path = get_directory(&path).join(link_target);
+        }
+        let directory = File::open(get_directory(&path))?;
+        #[cfg(target_os = "linux")]
+        if let Some(file) = linux::create_unnamed_file(&directory, mode) {
+            return Ok((file, Self { path, directory, temporary_path: None }));
+        }
+        let permissions = Permissions::from_mode(mode);
+        let (file, name) =
+            tempfile::Builder::new().permissions(permissions).tempfile_in(get_directory(&path))?.into_parts();
+        Ok((file, Self { path, directory, temporary_path: Some(name) }))
+    }
+
+    fn commit(self, file: &File, is_durable: bool, cancellation: &Cancellation) -> io::Result<()> {
+        let Self { path, directory, temporary_path } = self;
+        if let Some(metadata) = find_regular_file(&path)? {
+            copy_access_rights(&path, &metadata, file)?;
+        }
+        let synchronize_file = |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
+        synchronize_file(file)?;
+        cancellation.run_effect(|| {
+            let temporary_path = match temporary_path {
+                #[cfg(target_os = "linux")]
+                None => linux::link_unnamed_file(file, get_directory(&path))?,
+                temporary_path => temporary_path.ok_or(ErrorKind::NotFound)?,
+            };
+            temporary_path.persist(&path).map_err(|error| error.error)
+        })?;
+        match synchronize_file(&directory) {
+            // Some file systems have no such operation.
+            Err(error) if !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
+                let message = format!("the file was replaced, but its directory could not be synchronized: {error}");
+                Err(io::Error::new(error.kind(), message))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn get_directory(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// Returns `None` if `path` does not exist.
+fn find_regular_file(path: &Path) -> io::Result<Option<Metadata>> {
+    match path.metadata() {
+        Ok(metadata) if !metadata.is_file() => Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file")),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Gives `file` the owner, group and permissions of `path`, or narrower permissions if this process cannot set the group.
+fn copy_access_rights(path: &Path, metadata: &Metadata, file: &File) -> io::Result<()> {
+    let mut mode = metadata.mode() & 0o777;
+    let has_group = file.metadata()?.gid() == metadata.gid() || fchown(file, None, Some(metadata.gid())).is_ok();
+    #[cfg(target_os = "linux")]
+    if !linux::copy_access_list(path, file, has_group)? {
+        mode &= 0o700;
+    }
+    if !has_group {
+        // Any user may have moved between the group and the others.
+        mode = (mode & 0o700) | (((mode >> 3) & mode & 0o7) * 0o11);
+    }
+    // A file system with fixed permissions refuses any change.
+    if file.metadata()?.mode() & 0o777 != mode {
+        file.set_permissions(Permissions::from_mode(mode))?;
+    }
+    // Only a privileged process can do this. Any other one already has the content.
+    _ = fchown(file, Some(metadata.uid()), None);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::os::fd::AsRawFd;
+
+    use rustix::buffer::spare_capacity;
+    use rustix::fs::{self, AtFlags, CWD, OFlags, XattrFlags};
+    use rustix::io::Errno;
+
+    use super::*;
+
+    const ACCESS_LIST_NAME: &str = "system.posix_acl_access";
+    const MAX_ATTRIBUTE_BYTES: usize = 64 * 1024;
+
+    /// Replacing the file behind a link such as `/dev/stdout` would discard what is written to the descriptor.
+    pub fn refuse_descriptor_link(link_directory: &Path) -> io::Result<()> {
+        if fs::statfs(link_directory)?.f_type == fs::PROC_SUPER_MAGIC {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "a link to a file descriptor, not a regular file"));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the file system does not support that, or `/proc` is not mounted.
+    pub fn create_unnamed_file(directory: &File, mode: u32) -> Option<File> {
+        let file = fs::openat(directory, ".", OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, mode.into());
+        file.ok().map(File::from).filter(|file| format_descriptor_path(file).exists())
+    }
+
+    pub fn link_unnamed_file(file: &File, directory: &Path) -> io::Result<TempPath> {
+        let source = format_descriptor_path(file);
+        let create_link = |name: &Path| Ok(fs::linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+        Ok(tempfile::Builder::new().make_in(directory, create_link)?.into_temp_path())
+    }
+
+    fn format_descriptor_path(file: &File) -> PathBuf {
+        format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+    }
+
+    /// Replaces the ACL that `file` has inherited. Returns false if `path` has one that `file` could not get.
+    pub fn copy_access_list(path: &Path, file: &File, has_same_group: bool) -> io::Result<bool> {
+        let is_present = |result| match result {
+            Err(Errno::NODATA | Errno::NOTSUP) => Ok(false),
+            result => result.map(|()| true),
+        };
+        let mut list = Vec::with_capacity(MAX_ATTRIBUTE_BYTES);
+        is_present(fs::fremovexattr(file, ACCESS_LIST_NAME))?;
+        let has_list = is_present(fs::getxattr(path, ACCESS_LIST_NAME, spare_capacity(&mut list)).map(drop))?;
+        Ok(!has_list || has_same_group && fs::fsetxattr(file, ACCESS_LIST_NAME, &list, XattrFlags::empty()).is_ok())
+    }
+}

@@ -1,0 +1,199 @@
+//! Streams from and to files, when the file changes or the operation fails or is dropped.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::path::Path;
+use std::sync::mpsc;
+
+use anyhow::Result;
+use futures_util::FutureExt;
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::process::{Uid, geteuid};
+use tercet::ByteStream;
+use tokio::runtime::Builder;
+use tokio::task::spawn_blocking;
+
+use crate::support::*;
+
+const OTHER_ID: u32 = 4242;
+
+fn create_stream() -> ByteStream {
+    b"new".to_vec().into()
+}
+
+/// Drops `operation` while its first, second or later job waits for the blocking pool, and then writes the file itself.
+fn assert_no_effect_after_drop(operation: impl AsyncFn(&Path) -> std::io::Result<()>) -> Result<()> {
+    Builder::new_current_thread().max_blocking_threads(1).build()?.block_on(async {
+        for poll_count in 1.. {
+            let directory = tempfile::tempdir()?;
+            let path = directory.path().join("artifact");
+            let (mut future, mut blocker) = (Box::pin(operation(&path)), None);
+            for _ in 0..poll_count {
+                drop(blocker.take());
+                spawn_blocking(|| {}).await?;
+                let (sender, receiver) = mpsc::channel::<()>();
+                blocker = Some((sender, spawn_blocking(move || receiver.recv())));
+                if let Some(result) = future.as_mut().now_or_never() {
+                    assert!(poll_count > 1);
+                    return Ok(result?);
+                }
+            }
+            drop(future);
+            fs::write(&path, "confirmed")?;
+            drop(blocker);
+            spawn_blocking(|| {}).await?;
+            assert_eq!(fs::read_to_string(&path)?, "confirmed", "poll_count = {poll_count}");
+            assert_eq!(directory.path().read_dir()?.count(), 1, "poll_count = {poll_count}");
+        }
+        unreachable!()
+    })
+}
+
+#[test]
+fn dropped_save_does_not_replace_a_later_file() -> Result<()> {
+    assert_no_effect_after_drop(async |path| create_stream().save(path).await.map(drop))
+}
+
+#[test]
+fn dropped_write_does_not_change_a_later_file() -> Result<()> {
+    assert_no_effect_after_drop(async |path| create_stream().write_to_file(File::create(path)?).await.map(drop))
+}
+
+/// Runs `operation` with the permissions of an ordinary user, also if the test runs as root.
+fn run_without_privileges<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
+    let run_thread = || {
+        if geteuid().is_root() {
+            rustix::thread::set_thread_groups(&[]).unwrap();
+            rustix::thread::set_thread_uid(Uid::from_raw(OTHER_ID + 1)).unwrap();
+        }
+        operation()
+    };
+    std::thread::scope(|scope| scope.spawn(run_thread).join().unwrap())
+}
+
+fn save_without_privileges(path: &Path) -> std::io::Result<u64> {
+    run_without_privileges(|| Builder::new_current_thread().build()?.block_on(create_stream().save(path)))
+}
+
+#[test]
+fn failed_save_leaves_the_earlier_file() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("artifact");
+    fs::write(&path, "earlier")?;
+    fs::set_permissions(&directory, Permissions::from_mode(0o333))?;
+    let uri =
+        Builder::new_current_thread().enable_all().build()?.block_on(async { publish_server(&start_node().await) });
+    let results = [save_without_privileges(&path).map(drop), run_without_privileges(|| uri.save(&path))];
+    fs::set_permissions(&directory, Permissions::from_mode(0o700))?;
+    assert_eq!(results.map(|result| result.unwrap_err().kind()), [std::io::ErrorKind::PermissionDenied; 2]);
+    assert_eq!(fs::read_to_string(&path)?, "earlier");
+    Ok(())
+}
+
+#[test]
+fn save_keeps_owner_group_and_mode_or_narrows_the_mode() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::set_permissions(&directory, Permissions::from_mode(0o777))?;
+    let path = directory.path().join("credentials");
+    let read_access = || path.metadata().map(|metadata| (metadata.uid(), metadata.gid(), metadata.mode() & 0o777));
+    fs::write(&path, "earlier")?;
+    fs::set_permissions(&path, Permissions::from_mode(0o660))?;
+    let other_id = geteuid().is_root().then_some(OTHER_ID);
+    chown(&path, other_id, other_id)?;
+    let expected = read_access()?;
+    Builder::new_current_thread().build()?.block_on(create_stream().save(&path))?;
+    assert_eq!(read_access()?, expected);
+
+    save_without_privileges(&path)?;
+    assert_eq!(read_access()?.2, if other_id.is_some() { 0o600 } else { 0o660 });
+    Ok(())
+}
+
+#[tokio::test]
+async fn save_keeps_the_access_control_list() -> Result<()> {
+    const ACCESS_NAME: &str = "system.posix_acl_access";
+    // Version 2; the owner and the mask have `rw`, one user has `r`, and the group and others have nothing.
+    let entries =
+        [(1, 6, u32::MAX), (2, 4, geteuid().as_raw()), (4, 0, u32::MAX), (16, 6, u32::MAX), (32, 0, u32::MAX)];
+    let words = entries.into_iter().flat_map(|(tag, permissions, id)| [tag | permissions << 16, id]);
+    let list = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    let directory = tempfile::tempdir()?;
+    let paths = ["with_list", "without_list"].map(|name| directory.path().join(name));
+    paths.iter().try_for_each(|path| fs::write(path, "earlier"))?;
+    match setxattr(&paths[0], ACCESS_NAME, &list, XattrFlags::empty()) {
+        Err(rustix::io::Errno::NOTSUP) => return Ok(()),
+        result => result?,
+    }
+    for path in &paths {
+        let read_list = || {
+            let mut buffer = [0; 64];
+            getxattr(path, ACCESS_NAME, &mut buffer).map(|length| buffer[..length].to_vec())
+        };
+        let expected = read_list();
+        create_stream().save(path).await?;
+        assert_eq!(read_list(), expected, "{path:?}");
+        setxattr(directory.path(), "system.posix_acl_default", &list, XattrFlags::empty())?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn save_follows_symbolic_links_except_those_of_descriptors() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let [link, target, descriptor_link] = ["link", "target", "stdout"].map(|name| directory.path().join(name));
+    symlink("target", &link)?;
+    for content in ["created", "replaced"] {
+        ByteStream::from(content.as_bytes().to_vec()).save(&link).await?;
+        assert!(link.is_symlink());
+        assert_eq!(fs::read_to_string(&target)?, content);
+    }
+    let file = File::open(&target)?;
+    symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), &descriptor_link)?;
+    assert_contains(create_stream().save(&descriptor_link).await.unwrap_err(), "file descriptor");
+    assert_eq!(fs::read_to_string(&descriptor_link)?, "replaced");
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_that_is_truncated_fails_its_stream_and_one_that_grows_does_not() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    for (new_length, is_valid) in [(0, false), (99_999, false), (100_000, true), (200_000, true)] {
+        let mut file = tempfile::NamedTempFile::new()?;
+        file.write_all(&generate_bytes(100_000))?;
+        let stream = ByteStream::open(&file).await?;
+        file.as_file().set_len(new_length)?;
+        match host.service.upload(stream).await? {
+            Ok(data) => assert_eq!((data.len() as u64, true), (new_length, is_valid)),
+            Err(error) => assert!(!is_valid && error.contains("truncated"), "{error}"),
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn files_whose_metadata_has_a_false_length_arrive_whole() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    for path in ["/proc/sys/kernel/pid_max", "/proc/version", "/sys/devices/system/cpu/online"] {
+        assert_eq!(host.service.upload(ByteStream::open(path).await?).await?.unwrap(), fs::read(path)?, "{path}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn overlapping_saves_do_not_share_a_file() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("artifact");
+    let (mut writer, stream) = ByteStream::pipe();
+    let first_save = tokio::spawn(stream.save(path.clone()));
+    for _ in 0..20 {
+        writer.write_chunk(generate_bytes(1 << 20)).await?;
+    }
+    create_stream().save(&path).await?;
+    writer.write_chunk(generate_bytes(100)).await?;
+    drop(writer);
+    first_save.await?.unwrap_err();
+    assert_eq!(fs::read_to_string(&path)?, "new");
+    Ok(())
+}

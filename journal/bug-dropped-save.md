@@ -1,0 +1,10 @@
+# A dropped `save` replaced a later file
+
+- **Found by:** a model that tested the client helpers.
+- **Symptom:** A cancelled upload of 768 MiB replaced the 9 bytes that a later `save` had confirmed.
+- **Cause:** The `fsync` and the rename were one job of the blocking pool, which outlived the future. `write_to_file` finished its
+  batch in the same way.
+- **Fix:** A job checks under a lock that its future exists before it renames or writes, and the drop takes that lock. On Linux
+  the temporary file has no name until it is complete, so a killed process leaves none.
+- **Cost:** A drop can wait for one rename, or for one write of at most 1 MiB to a regular file.
+- **Test:** `tests/api/files.rs`: `dropped_save_does_not_replace_a_later_file`, `dropped_write_does_not_change_a_later_file`.
