@@ -128,9 +128,11 @@ impl Node {
     ///
     /// Holders see their references as draining, so that they can stop passing them on. Those references and their
     /// gifts keep working, but the node's URIs are refused, except that of its [`Administration`](crate::Administration).
-    /// The future completes when no call or stream is in progress, no other node holds a reference that it received as a
-    /// gift, and every certificate has been redeemed or has expired. An unused lazy gift therefore delays it by up to
-    /// [`Config::certificate_ttl`]. It has no timeout, and the node drains even if it is dropped.
+    /// The future completes when no call or stream is in progress, every reply is acknowledged, no other node holds a
+    /// reference that it received as a gift, and every certificate has been redeemed or has expired. An unused lazy gift
+    /// therefore delays it by up to [`Config::certificate_ttl`], and so does a holder that was killed, since it may have
+    /// issued certificates. A holder that is cut off adds half of [`Config::lease_duration`]. The future has no timeout,
+    /// and the node drains even if it is dropped.
     ///
     /// ```
     #[doc = include_str!("../tests/doctest-prelude.txt")]
@@ -146,9 +148,10 @@ impl Node {
 
     /// Shuts the node down gracefully.
     ///
-    /// The node refuses new work and waits up to [`Config::shutdown_timeout`] for calls and streams in progress.
-    /// Then it notifies its peers, breaks all references, drops its objects and closes its sockets. It logs a warning if
-    /// that interrupts anything. A handler must spawn this future, since the shutdown waits for the handler.
+    /// The node refuses new work and waits up to [`Config::shutdown_timeout`] for calls and streams in progress, and for
+    /// the acknowledgement of its replies. Then it notifies its peers, breaks all references, drops its objects and closes
+    /// its sockets. It logs a warning if that interrupts anything. A handler must spawn this future, since the shutdown
+    /// waits for the handler.
     pub async fn shutdown(&self) {
         self.shutdown_within(self.config().shutdown_timeout).await;
     }

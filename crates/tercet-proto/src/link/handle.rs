@@ -1,5 +1,6 @@
 //! The interface that the RPC layer uses: the reliable, ordered channels of one session.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +64,12 @@ impl SessionLink {
     /// Whether the peer has stopped answering pings. Any fresh packet clears it.
     pub fn is_suspect(&self) -> bool {
         self.get().is_some_and(|link| link.liveness.is_suspect())
+    }
+
+    /// Returns the offsets of the message channel's unacknowledged bytes.
+    #[inline]
+    pub fn get_unacknowledged_messages(&self) -> Range<u64> {
+        self.sender().map_or(0..0, |sender| sender.messages.acknowledged()..sender.messages.end())
     }
 
     #[inline]
@@ -304,9 +311,22 @@ impl LinkHandle<'_> {
     pub fn close(&mut self, reason: SessionError) {
         let Some((link, transport)) = self.schedule() else { return self.release() };
         link.closing.get_or_insert(Box::new((reason, transport.now + PROBE_INTERVAL)));
-        if link.recovery.is_ack_deferred && link.sender.messages.backlog().in_datagrams > 0 {
+        self.request_deferred_ack();
+    }
+
+    /// Asks for an acknowledgement of messages that the peer may otherwise keep for its next packet.
+    pub fn request_deferred_ack(&mut self) {
+        if let Some((link, _)) = self.schedule()
+            && link.recovery.is_ack_deferred
+            && link.sender.messages.backlog().in_datagrams > 0
+        {
             link.datagram.is_ping_due = true;
         }
+    }
+
+    /// Whether the peer is suspect and its port has been reported closed, so that its process has probably ended.
+    pub fn is_peer_port_closed(&self) -> bool {
+        self.is_suspect() && self.get().is_some_and(|link| link.is_port_closed(self.transport))
     }
 
     /// Returns the established link for a change, after which it is polled.

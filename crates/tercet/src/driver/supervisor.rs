@@ -36,6 +36,8 @@ pub struct ShutdownReport {
     pub outgoing_call_count: usize,
     /// Byte streams and large messages in transfer.
     pub stream_count: usize,
+    /// Sessions whose peer had not acknowledged a reply, a gift or a revocation, and so may not have received it.
+    pub unacknowledged_session_count: usize,
 }
 
 impl ShutdownReport {
@@ -129,17 +131,24 @@ impl Supervisor {
     /// Waits for the start of a shutdown, and then for the work in progress.
     async fn wait_for_shutdown(&self) {
         let deadline = *self.shutdown_deadline.wait().await;
+        let mut report = ShutdownReport::default();
         if tokio::time::timeout_at(deadline, self.wait_for_partitions(Endpoint::is_drained)).await.is_err() {
             let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = self.collect_statistics();
+            report = ShutdownReport { incoming_call_count, outgoing_call_count, stream_count, ..report };
+        }
+        report.unacknowledged_session_count =
+            self.partitions.iter().map(|shared| shared.lock().endpoint.count_unacknowledged_sessions()).sum();
+        if !report.is_clean() {
             tracing::warn!(
                 node = self.partitions[0].settings.telemetry.name,
-                incoming_call_count,
-                outgoing_call_count,
-                stream_count,
-                "the shutdown timed out, and interrupts the work in progress"
+                incoming_call_count = report.incoming_call_count,
+                outgoing_call_count = report.outgoing_call_count,
+                stream_count = report.stream_count,
+                unacknowledged_session_count = report.unacknowledged_session_count,
+                "the shutdown interrupts the work in progress"
             );
-            _ = self.report.set(ShutdownReport { incoming_call_count, outgoing_call_count, stream_count });
         }
+        _ = self.report.set(report);
     }
 
     fn close_endpoints(&self, is_stopped: bool) {

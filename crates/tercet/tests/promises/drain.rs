@@ -1,10 +1,13 @@
-//! A multi-threaded host that drains and then shuts down fails no gift that was made before.
+//! A host that drains and then shuts down fails no gift that was made before, and loses no reply in silence.
+
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use tercet::{Node, Remote};
 
-use crate::peer::{publish_store, wait_for};
+use crate::network::Conditions;
+use crate::peer::{Peer, publish_store, wait_for};
 use crate::store::StoreRef;
 
 const RECIPIENT_COUNT: usize = 4;
@@ -60,4 +63,15 @@ async fn drain_waits_for_the_redemption_of_earlier_gifts() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn drain_waits_for_earlier_gifts_of_promises() {
     assert_eq!(count_failed_gifts(|store| store.create_child(0).pipeline()).await, 0);
+}
+
+#[tokio::test]
+async fn shutdown_reports_a_reply_that_was_not_acknowledged() {
+    let [caller, host] = Peer::start_group().await;
+    let store = caller.connect_to(&host).await;
+    host.set_conditions_to(&caller, Conditions::CUT);
+    let call = store.append(1);
+    host.wait_for_entries(&[1]).await;
+    assert!(!host.node.shutdown_within(Duration::from_millis(200)).await.is_clean());
+    drop(call);
 }

@@ -402,7 +402,7 @@ impl Endpoint {
     pub fn start_drain(&mut self) {
         if self.0.tables.phase == Phase::Running {
             self.0.tables.phase = Phase::Draining;
-            self.0.update_all_sessions(|session| session.exports.announce_drain(&mut session.context));
+            self.0.update_all_sessions(|session| session.start_drain());
         }
     }
 
@@ -418,9 +418,16 @@ impl Endpoint {
         self.0.tables.phase = self.0.tables.phase.max(Phase::ShuttingDown);
     }
 
-    /// Whether no call, stream or placeholder is under way. False until [`Endpoint::poll_event`] is drained.
+    /// Whether no call, stream or placeholder is under way. From the start of a drain on, it also waits for what
+    /// [`Endpoint::count_unacknowledged_sessions`] counts, unless the peer's port is closed. False until
+    /// [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
         self.0.tables.calls.pending_count == 0 && self.0.sessions.total_load.busy_count == 0 && !self.0.is_pending()
+    }
+
+    /// Counts the sessions whose peer may lack a reply, the resolution of a gift or a revocation.
+    pub fn count_unacknowledged_sessions(&self) -> usize {
+        self.0.sessions.iter().filter(|(_, session)| session.peer.lacks_delivery(&session.link)).count()
     }
 
     /// Releases and breaks every reference, and closes every session.

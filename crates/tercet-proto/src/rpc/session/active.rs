@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::exports::compute_last_issue;
 use super::{Context, Exports, Load, SessionState, StreamOwner, imports};
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
@@ -14,7 +15,7 @@ use crate::packet::ChannelId;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{Frame, split_releases};
 use crate::rpc::ids::ReferenceNumber;
-use crate::rpc::partition::{Task, TimerKey};
+use crate::rpc::partition::{Phase, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
@@ -113,6 +114,11 @@ impl ActiveSession<'_> {
         self.schedule_advance();
     }
 
+    pub fn start_drain(&mut self) {
+        self.exports.announce_drain(&mut self.context);
+        self.schedule_advance();
+    }
+
     /// Breaks the references to this node's objects and ends the streams, because the node shuts down.
     pub fn stop_serving(&mut self) {
         let reason = if self.context.is_loopback() { SessionError::LocalShutdown } else { SessionError::Shutdown };
@@ -145,9 +151,8 @@ impl ActiveSession<'_> {
         }
         self.context.peer.state = SessionState::Ended { at: self.context.now() };
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id, %error, "session ended");
-        let config = self.context.config();
-        // A live giver is never silent for half of the lease, so it issued no certificate later.
-        let mut last_expiry = self.context.now().min(last_arrival + config.lease_duration / 2) + config.certificate_ttl;
+        let mut last_expiry = self.context.now().min(compute_last_issue(self.context.config(), last_arrival))
+            + self.context.config().certificate_ttl;
         if *error == ReferenceError::Session(SessionError::Evicted) {
             self.context.tables.node.remove_issuer(self.context.link.id());
             last_expiry = Time::ZERO;
@@ -172,8 +177,14 @@ impl ActiveSession<'_> {
         }
         self.update_account();
 
+        let awaits_delivery = self.awaits_delivery();
         let Context { link, tables, peer, imports, streams } = &mut self.context;
-        link.set_awaiting(imports.is_awaiting_peer() || streams.len() > 0 || !self.exports.delaying_gifts().is_empty());
+        if awaits_delivery {
+            link.request_deferred_ack();
+        }
+        link.set_awaiting(
+            imports.is_awaiting_peer() || streams.len() > 0 || self.exports.is_awaiting_peer() || awaits_delivery,
+        );
         link.set_may_give(imports.len() > 0);
         let wake_at = tables.wake_peer_waiters(link.key()).then(|| tables.now + RETRY_INTERVAL);
         let entry_count = imports.len() + self.exports.len() + self.exports.ledger.len();
@@ -195,12 +206,13 @@ impl ActiveSession<'_> {
 
     #[inline(never)]
     pub fn compute_load(&self) -> Load {
-        let (usage, awaited) = (self.exports.usage(), self.exports.awaited_certificates.as_ref());
-        let gift_count = if self.context.is_loopback() { 0 } else { usage.gift_count as u32 };
+        let usage = self.exports.usage();
+        let gift_count = if self.context.is_loopback() { 0 } else { usage.gift_count };
+        let awaits_delivery = self.awaits_delivery() && !self.context.link.is_peer_port_closed();
         Load {
             queued_call_count: usage.queued_count as u32,
-            gift_count: gift_count + u32::from(awaited.is_some_and(|awaited| !awaited.checkpoints.is_empty())),
-            busy_count: (self.exports.is_busy() || self.context.streams.len() > 0).into(),
+            gift_count: gift_count + u32::from(self.exports.awaits_certificates(&self.context)),
+            busy_count: (self.exports.is_busy() || self.context.streams.len() > 0 || awaits_delivery).into(),
             congested_count: self.dispatcher.throttle.is_congested.into(),
         }
     }
@@ -212,6 +224,11 @@ impl ActiveSession<'_> {
             compare_counts(&format!("Category::{category:?}"), self.context.peer.account.get(category), byte_count)?;
         }
         self.context.with_streams(|streams, context| streams.audit(context))
+    }
+
+    #[inline]
+    fn awaits_delivery(&self) -> bool {
+        self.context.tables.phase != Phase::Running && self.context.peer.lacks_delivery(&self.context.link)
     }
 
     fn schedule_advance(&mut self) {

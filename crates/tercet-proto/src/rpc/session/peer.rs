@@ -1,7 +1,10 @@
 //! The state that all parts of a session share: the other node, what it is charged, and the timer.
 
+use std::ops::Range;
+
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
+use crate::link::SessionLink;
 use crate::memory::{MemoryAccount, Permit, Quota, Resource};
 use crate::rpc::holder::Dial;
 use crate::statistics::MeanLatency;
@@ -33,6 +36,8 @@ pub(in crate::rpc) struct Peer {
     pub account: MemoryAccount,
     /// An upper bound on the unacknowledged bytes of replies and presentations.
     pub(super) data_bytes: usize,
+    /// The end offset of the last frame that a drain waits for the peer to acknowledge, modulo 2^32.
+    required_offset: u32,
     /// Frames that need no packet of their own. They leave with the next frame, or after a timer.
     pub(super) deferred_frames: LazyBox<Vec<u8>>,
     /// The start of an incomplete frame.
@@ -62,6 +67,7 @@ impl Peer {
             permit: None,
             account: MemoryAccount::new(root),
             data_bytes: 0,
+            required_offset: 0,
             deferred_frames: LazyBox::default(),
             partial_frame: LazyBox::default(),
             state: SessionState::Active,
@@ -86,6 +92,18 @@ impl Peer {
 
     pub fn is_ended(&self) -> bool {
         matches!(self.state, SessionState::Ended { .. } | SessionState::Finished)
+    }
+
+    /// Makes a drain wait for the acknowledgement of the frames that have been written to `link`.
+    #[inline]
+    pub(super) fn require_delivery(&mut self, link: &SessionLink) {
+        self.required_offset = link.get_unacknowledged_messages().end as u32;
+    }
+
+    /// Whether a frame that precedes the last [`Self::require_delivery`] is unacknowledged.
+    pub fn lacks_delivery(&self, link: &SessionLink) -> bool {
+        let Range { start, end } = link.get_unacknowledged_messages();
+        !self.is_ended() && (1..=end - start).contains(&self.required_offset.wrapping_sub(start as u32).into())
     }
 
     /// Charges the session, and from now on its memory, to `quota` unless it already has one.

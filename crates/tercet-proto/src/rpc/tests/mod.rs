@@ -3,6 +3,7 @@
 mod backoff;
 mod bulk_calls;
 mod closed_ports;
+mod drain;
 mod frames;
 mod limits;
 pub mod links;

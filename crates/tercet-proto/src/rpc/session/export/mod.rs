@@ -147,8 +147,11 @@ impl Export {
             queued_count: self.queue.queued.len(),
             running_count: self.queue.running.len(),
             drop_count: self.drops.len(),
-            unreleased_count: usize::from(self.release.is_none()),
-            gift_count: usize::from(self.rights.has_certificate && self.accepts_calls()),
+            unreleased_count: u32::from(self.release.is_none()),
+            gift_count: u32::from(self.rights.has_certificate && self.accepts_calls()),
+            retained_count: u32::from(
+                self.release.is_some_and(|release| self.redeemed_count < release.count) && self.error().is_none(),
+            ),
         }
     }
 
@@ -349,6 +352,9 @@ impl Export {
             _ => self.expire_calls(context),
         }
         let retention = self.compute_retention(context);
+        if retention.is_none() {
+            self.release = self.release.and(Some(IssuedCertificates::default()));
+        }
         if self.release.is_some() && retention.is_none() && self.start_deadline != ACCEPTED {
             self.discard(context);
         }

@@ -87,6 +87,7 @@ impl Exports {
             Some(Placeholder { rights, .. }) => {
                 let descriptor = self.describe(context, offer, &rights);
                 context.send(&ImportFrame::Resolve { placeholder, descriptor });
+                context.peer.require_delivery(&context.link);
             }
             None => context.tables.discard_offer(offer),
         }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use derive_more::{Add, Sub};
 
 use self::drain::AwaitedCertificates;
+pub(super) use self::drain::compute_last_issue;
 pub(in crate::rpc) use self::redemption::Redemption;
 use super::Context;
 use super::call_queue::IncomingCall;
@@ -21,8 +22,9 @@ use super::export::{Export, ForkRequest, Source};
 use crate::lazy_box::LazyBox;
 use crate::memory::{Quota, Resource};
 use crate::rpc::compare_counts;
-use crate::rpc::frame::{ImportFrame, IssuedCertificates};
+use crate::rpc::frame::ImportFrame;
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, ReferenceNumber};
+use crate::rpc::partition::Phase;
 use crate::small_map::SmallMap;
 use crate::timers::RateLimiter;
 use crate::{Limit, LimitError, Time};
@@ -38,9 +40,11 @@ pub(in crate::rpc) struct Usage {
     pub running_count: usize,
     /// The records of dropped calls.
     pub drop_count: usize,
-    pub unreleased_count: usize,
+    pub unreleased_count: u32,
     /// The working references that derive from a certificate.
-    pub gift_count: usize,
+    pub gift_count: u32,
+    /// The released references whose certificates may still be redeemed.
+    pub retained_count: u32,
 }
 
 impl Usage {
@@ -72,7 +76,7 @@ pub(in crate::rpc) struct Exports {
     /// Gifts of promises whose calls have not arrived yet.
     early_forks: LazyBox<BTreeMap<(ReferenceNumber, ExportAddress), ForkRequest>>,
     /// While this node drains: the certificates that the peer may have issued, until they are redeemed or expired.
-    pub(super) awaited_certificates: Option<Box<AwaitedCertificates>>,
+    awaited_certificates: Option<Box<AwaitedCertificates>>,
     /// The peer can still revoke gifts, which it can do only in this session.
     is_kept_open: bool,
     failure_reports: RateLimiter,
@@ -197,11 +201,20 @@ impl Exports {
     pub fn announce_drain(&mut self, context: &mut Context) {
         if self.len() > 0 && !context.peer.is_ended() {
             context.send(&ImportFrame::Draining);
-            // Until the giver reports, any number of its certificates may be unredeemed.
-            let last_expiry = context.now() + context.config().handoff_timeout;
-            self.awaited_certificates.get_or_insert_default().checkpoints =
-                vec![IssuedCertificates { count: u64::MAX, last_expiry }];
+            self.awaited_certificates = Some(Box::new(AwaitedCertificates::await_report(context)));
         }
+    }
+
+    /// Whether a drain must wait for certificates of the peer. A session that has ended cannot report them.
+    pub(super) fn awaits_certificates(&self, context: &Context) -> bool {
+        match context.peer.is_ended() {
+            true => context.tables.phase != Phase::Running && self.usage.retained_count > 0,
+            false => self.awaited_certificates.as_ref().is_some_and(|awaited| !awaited.is_empty()),
+        }
+    }
+
+    pub(super) fn is_awaiting_peer(&self) -> bool {
+        !self.delaying_gifts.is_empty() || self.awaited_certificates.as_ref().is_some_and(|own| own.lacks_report())
     }
 
     pub(super) fn is_busy(&self) -> bool {
@@ -218,14 +231,13 @@ impl Exports {
         let teardown_at = if self.continue_teardown(context) { context.now() } else { Time::MAX };
         self.later_ready.free_if_empty();
         let purge_at = self.ledger.purge(context.now(), context.config().certificate_ttl);
-        let expiry =
-            self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context.now()));
+        let expiry = self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context));
         expiry.unwrap_or(Time::MAX).min(teardown_at).min(purge_at)
     }
 
     /// The peer's certificates remain valid until `last_expiry`.
     pub(super) fn end(&mut self, context: &mut Context, last_expiry: Time) {
-        (self.is_kept_open, self.placeholders) = Default::default();
+        (self.is_kept_open, self.placeholders, self.awaited_certificates) = Default::default();
         self.ledger.limit_revocations(redemption::compute_max_expiry(context));
         self.abandon_all(context, last_expiry);
         self.attach_early_forks(context);

@@ -43,6 +43,7 @@ impl ActiveSession<'_> {
                 rights.map_or(Vec::new(), |rights| exports.describe_result(context, &mut call, offers, &rights));
             send_reply(context, name, &call, reply, references);
         }
+        context.peer.require_delivery(&context.link);
         if is_large {
             dispatcher.throttle.record_large_reply(context, exports, call.method);
         }

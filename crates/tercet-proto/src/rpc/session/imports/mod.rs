@@ -124,6 +124,7 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
         ImportMessage::SendRevocation { revoker, last_expiry } => {
             context.imports.issuer.get_or_insert_default().pending_revocations.insert(revoker);
             context.send(&ExportFrame::Revoke { revoker, last_expiry });
+            context.peer.require_delivery(&context.link);
         }
         ImportMessage::ReportHostFailure(host) => _ = context.send(&ExportFrame::HostFailed(host)),
     }
