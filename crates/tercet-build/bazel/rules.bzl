@@ -1,5 +1,7 @@
 """Rules that use the system's tools, so that Bazel needs no network."""
 
+_TOOL_ACTION_COUNT = 600
+
 def _run_command(ctx, name, inputs, command):
     """Declares an action that writes the file `name`. In `command`, $0 is that file and $@ are `inputs`."""
     output = ctx.actions.declare_file(name)
@@ -31,6 +33,12 @@ def _build_graph(ctx):
         inputs = depset([files[index // divisor] for divisor in (2, 3, 5) if index > 0]).to_list()
         command = "(cat /dev/null $@ | cksum; seq %d %d) > $0" % (index, index + index % 1000)
         files.append(_run_command(ctx, "nodes/%d/%d" % (index // 100, index), inputs, command))
+
+    # These are all ready at once. If the tool cannot start, the pipeline still succeeds, with an empty output.
+    tool = _run_command(ctx, "tool", [], "cp /bin/echo $0")
+    for index in range(_TOOL_ACTION_COUNT):
+        command = "$1 %d | cat > $0; i=0; while [ $i -lt 2000 ]; do i=$((i+1)); done" % index
+        files.append(_run_command(ctx, "tool_outputs/%d/%d" % (index // 100, index), [tool], command))
     checksums = _run_command(ctx, "checksums", files + [large], "cksum $@ > $0")
 
     tree = ctx.actions.declare_directory("tree")

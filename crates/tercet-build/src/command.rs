@@ -1,76 +1,74 @@
-//! Runs the command of a job.
+//! Runs the command of a job, below a [`supervisor`](crate::supervisor).
 
-use std::{fs::File, io, os::unix::process::ExitStatusExt, process::Stdio, time::Duration};
+use std::{
+    env,
+    fs::OpenOptions,
+    io::{self, Write},
+    path::Path,
+    process::Stdio,
+    sync::Arc,
+};
 
-use rustix::process::{Pid, Signal, kill_process_group};
-use tokio::process::{Child, Command};
+use parking_lot::RwLock;
+use rustix::process::Pid;
+use tokio::{
+    io::AsyncWriteExt,
+    process::{Child, Command},
+};
 
-use crate::{BuildError, Job, Result, job_directory::JobDirectory, run_blocking};
+use crate::{
+    BuildError, Job, Result,
+    job_directory::JobDirectory,
+    run_blocking,
+    supervisor::{CommandOutcome, CommandRequest},
+};
 
-/// A process that another job is starting can briefly hold a descriptor through which the program was written.
-const BUSY_PROGRAM_DELAY: Duration = Duration::from_millis(10);
-const MAX_BUSY_PROGRAM_RETRIES: usize = 100;
-/// Kills its own process group at the end of its standard input, which is when the worker has died.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read line; kill -s KILL 0";
-
-/// Returns the exit code of the command of `job`, or `None` at its timeout.
+/// Starting a process takes it exclusively, and [`write_input`] shares it.
 ///
-/// Its process group is killed when the future ends or is dropped, or this process dies.
-pub async fn run_command(job: &Job, directory: &JobDirectory) -> Result<Option<i32>> {
-    let Some((program, arguments)) = job.arguments.split_first() else {
-        return Err(BuildError::InvalidArgument("the command has no arguments".into()));
+/// A new process holds a copy of every descriptor until its `exec`, and Linux refuses to run a file that any process
+/// has open for writing.
+static SPAWN_LOCK: RwLock<()> = RwLock::new(());
+
+/// Opens the input file `path` with `options`, writes `content` and closes it, all while no process starts.
+pub fn write_input(path: &Path, options: &OpenOptions, content: &[u8]) -> io::Result<()> {
+    let _guard = SPAWN_LOCK.read();
+    options.open(path)?.write_all(content)?;
+    Ok(())
+}
+
+/// Returns the exit code of the command of `job`, or `None` at its timeout. None of its processes is left by then.
+///
+/// They are also killed when the future is dropped, or this process dies.
+pub async fn run_command(job: &Job, directory: &Arc<JobDirectory>) -> CommandOutcome {
+    let request = CommandRequest {
+        arguments: job.arguments.clone(),
+        environment: job.environment.clone(),
+        working_directory: directory.resolve_path(&job.working_directory).into(),
+        stdout_path: directory.stdout_path().into(),
+        stderr_path: directory.stderr_path().into(),
+        timeout: job.timeout,
     };
-    let mut command = Command::new(program);
-    command.args(arguments).env_clear().envs(job.environment.iter().cloned());
-    command.current_dir(directory.resolve_path(&job.working_directory));
-    let (stdout_path, stderr_path) = (directory.stdout_path(), directory.stderr_path());
-    let start_group = move || {
-        command.stdin(Stdio::null()).stdout(File::create(stdout_path)?).stderr(File::create(stderr_path)?);
-        ProcessGroup::start(command)
-    };
-    let mut group = run_blocking(start_group).await?;
-    let status = tokio::time::timeout(job.timeout, group.command.wait()).await.ok().transpose()?;
-    // The logs must not grow after they are hashed.
-    group.kill_processes();
-    group.command.wait().await?;
-    Ok(status.map(|status| status.code().unwrap_or(128 + status.signal().unwrap_or_default())))
+    let line = serde_json::to_string(&request).map_err(io::Error::other)? + "\n";
+    let (mut supervisor, directory) = (run_blocking(spawn_supervisor).await?, directory.clone());
+    let mut input = supervisor.stdin.take().expect("standard input is a pipe");
+    // Also after a cancellation, the directory is removed only once no process can write to it.
+    let exit = tokio::spawn(async move { (supervisor.wait_with_output().await, directory).0 });
+    input.write_all(line.as_bytes()).await?;
+    let output = exit.await.map_err(io::Error::from)??;
+    serde_json::from_slice(&output.stdout)
+        .map_err(|_| BuildError::Io(format!("the command's supervisor ended with {}", output.status)))?
 }
 
-/// Kills its processes on drop.
-struct ProcessGroup {
-    /// The group's leader.
-    watchdog: Child,
-    command: Child,
-}
-
-impl ProcessGroup {
-    fn start(mut command: Command) -> Result<Self> {
-        let mut watchdog = Command::new("/bin/sh");
-        watchdog.args(["-c", WATCHDOG_SCRIPT]).env_clear().stdin(Stdio::piped()).stdout(Stdio::null());
-        let watchdog = watchdog.process_group(0).spawn()?;
-        let mut result = command.process_group(Pid::as_raw(read_pid(&watchdog))).spawn();
-        for _ in 0..MAX_BUSY_PROGRAM_RETRIES {
-            if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ExecutableFileBusy) {
-                std::thread::sleep(BUSY_PROGRAM_DELAY);
-                result = command.spawn();
-            }
-        }
-        let program = command.as_std().get_program();
-        let command =
-            result.map_err(|error| BuildError::InvalidArgument(format!("cannot start {program:?}: {error}")))?;
-        Ok(Self { watchdog, command })
-    }
-
-    fn kill_processes(&self) {
-        // This fails if every process has already ended.
-        _ = read_pid(&self.watchdog).map(|id| kill_process_group(id, Signal::KILL));
-    }
-}
-
-impl Drop for ProcessGroup {
-    fn drop(&mut self) {
-        self.kill_processes();
-    }
+/// Starts this program again, with the role `supervisor` in place of `worker`.
+fn spawn_supervisor() -> Result<Child> {
+    let mut arguments = env::args_os().take_while(|argument| argument != "worker");
+    // This path also works after an upgrade has replaced the program's file.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).arg("supervisor");
+    // In a group of its own, it survives a signal to the worker's group.
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
+    let _guard = SPAWN_LOCK.write();
+    Ok(command.spawn()?)
 }
 
 /// Returns the ID of `child`, unless it has been reaped.

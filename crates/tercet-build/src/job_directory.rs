@@ -10,9 +10,16 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, run_blocking};
+use tercet::ByteStream;
+use tokio::io::AsyncReadExt;
+
+use crate::{
+    Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, command::write_input, run_blocking,
+};
 
 const SIGKILL_EXIT_CODE: i32 = 128 + 9;
+/// An input is opened anew for each write of this size.
+const INPUT_BATCH_BYTES: u64 = 1 << 20;
 
 /// A temporary directory with the job's own tree in `root/`, and its standard output and error beside that.
 pub struct JobDirectory {
@@ -25,6 +32,23 @@ impl JobDirectory {
     pub async fn create(parent: &Path, job: Arc<Job>) -> Result<Arc<Self>> {
         let directory = Self { path: parent.join(format!("{:016x}", rand::random::<u64>())), job };
         run_blocking(|| directory.create_inputs().map(|()| Arc::new(directory))).await
+    }
+
+    /// Replaces the content of the input file `path` with `data`. No write is in progress once this has returned.
+    pub async fn fill_input(self: &Arc<Self>, path: &JobPath, mut data: ByteStream) -> Result<()> {
+        let mut is_first_batch = true;
+        loop {
+            let mut batch = Vec::new();
+            let length = AsyncReadExt::take(&mut data, INPUT_BATCH_BYTES).read_to_end(&mut batch).await;
+            if length.map_err(|error| BuildError::Unavailable(format!("cannot download {path:?}: {error}")))? == 0 {
+                return Ok(());
+            }
+            // If this future is dropped, the clone delays the directory's removal until the write has ended.
+            let (directory, path, mut options) = (self.clone(), path.clone(), File::options());
+            options.write(true).truncate(is_first_batch).append(!is_first_batch);
+            run_blocking(move || Ok(write_input(&directory.resolve_path(&path), &options, &batch)?)).await?;
+            is_first_batch = false;
+        }
     }
 
     /// Returns the location of `path` on this machine.
@@ -71,7 +95,10 @@ impl JobDirectory {
                 }
                 &EntryKind::File { is_executable, .. } => {
                     let mode = if is_executable { 0o755 } else { 0o644 };
-                    self.create_entry(path, |path| File::options().write(true).create_new(true).mode(mode).open(path))?;
+                    let create_file = |path: PathBuf| {
+                        write_input(&path, File::options().write(true).create_new(true).mode(mode), &[])
+                    };
+                    self.create_entry(path, create_file)?;
                 }
                 EntryKind::Symlink { target } => self.create_entry(path, |path| symlink(target, path))?,
                 EntryKind::Directory => {}

@@ -27,6 +27,7 @@ pub mod role;
 pub mod scheduler;
 pub mod shard;
 mod store;
+mod supervisor;
 pub mod worker;
 
 use futures_util::stream::{self, Buffered, StreamExt, TryCollect, TryStreamExt};

@@ -8,6 +8,7 @@ use tercet_build::{
     cluster::{Cluster, ClusterSize},
     role::Role,
 };
+use tokio::runtime::Builder;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 /// A cluster that runs the commands of a build.
@@ -32,14 +33,19 @@ struct ClusterOptions {
     listen: std::net::SocketAddr,
 }
 
-#[tokio::main]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     let filter: Targets = std::env::var("RUST_LOG").as_deref().unwrap_or("info").parse()?;
     tracing_subscriber::registry().with(fmt::layer().with_writer(std::io::stderr).with_ansi(false)).with(filter).init();
-    match Command::parse() {
-        Command::Cluster(options) => run_cluster(options).await,
-        Command::Role(role) => role.serve().await,
-    }
+    let command = Command::parse();
+    // Each running command has a supervisor, which needs no threads.
+    let is_supervisor = matches!(command, Command::Role(Role::Supervisor));
+    let mut builder = if is_supervisor { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.enable_all().build()?.block_on(async {
+        match command {
+            Command::Cluster(options) => run_cluster(options).await,
+            Command::Role(role) => role.serve().await,
+        }
+    })
 }
 
 async fn run_cluster(options: ClusterOptions) -> Result<()> {

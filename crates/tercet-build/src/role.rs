@@ -21,6 +21,7 @@ use crate::{
     history::{record_shard, start_history},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
+    supervisor::supervise_command,
     worker::{CommandWorker, WorkerRef},
 };
 
@@ -50,6 +51,9 @@ pub enum Role {
         #[arg(long, default_value = "4")]
         slots: NonZeroU16,
     },
+    /// Run one command for a worker
+    #[command(hide = true)]
+    Supervisor,
     /// Assign jobs to workers
     Scheduler {
         #[command(flatten)]
@@ -110,6 +114,7 @@ impl Role {
                 let directory = options.directory.join("tercet-jobs");
                 options.serve_object(|node| Ok(WorkerRef::new(node, CommandWorker::open(&directory, slots)?))).await
             }
+            Self::Supervisor => supervise_command().await,
             Self::Scheduler { options, shards, workers } => {
                 options
                     .serve_object(|node| {

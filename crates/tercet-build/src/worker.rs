@@ -2,11 +2,10 @@
 
 use std::{
     collections::HashMap,
-    fs::{self, File},
-    io,
+    fs, io,
     num::NonZeroU16,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use futures_util::future::try_join_all;
@@ -20,7 +19,7 @@ use crate::{
     error::Backoff,
     job_directory::{JobDirectory, remove_tree},
     member::abandon_if_suspect,
-    run_blocking, run_transfers,
+    run_transfers,
     scheduler::GiverRef,
     shard::{OutputRef, ShardRef, open_blob},
 };
@@ -46,6 +45,8 @@ pub struct Assignment {
 }
 
 /// A worker that runs each command in a directory of its own, without a sandbox.
+///
+/// Its program must have been started with the subcommand `worker` of [`Role`](crate::role::Role).
 pub struct CommandWorker {
     directory: PathBuf,
     slots: Semaphore,
@@ -90,25 +91,30 @@ impl Worker for CommandWorker {
 /// Downloads the inputs that one shard stores.
 async fn download_inputs(
     job: &Job,
-    directory: &JobDirectory,
+    directory: &Arc<JobDirectory>,
     (shard_id, mut shard): (NodeId, ShardRef),
     giver: &GiverRef,
 ) -> Result<()> {
     let inputs = job.inputs.iter().filter(|input| input.blob().is_some_and(|blob| blob.shard == Some(shard_id)));
-    let (inputs, mut backoff) = (Vec::from_iter(inputs), Backoff::default());
-    while let Err(error) = run_transfers(inputs.iter().map(|input| download_input(input, directory, &shard))).await {
+    let (mut inputs, mut backoff) = (Vec::from_iter(inputs), Backoff::default());
+    loop {
+        // After a failure no download starts, but none is dropped: its last write could follow the next attempt's.
+        let first_error = OnceLock::new();
+        let try_download = async |input| {
+            let is_complete = first_error.get().is_none()
+                && download_input(input, directory, &shard).await.map_err(|error| first_error.set(error)).is_ok();
+            Ok::<_, BuildError>((!is_complete).then_some(input))
+        };
+        inputs = run_transfers(inputs.into_iter().map(&try_download)).await?.into_iter().flatten().collect();
+        let Some(error) = first_error.into_inner() else { return Ok(()) };
         backoff.wait_after(error).await?;
         shard = giver.give_input(shard_id).await??.accept();
     }
-    Ok(())
 }
 
-async fn download_input(input: &Entry, directory: &JobDirectory, shard: &ShardRef) -> Result<()> {
+async fn download_input(input: &Entry, directory: &Arc<JobDirectory>, shard: &ShardRef) -> Result<()> {
     let Some(Blob { digest, .. }) = input.blob() else { return Ok(()) };
-    let data = digest.verify_stream(open_blob(shard, digest, 0).await?);
-    let path = directory.resolve_path(&input.path);
-    data.write_to_file(run_blocking(|| Ok(File::create(path)?)).await?).await?;
-    Ok(())
+    directory.fill_input(&input.path, digest.verify_stream(open_blob(shard, digest, 0).await?)).await
 }
 
 /// Uploads the blobs of `result` that have no shard yet, then commits it.

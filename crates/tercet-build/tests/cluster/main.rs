@@ -4,6 +4,8 @@ mod faults;
 mod fixture;
 #[cfg(feature = "gateway")]
 mod gateway;
+mod inputs;
 mod jobs;
 mod placement;
+mod processes;
 mod storage;

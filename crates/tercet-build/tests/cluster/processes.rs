@@ -1,0 +1,59 @@
+//! No process of a command outlives its job.
+
+use std::{fs, path::Path, time::Duration};
+
+use rustix::process::Signal;
+use tercet_build::Job;
+
+use crate::fixture::*;
+
+/// Returns a job that starts an orphan in a session of its own, and then runs `script`.
+fn create_daemon_job(pid_path: &Path, script: &str) -> Job {
+    let daemon = format!("echo $$ > {pid_path:?}.new; mv {pid_path:?}.new {pid_path:?}; exec sleep 90");
+    let script = format!("(setsid sh -c '{daemon}' &); until [ -e {pid_path:?} ]; do sleep 0.01; done; {script}");
+    create_job(&script, Vec::new(), &[])
+}
+
+fn is_running(pid_path: &Path) -> bool {
+    fs::read_to_string(pid_path).is_ok_and(|pid| Path::new("/proc").join(pid.trim()).join("cwd").exists())
+}
+
+#[tokio::test]
+async fn daemon_ends_before_the_result_of_its_command() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    for (script, exit_code) in [("true", 0), ("kill -s KILL 0", 137)] {
+        let pid_path = directory.path().join(format!("pid-{exit_code}"));
+        let result = client.execute_job(&create_daemon_job(&pid_path, script)).await.unwrap().result;
+        assert_eq!((result.exit_code, is_running(&pid_path)), (exit_code, false));
+    }
+}
+
+#[tokio::test]
+async fn timeout_ends_a_command_in_its_own_session() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let job = Job { timeout: Duration::from_secs(1), ..create_job("exec setsid sleep 90", Vec::new(), &[]) };
+    let execution = tokio::time::timeout(Duration::from_secs(60), client.execute_job(&job)).await;
+    assert!(execution.expect("the job ends").unwrap().result.has_timed_out);
+}
+
+#[tokio::test]
+async fn daemon_ends_when_its_job_is_cancelled_or_its_worker_is_killed() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    for kills_workers in [false, true] {
+        let pid_path = directory.path().join(format!("pid-{kills_workers}"));
+        let job = create_daemon_job(&pid_path, "sleep 90");
+        let inject_fault = async {
+            wait_until(|| is_running(&pid_path)).await;
+            cluster
+                .workers
+                .iter()
+                .filter(|_| kills_workers)
+                .for_each(|worker| worker.send_signal(Signal::KILL).unwrap());
+        };
+        tokio::select! {
+            execution = client.execute_job(&job) => panic!("the job ended: {execution:?}"),
+            () = inject_fault => {}
+        }
+        wait_until(|| !is_running(&pid_path)).await;
+    }
+}
