@@ -71,7 +71,7 @@ struct Candidate {
     dial_at: Time,
     connection: Option<ConnectionId>,
     dial_failure_count: u8,
-    /// The UDP port was reported closed, or is not expected to answer.
+    /// The UDP port was reported closed during this handshake, or this node sends no datagrams.
     is_udp_closed: bool,
     /// The latest dial was refused.
     is_tcp_closed: bool,
@@ -147,7 +147,7 @@ impl Candidates {
             dial_at: context.now + dial_delay,
             connection: None,
             dial_failure_count: 0,
-            is_udp_closed: is_tcp_only || is_blocked,
+            is_udp_closed: is_tcp_only,
             is_tcp_closed: false,
         });
     }

@@ -111,6 +111,17 @@ fn dial_at_once_where_datagrams_were_blocked() {
 }
 
 #[test]
+fn wait_for_a_datagram_after_a_refused_dial_where_datagrams_were_blocked() {
+    let (mut initiator, mut host) = (connect_without_datagrams(), TestNode::new(3));
+    let id = initiator.connect(&host);
+    initiator.run_jobs();
+    refuse_dials(&mut initiator, id);
+    assert_eq!(initiator.errors, []);
+    exchange_packets(&mut initiator, &mut host);
+    assert_same_session(&initiator, &host);
+}
+
+#[test]
 fn retransmit_later_to_a_host_that_is_expected_to_be_busy() {
     let [host, mut initiator] = [1, 2].map(TestNode::new);
     initiator.credential.expected_delay = Duration::from_secs(2);
