@@ -20,6 +20,8 @@ use crate::{Limit, LimitError};
 
 /// Sources are read while the session has fewer unsent bytes.
 const READ_AHEAD_BYTES: usize = 512 * KIB;
+/// A source may read this much, however many buffers the session's pending reads hold.
+const MIN_READ_BYTES: usize = 4 * KIB;
 
 #[derive(Default)]
 pub(super) struct Senders {
@@ -107,7 +109,7 @@ impl Senders {
         let capacity = match stream.source {
             Source::Finished | Source::Queued => return context.table.suspend(id),
             Source::Claimed(capacity @ 1..) => {
-                capacity.min(credit).min(compute_free_share(context, held.unacknowledged + self.usage().buffered))
+                capacity.min(credit).min(compute_free_share(context, held.unacknowledged))
             }
             Source::Reading(byte_count @ 1..) => byte_count,
             _ => stream.take_allowance(context, credit.min(self.compute_room(context, held))),
@@ -249,11 +251,15 @@ impl Senders {
 
     /// Returns how many bytes one more stream may write. `held` is what the link holds for all of the streams.
     fn compute_room(&self, context: &StreamContext, held: Backlog) -> usize {
-        if held.unsent + self.usage().expected >= READ_AHEAD_BYTES || context.link.is_suspect() {
+        // A read can stay pending for ever, so its buffer only makes later reads smaller.
+        let Usage { buffered, expected, .. } = self.usage();
+        let claimed = expected - buffered;
+        if held.unsent + claimed >= READ_AHEAD_BYTES || context.link.is_suspect() {
             return 0;
         }
         // The room is not reduced by the unsent bytes, which keeps chunks and packets large.
-        compute_free_share(context, held.unacknowledged + self.usage().expected)
+        let max_read_bytes = compute_free_share(context, 2 * buffered).max(MIN_READ_BYTES);
+        compute_free_share(context, held.unacknowledged + claimed).min(max_read_bytes)
     }
 
     /// Returns the initial credit that the channels of `others` leave.

@@ -89,6 +89,24 @@ fn let_two_writers_claim_capacity_and_the_next_once_a_source_is_pending() {
 }
 
 #[test]
+fn send_a_stream_beside_any_number_of_pending_reads_within_the_memory_limit() {
+    let config = Config::default();
+    let mut pair = Pair::new(&config);
+    for index in 1..=500 {
+        let (writer, _) = pair.open_stream(Duration::MAX);
+        let frame = StreamFrame::Credit { channel: ChannelId(index), limit: u64::MAX };
+        pair.sender.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
+        pair.exchange_frames();
+        let Ready(capacity) = pair.sender.poll_capacity(writer) else { panic!("stream {index} has no capacity") };
+        pair.sender.apply(|streams, context| streams.reserve(context, writer, capacity));
+    }
+    let stream = pair.open_stream(TIMEOUT);
+    assert!(pair.transfer_bytes(stream, 20) >= 10 * MIN_WINDOW_BYTES);
+    let total = pair.sender.account.total();
+    assert!(total <= config.max_buffered_bytes_per_peer, "total={total}");
+}
+
+#[test]
 fn hold_no_buffers_for_unread_streams_and_let_any_of_them_be_read() {
     const STREAM_COUNT: usize = 2000;
     let mut pair = Pair::new(&Config::default());
