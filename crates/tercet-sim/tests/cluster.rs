@@ -61,3 +61,9 @@ fn seed_reproduces_its_recording() {
     let plan = Arc::new(generate_plan(Scenario::Faults, 1, 20, 10));
     assert!(tercet_sim::simulate_plan(&plan) == tercet_sim::simulate_plan(&plan), "two recordings differ");
 }
+
+/// A wormhole of another partition is queued while a paused host reads an older datagram.
+#[test]
+fn call_in_a_wormhole_keeps_its_deadline_at_a_paused_host() {
+    assert_run_passes(generate_plan(Scenario::Faults, 151, 200, 20), &["fault: Pause"]);
+}

@@ -22,8 +22,9 @@ impl Endpoint {
 
     /// Like [`Endpoint::handle_datagram`], for a datagram that was sent to `local_ip`, and reached this machine at `time`.
     pub fn handle_datagram_at(&mut self, source: SocketAddr, local_ip: Option<IpAddr>, time: Time, packet: &mut [u8]) {
-        self.0.tables.arrival_time = time.min(self.0.tables.now);
+        // A queued wormhole can carry a call that was made after `time`.
         self.0.run_tasks();
+        self.0.tables.arrival_time = time.min(self.0.tables.now);
         self.0.transport.counters.bytes_received += packet.len() as u64;
         let source = Source { local_ip, ..Source::datagram(canonicalize(source)) };
         if self.0.transport.config.paths == Paths::Auto && self.0.handle_packet(source, packet).is_ok() {
@@ -32,6 +33,7 @@ impl Endpoint {
             self.0.transport.counters.packets_dropped += 1;
         }
         self.0.run_tasks();
+        self.0.tables.arrival_time = self.0.tables.now;
     }
 
     /// Reports that a datagram did not reach `destination`.
