@@ -13,7 +13,7 @@ use crate::{Event, ForeignGift, ReferenceError, ReferenceId, StreamError, Stream
 #[derive(Default)]
 pub(in crate::rpc) struct Outbox {
     pub partition: u8,
-    partition_count: u8,
+    pub(super) partition_count: u8,
     tasks: VecDeque<Task>,
     local_messages: VecDeque<Task>,
     pub remote_messages: VecDeque<(usize, PartitionMessage)>,

@@ -10,15 +10,19 @@ use crate::link::Link;
 use crate::rpc::holder::Origin;
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
 use crate::timers::{PROBE_INTERVAL, scale};
-use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
+use crate::{Address, Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
 /// A lookup does not wait for an older handshake, since its name may lead to another address by now.
 const MAX_JOINABLE_AGE: Duration = scale(PROBE_INTERVAL, 1, 4);
 
+/// The handshakes that a partition has under way with one address of a host. Each can become a session, which lives as
+/// long as its references. With fewer, one invalid credential would delay all others.
+const MAX_PARALLEL_HANDSHAKES: usize = 4;
+
 enum Selection {
     Use(SessionKey),
-    /// Another credential's handshake is under way. Its failure must not fail this capability.
-    WaitFor(SessionKey),
+    /// The handshakes of other credentials are under way. Their failure must not fail this capability.
+    WaitFor(Vec<SessionKey>),
 }
 
 /// Presents the capability of reference `id` in a session with its host.
@@ -26,8 +30,9 @@ enum Selection {
 pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     let key = match select_session(partition, id) {
         Some(Selection::Use(key)) => key,
-        Some(Selection::WaitFor(key)) => {
-            partition.update_context(key, |context| context.imports.add_waiter(id));
+        Some(Selection::WaitFor(keys)) => {
+            keys.into_iter()
+                .for_each(|key| _ = partition.update_context(key, |context| context.imports.add_waiter(id)));
             return;
         }
         None => match start_session(partition, id) {
@@ -125,6 +130,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
         return Some(Selection::Use(SessionKey::LOOPBACK));
     }
     let (origin, mut selection) = (capability.describe_origin(tables.node.id, tables.references[id].giver), None);
+    let (mut handshakes, mut must_wait) = (Vec::new(), false);
     for (key, session @ Session { link, .. }) in sessions.find_live(capability.host()) {
         let dial = session.peer.dial.as_ref().filter(|dial| dial.addresses == capability.addresses());
         match (session.peer.info(), dial, origin) {
@@ -145,22 +151,25 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
                 }
             }
             // A handshake that never ended would buffer every handoff's frames, and never resolve its host names again.
-            (None, Some(dial), _)
-                if tables.now < dial.started_at + tables.config.handoff_timeout
-                    && !matches!(selection, Some(Selection::Use(_))) =>
-            {
-                selection = match origin {
-                    Origin::Publication(_) if tables.now - dial.started_at > MAX_JOINABLE_AGE => selection,
-                    Origin::Certificate { giver: None, .. } => Some(Selection::WaitFor(key)),
-                    _ if dial.origin == origin => Some(Selection::Use(key)),
-                    Origin::Certificate { .. } => selection,
-                    Origin::Publication(_) => Some(Selection::WaitFor(key)),
-                };
+            (None, Some(dial), _) if tables.now < dial.started_at + tables.config.handoff_timeout => {
+                match origin {
+                    Origin::Publication(_) if tables.now - dial.started_at > MAX_JOINABLE_AGE => {}
+                    Origin::Certificate { giver: None, .. } => must_wait = true,
+                    _ if dial.origin == origin => selection = selection.or(Some(Selection::Use(key))),
+                    Origin::Certificate { .. } => {}
+                    Origin::Publication(_) => must_wait = true,
+                }
+                handshakes.push(key);
             }
             _ => {}
         }
     }
-    selection
+    // All partitions together stay within half of the host's limit, if that equals this node's.
+    let share = tables.config.max_sessions_per_peer / 2 / usize::from(tables.outbox.partition_count);
+    let resolves_name = matches!(origin, Origin::Publication(_))
+        && capability.addresses().iter().any(|address| matches!(address, Address::Name { .. }));
+    must_wait |= !resolves_name && handshakes.len() >= share.clamp(1, MAX_PARALLEL_HANDSHAKES);
+    selection.or(must_wait.then_some(Selection::WaitFor(handshakes)))
 }
 
 /// The session counts against the giver that made this node dial.

@@ -264,3 +264,43 @@ fn distinguish_node_ids_with_a_common_prefix() {
     bytes[16] ^= 1;
     assert_eq!([NodeId::from_bytes(bytes), host_id].map(|id| network.endpoints[CALLER].evict(id)), [0, 1]);
 }
+
+#[test]
+fn stay_within_the_hosts_session_limit_with_the_gifts_of_many_givers() {
+    let mut network = Network::new(&Config::default());
+    let store_uri = network.publish_object(HOST);
+    let inbox_uri = network.publish_object(CALLEE);
+    // Each process of the giver has sessions of its own.
+    let gifts = (0..100).map(|index| {
+        let (key, addresses) = (NodeKey::from_bytes([100 + index; 32]), vec![create_address(CALLER).into()]);
+        network.endpoints[CALLER] = Endpoint::new(key, addresses, Config::default(), [index; 32], network.now).unwrap();
+        network.cut = Some([CALLEE, HOST]);
+        let [store, inbox] = [&store_uri, &inbox_uri].map(|uri| network.endpoints[CALLER].connect(uri));
+        network.run_for(Duration::from_millis(1));
+        let mut call = OutgoingCall::default();
+        call.message.references.push(store.into());
+        network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
+        network.run_for(Duration::from_millis(1));
+        network.requests[CALLEE].pop_front().unwrap().message.references[0]
+    });
+    let gifts: Vec<_> = gifts.collect();
+    network.cut = None;
+    network.run_for(Duration::from_secs(5));
+    let is_ready = |&&gift: &&_| network.endpoints[CALLEE].reference(gift).poll_ready() == Poll::Ready(Ok(()));
+    assert_eq!(gifts.iter().filter(is_ready).count(), gifts.len());
+}
+
+#[test]
+fn stay_within_the_hosts_session_limit_with_lookups_during_its_silence() {
+    let mut network = Network::new(&Config { max_sessions_per_peer: 8, ..Config::default() });
+    let uri = network.publish_object(HOST);
+    network.isolated = Some(HOST);
+    let references = [(); 12].map(|()| {
+        network.run_for(Duration::from_millis(300));
+        network.endpoints[CALLER].connect(&uri)
+    });
+    network.isolated = None;
+    network.run_for(Duration::from_secs(5));
+    let states = references.map(|id| network.endpoints[CALLER].reference(id).poll_ready());
+    assert_eq!(states, [const { Poll::Ready(Ok(())) }; 12]);
+}
