@@ -51,4 +51,4 @@ pub use time::Time;
 pub use uri::Uri;
 
 /// The protocol version of this release. A handshake with a node that lacks it fails with `VersionMismatch`.
-pub const PROTOCOL_VERSION: u8 = 4;
+pub const PROTOCOL_VERSION: u8 = 5;

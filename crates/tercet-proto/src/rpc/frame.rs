@@ -181,6 +181,8 @@ bitflags::bitflags! {
         const ACCEPTS = 8;
         /// The program was awaiting the outcome when the call was sent.
         const AWAITED = 1;
+        /// The progress of the call's streams or payload restarts its timeout.
+        const COUNTS_PROGRESS = 16;
     }
 }
 

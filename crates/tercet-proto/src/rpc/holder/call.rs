@@ -144,6 +144,11 @@ impl Call {
         self.has_own_timeout && !self.has_streams && !self.is_ignored && self.outcome == Outcome::Pending
     }
 
+    /// Whether the progress of its streams or payload restarts its timeout.
+    pub fn counts_progress(&self) -> bool {
+        self.has_channels && !self.has_fixed_deadline()
+    }
+
     pub fn deadline(&self) -> Time {
         self.progress_at + self.timeout
     }

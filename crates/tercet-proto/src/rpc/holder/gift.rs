@@ -17,6 +17,8 @@ const PREPARED_AGE_DIVISOR: u32 = 64;
 pub(in crate::rpc) struct FencedGift {
     pub gift: Gift,
     pub fence: Fence,
+    /// The start of its lifetime.
+    pub made_at: Time,
 }
 
 /// A gift that another partition of the same node can pass on. Give it to
@@ -82,7 +84,7 @@ impl Tables {
         if has_gap || fence.end > next_position {
             self.outbox.schedule_reference(gift.reference);
         }
-        FencedGift { gift, fence }
+        FencedGift { gift, fence, made_at: self.now }
     }
 
     pub fn retain_gift(&mut self, gift: &Gift) {

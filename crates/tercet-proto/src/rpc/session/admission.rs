@@ -115,6 +115,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         .then(|| Box::new(Attachments { streams: streams.clone(), references: references.clone() }));
     let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
     let elapsed = context.link.latest_peer_time() - made_at;
+    let is_overdue = made_at + timeout <= context.link.estimate_peer_time();
     QueuedCall {
         call: IncomingCall {
             position,
@@ -133,7 +134,8 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         metadata: metadata.into(),
         message: IncomingMessage { payload, references, streams },
         missing_payload,
-        caller_time: Some(made_at).filter(|_| message.count_channels() == 0),
+        caller_time: made_at,
+        has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),
         is_expired: false,
     }
 }

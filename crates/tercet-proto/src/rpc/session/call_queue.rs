@@ -5,6 +5,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use crate::lazy_box::{Empty, LazyBox};
+use crate::link::LinkHandle;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
 use crate::rpc::spare::SpareBuffers;
@@ -32,8 +33,11 @@ pub(in crate::rpc) struct IncomingCall {
 impl IncomingCall {
     /// The timeout of a call with streams counts from their last progress, which the caller tracks.
     pub fn deadline(&self) -> Option<Time> {
-        let has_streams = self.attachments.as_ref().is_some_and(|attachments| !attachments.streams.is_empty());
-        Some(self.made_at + self.timeout).filter(|&deadline| deadline < Time::MAX && !has_streams)
+        Some(self.made_at + self.timeout).filter(|&deadline| deadline < Time::MAX && !self.has_streams())
+    }
+
+    pub fn has_streams(&self) -> bool {
+        self.attachments.as_ref().is_some_and(|attachments| !attachments.streams.is_empty())
     }
 
     pub fn is_detached(&self) -> bool {
@@ -73,8 +77,10 @@ pub(in crate::rpc) struct QueuedCall {
     pub message: IncomingMessage,
     /// The channel and the length of a large payload that is still arriving.
     pub missing_payload: Option<(StreamId, usize)>,
-    /// When the caller made a call without channels, in its own clock.
-    pub caller_time: Option<Time>,
+    /// When the timeout began, in the caller's clock.
+    pub caller_time: Time,
+    /// No progress restarts the timeout: the caller counts none, or has seen none because its packets were not read.
+    pub has_fixed_deadline: bool,
     /// The caller has said that the call has timed out.
     pub is_expired: bool,
 }
@@ -83,8 +89,15 @@ impl QueuedCall {
     pub fn deadline(&self) -> Time {
         match self.is_expired {
             true => self.call.made_at,
+            false if self.has_fixed_deadline => self.call.made_at + self.call.timeout,
             false => self.call.deadline().filter(|_| self.missing_payload.is_none()).unwrap_or(Time::MAX),
         }
+    }
+
+    /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.
+    pub fn restart_timeout(&mut self, link: &LinkHandle) {
+        (self.call.made_at, self.caller_time) = (link.now(), link.latest_peer_time());
+        self.has_fixed_deadline = self.caller_time + self.call.timeout <= link.estimate_peer_time();
     }
 }
 
@@ -172,9 +185,12 @@ impl CallQueue {
         self.calls.queued.push_back(queued);
     }
 
-    pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, now: Time) {
+    pub fn complete_payload(&mut self, position: Position, payload: Vec<u8>, link: &LinkHandle) {
         let Some(queued) = self.find_queued(position) else { return };
-        (queued.message.payload, queued.call.made_at, queued.call.arrived_at) = (payload, now, now);
+        (queued.message.payload, queued.call.arrived_at) = (payload, link.now());
+        if !queued.has_fixed_deadline && !queued.is_expired {
+            queued.restart_timeout(link);
+        }
         let missing_payload = queued.missing_payload.take();
         self.forget_payload(position, missing_payload);
     }

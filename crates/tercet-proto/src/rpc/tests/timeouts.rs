@@ -93,3 +93,100 @@ fn count_a_timeout_from_the_last_read_of_a_stream_although_its_report_is_delayed
     let stall = network.now - read_at;
     assert!(stall.abs_diff(Config::default().call_timeout) < SECOND, "the call ended {stall:?} after the read");
 }
+
+/// Sends a call whose packets wait in the socket of a paused host for `pause`, during which the caller is cut off.
+/// Returns whether it starts.
+fn starts_after_pause(
+    create: fn(&mut Endpoint) -> OutgoingCall,
+    late_timeout: Option<Duration>,
+    pause: Duration,
+) -> bool {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    // This opens the congestion window.
+    network.endpoints[CALLER].reference(reference).start_call(create_call(vec![0; PAYLOAD_BYTES])).unwrap();
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    network.run_for(SECOND / 10);
+
+    let (caller, mut datagrams, mut datagram) = (&mut network.endpoints[CALLER], Vec::new(), Vec::new());
+    let call = create(caller);
+    let (id, _) = caller.reference(reference).start_call(call).unwrap();
+    while caller.poll_event().is_some() {}
+    late_timeout.into_iter().for_each(|timeout| caller.call(id).set_timeout(timeout));
+    while caller.poll_event().is_some() || caller.poll_datagram(&mut datagram, 1).is_some() {
+        datagrams.push(std::mem::take(&mut datagram));
+    }
+    network.isolated = Some(CALLER);
+    network.set_time(network.now + pause);
+    datagrams.iter_mut().for_each(|datagram| network.endpoints[HOST].handle_datagram(create_address(CALLER), datagram));
+    network.run_for(200 * SECOND);
+    !network.requests[HOST].is_empty()
+}
+
+#[test]
+fn start_no_call_with_a_channel_whose_timeout_has_passed_in_the_socket_of_a_paused_host() {
+    const LARGE_BYTES: usize = 70_000;
+    let calls: [(fn(&mut Endpoint) -> _, _, _); 4] = [
+        (|_| OutgoingCall { timeout: Some(SECOND), ..create_call(vec![0; LARGE_BYTES]) }, None, SECOND),
+        (|_| create_call(vec![0; LARGE_BYTES]), Some(SECOND), SECOND),
+        (|_| create_call(vec![0; LARGE_BYTES]), None, Config::default().call_timeout),
+        (create_stream_call, Some(SECOND), SECOND),
+    ];
+    for (index, (create, late_timeout, timeout)) in calls.into_iter().enumerate() {
+        let starts = [timeout / 2, timeout * 3 / 2].map(|pause| starts_after_pause(create, late_timeout, pause));
+        assert_eq!(starts, [true, false], "index={index}");
+    }
+}
+
+fn create_stream_call(caller: &mut Endpoint) -> OutgoingCall {
+    let message = OutgoingMessage { streams: vec![caller.create_stream(None)], ..OutgoingMessage::default() };
+    OutgoingCall { message, ..OutgoingCall::default() }
+}
+
+#[test]
+fn keep_the_fixed_deadline_of_a_call_whose_payload_is_delayed() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (start, call) = (network.now, OutgoingCall { timeout: Some(10 * SECOND), ..create_call(vec![0; 1 << 20]) });
+    network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+    network.poll_endpoint(CALLER);
+    network.set_time(start + SECOND);
+    network.run_for(5 * SECOND);
+    assert_eq!(network.take_request(HOST).unwrap().deadline, Some(start + 10 * SECOND));
+}
+
+#[test]
+fn count_the_lifetime_of_a_gift_that_waits_at_its_giver_from_when_it_was_made() {
+    for host in [HOST, CALLER] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, host);
+        // A call with a gift waits at the caller until its promise has resolved.
+        let (inbox, creation) = network.create_promise();
+        let (start, mut call) = (network.now, OutgoingCall::default());
+        call.message.references.push(Gift { grant: Grant::new().lifetime(8 * SECOND), ..reference.into() });
+        network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
+        network.run_for(5 * SECOND);
+        let result = OutgoingMessage {
+            references: vec![network.endpoints[CALLEE].create_object(Default::default()).1.into()],
+            ..OutgoingMessage::default()
+        };
+        network.endpoints[CALLEE].request(creation.id).finish(Ok(result));
+        let gift = network.take_request(CALLEE).unwrap().message.references[0];
+        let expired = Poll::Ready(Err(ReferenceError::GiftExpired));
+        network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready() == expired);
+        assert_eq!(network.now - start, 8 * SECOND);
+    }
+}
+
+#[test]
+fn start_the_lifetime_of_a_publication_at_each_lookup() {
+    let mut network = Network::new(&Config::default());
+    let (_, object) = network.endpoints[HOST].create_object(Default::default());
+    let gift = Gift { grant: Grant::new().lifetime(2 * SECOND), ..object.into() };
+    let uri = network.endpoints[HOST].publish("object", gift).unwrap();
+    network.run_for(3 * SECOND);
+    let reference = network.endpoints[CALLER].connect(&uri);
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Ok(())));
+}

@@ -31,7 +31,7 @@ impl Tables {
     fn check_deadline(&mut self, id: CallId) -> Option<Time> {
         let (now, call) = (self.now, &self.calls.entries[id]);
         let Call { reference, position, timeout, .. } = *call;
-        let counts_progress = call.has_channels && !call.has_fixed_deadline();
+        let counts_progress = call.counts_progress();
         if counts_progress && self.calls.list_channels(id).next().is_some() {
             return None;
         }

@@ -128,7 +128,7 @@ impl Tables {
     pub fn remove_channel(&mut self, id: CallId, stream: StreamId, progress_at: Time, error: &StreamError) {
         self.calls.channels.remove(&(id, stream.data().as_ffi()));
         let Some(call) = self.calls.entries.get_mut(id) else { return };
-        if call.has_channels && !call.has_fixed_deadline() {
+        if call.counts_progress() {
             call.progress_at = call.progress_at.max(progress_at);
         }
         if let Delivery::Sent { .. } = call.delivery {

@@ -30,7 +30,12 @@ impl Export {
     pub fn update_call(&mut self, context: &mut Context, position: Position, update: CallUpdate) {
         if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
-            queued.is_expired |= matches!(update, CallUpdate::Expire);
+            match update {
+                CallUpdate::Expire => queued.is_expired = true,
+                CallUpdate::SetTimeout(_) if queued.call.has_streams() => queued.restart_timeout(&context.link),
+                CallUpdate::SetTimeout(_) => queued.has_fixed_deadline = true,
+                _ => {}
+            }
             let scan_at = queued.deadline().min(queued.call.made_at + queued.call.timeout / 2);
             self.request_scan(context.now(), scan_at);
         } else if let Some(call) = self.queue.find_running(position) {
@@ -58,7 +63,7 @@ impl Export {
 
     pub fn complete_payload(&mut self, context: &Context, position: Position, payload: Vec<u8>) {
         self.record_blocked_time(context.now());
-        self.queue.complete_payload(position, payload, context.now());
+        self.queue.complete_payload(position, payload, &context.link);
         self.request_scan(context.now(), Time::ZERO);
     }
 
@@ -83,7 +88,7 @@ impl Export {
     pub fn start_call(&mut self, context: &mut Context, schedule: Schedule, output: &mut Option<Request>) {
         let Some(queued) = self.queue.peek_startable().filter(|_| self.is_ready()) else { return };
         let Some(object) = self.object.as_ref().map(|object| object.key) else { return };
-        let (now, deadline) = (context.now(), queued.deadline());
+        let (now, deadline) = (context.now(), queued.call.deadline().map(|deadline| deadline.min(queued.deadline())));
         let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
         let is_droppable = self.is_droppable(&queued.call);
         if is_droppable {
@@ -110,7 +115,7 @@ impl Export {
             caller: context.peer.node_id,
             method,
             message,
-            deadline: Some(deadline).filter(|&time| time < Time::MAX),
+            deadline,
             is_cancelled: flags.contains(CallFlags::CANCELLED),
             metadata,
             arrived_at: arrived_at.max(self.blocked_until),

@@ -23,7 +23,7 @@ impl Export {
     pub fn poll_expired(&mut self, context: &mut Context) -> Poll<bool> {
         let queued = &self.queue.queued[0];
         let (now, deadline, arrived_at) = (context.now(), queued.deadline(), queued.call.arrived_at);
-        let caller_time = queued.caller_time.filter(|_| !context.peer.is_ended());
+        let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
         let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
             return Poll::Ready(true);

@@ -51,7 +51,7 @@ impl CertificateIssuer {
 /// Returns `None` for a promise whose recipient should rather wait for its resolution.
 pub(in crate::rpc) fn issue_certificate(
     context: &mut Context,
-    FencedGift { gift, fence }: &FencedGift,
+    FencedGift { gift, fence, made_at }: &FencedGift,
     recipient: NodeId,
     has_wormhole: bool,
 ) -> Option<Certificate> {
@@ -63,6 +63,7 @@ pub(in crate::rpc) fn issue_certificate(
         return None;
     }
     let issuer = context.imports.issuer.get_or_insert_default();
+    let lifetime = gift.grant.max_lifetime().unwrap_or(config.gift_lifetime);
     let claims = Claims {
         object: reference.object.or_else(|| context.peer.create_object_id(PROMISED_OBJECT_NUMBER))?,
         issuer: info.remote_session,
@@ -72,7 +73,7 @@ pub(in crate::rpc) fn issue_certificate(
         fence: *fence,
         issued_at: context.link.estimate_peer_time(),
         ttl: config.certificate_ttl.min(info.limits.certificate_ttl),
-        grant: gift.grant.clone().lifetime(gift.grant.max_lifetime().unwrap_or(config.gift_lifetime)),
+        grant: gift.grant.clone().lifetime(lifetime.saturating_sub(now - *made_at)),
         revokers: gift.revokers.clone(),
         expected_delay: (issuer.host_idle_at - now).min(MAX_EXPECTED_DELAY),
     };

@@ -56,7 +56,9 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let content = context.tables.transmit_call(call, credit, is_replayable);
     skip_to(context, id, name);
 
+    let counts_progress = context.tables.calls[call].counts_progress();
     flags.set(CallFlags::ACCEPTS, is_confirmed);
+    flags.set(CallFlags::COUNTS_PROGRESS, counts_progress);
     let promise = promise.filter(|&promise| context.tables.references[promise].is_promise());
     let promise_number = promise.map(|_| context.imports.allocate_number());
     let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
@@ -66,7 +68,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
         method: &content.method,
         flags,
         timeout,
-        made_at: progress_at,
+        made_at: if counts_progress { context.now() } else { progress_at },
         promise: promise_number,
         metadata: &content.metadata,
         message: Message { references: gifts, stream_count: content.streams.len(), payload },
