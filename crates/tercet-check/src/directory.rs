@@ -13,10 +13,10 @@ use crate::check::check_summaries;
 use crate::error::access_file;
 use crate::log::LogReader;
 use crate::recorder::{HistoryDecoder, LOG_EXTENSION};
+use crate::seal::{Seal, SealEntry};
 use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary, Supplement};
 use crate::{Error, History, Options, Report};
 
-const SEAL_FILE_NAME: &str = "sealed";
 const COMPACT_FORMAT: &str = "tercet compact history 3";
 const FORMAT_WITHOUT_SUPPLEMENTS: &str = "tercet compact history 2";
 
@@ -24,44 +24,36 @@ const FORMAT_WITHOUT_SUPPLEMENTS: &str = "tercet compact history 2";
 ///
 /// Without the mark, a kill cannot be told from a power loss, so a log with no `Exit` counts as truncated.
 pub fn seal_directory(directory: &Path) -> Result<(), Error> {
-    access_file(directory, || {
-        // A later power loss must not keep the mark and lose the end of a log.
-        find_logs(directory)?.par_iter().try_for_each(|path| File::open(path)?.sync_data())?;
-        File::create(directory.join(SEAL_FILE_NAME))?.sync_all()
-    })
+    access_file(directory, || Seal::write(directory, &find_logs(directory)?))
 }
 
-/// Returns the paths of the logs in `directory`, sorted. It is an error if there is none.
+/// Returns the paths of the logs in `directory`, sorted, with those that its seal lists and that are lost. It is an error
+/// if there is none.
 pub fn list_logs(directory: &Path) -> Result<Vec<PathBuf>, Error> {
-    access_file(directory, || {
-        let paths = find_logs(directory)?;
-        if paths.is_empty() {
-            return Err(io::Error::new(io::ErrorKind::NotFound, format!("contains no *.{LOG_EXTENSION} file")));
-        }
-        Ok(paths)
-    })
+    Ok(open_directory(directory)?.0)
 }
 
 /// Reads the log at `path`.
 pub fn read_log(path: &Path) -> Result<History, Error> {
-    access_file(path, || {
-        let log = LogReader::open(path)?;
-        let mut decoder = HistoryDecoder::new(&log)?;
-        let records = decoder.by_ref().collect();
-        Ok(History { node: decoder.node, records, truncated: decoder.is_truncated(is_sealed(path)) })
-    })
+    read_history(path, &access_file(path, || Seal::read(path.parent().unwrap_or(path)))?)
+}
+
+/// Reads the logs in `directory`, one at a time.
+pub(crate) fn iter_histories(directory: &Path) -> Result<impl Iterator<Item = Result<History, Error>>, Error> {
+    let (paths, seal) = open_directory(directory)?;
+    Ok(paths.into_iter().map(move |path| read_history(&path, &seal)))
 }
 
 /// Checks the logs in `directory`, in parallel.
 pub fn check_directory(directory: &Path, options: &Options) -> Result<Report, Error> {
-    Ok(check_summaries(&summarize_logs(&list_logs(directory)?, FULL_BLOCK_SIZE, options)?, options))
+    Ok(check_summaries(&summarize_logs(directory, FULL_BLOCK_SIZE, options)?, options))
 }
 
 /// Reduces the logs in `directory` to one small `output_file` for [`check_compacted`].
 ///
 /// The time bounds of calls and handoffs are checked here, with `options`.
 pub fn compact_directory(directory: &Path, output_file: &Path, options: &Options) -> Result<(), Error> {
-    let summaries = summarize_logs(&list_logs(directory)?, COMPACT_BLOCK_SIZE, options)?;
+    let summaries = summarize_logs(directory, COMPACT_BLOCK_SIZE, options)?;
     access_file(output_file, || {
         let mut encoder = GzEncoder::new(File::create(output_file)?, Compression::default());
         encoder.write_all(COMPACT_FORMAT.as_bytes())?;
@@ -96,16 +88,47 @@ fn decode_summaries(bytes: &[u8]) -> Option<Vec<Summary>> {
     Some(summaries)
 }
 
-fn summarize_logs(paths: &[PathBuf], block_size: u32, options: &Options) -> Result<Vec<Summary>, Error> {
-    let summarize_log = |path: &Path| {
-        let log = LogReader::open(path)?;
-        let mut decoder = HistoryDecoder::new(&log)?;
+fn open_directory(directory: &Path) -> Result<(Vec<PathBuf>, Seal), Error> {
+    access_file(directory, || {
+        let (mut paths, seal) = (find_logs(directory)?, Seal::read(directory)?);
+        paths.extend(seal.iter_file_names().map(|name| directory.join(name)));
+        paths.sort();
+        paths.dedup();
+        if paths.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::NotFound, format!("contains no *.{LOG_EXTENSION} file")));
+        }
+        Ok((paths, seal))
+    })
+}
+
+/// Passes the decoder of the log at `path` to `read_records`. A log that `seal` lists and that is absent has no records.
+fn decode_log<T>(path: &Path, seal: &Seal, read_records: impl FnOnce(HistoryDecoder) -> T) -> Result<T, Error> {
+    access_file(path, || {
+        let entry = seal.find_entry(path);
+        let log = match (LogReader::open(path), entry) {
+            (Err(error), SealEntry::Length(_)) if error.kind() == io::ErrorKind::NotFound => LogReader::default(),
+            (log, _) => log?,
+        };
+        Ok(read_records(HistoryDecoder::new(&log, path, entry)?))
+    })
+}
+
+fn read_history(path: &Path, seal: &Seal) -> Result<History, Error> {
+    decode_log(path, seal, |mut decoder| {
+        let records = decoder.by_ref().collect();
+        History { node: decoder.node, records, truncated: decoder.is_truncated() }
+    })
+}
+
+fn summarize_logs(directory: &Path, block_size: u32, options: &Options) -> Result<Vec<Summary>, Error> {
+    let summarize_log = |mut decoder: HistoryDecoder| {
         let mut summarizer = Summarizer::new(decoder.node, block_size, options);
         decoder.by_ref().for_each(|record| summarizer.add_record(record));
-        Ok(summarizer.finish(decoder.is_truncated(is_sealed(path))))
+        summarizer.finish(decoder.is_truncated())
     };
+    let (paths, seal) = open_directory(directory)?;
     // Log sizes are skewed, so each is a task of its own.
-    paths.par_iter().with_max_len(1).map(|path| access_file(path, || summarize_log(path))).collect()
+    paths.par_iter().with_max_len(1).map(|path| decode_log(path, &seal, summarize_log)).collect()
 }
 
 fn find_logs(directory: &Path) -> io::Result<Vec<PathBuf>> {
@@ -113,8 +136,4 @@ fn find_logs(directory: &Path) -> io::Result<Vec<PathBuf>> {
     paths.retain(|path| path.extension().is_some_and(|extension| extension == LOG_EXTENSION));
     paths.sort();
     Ok(paths)
-}
-
-fn is_sealed(log_path: &Path) -> bool {
-    log_path.with_file_name(SEAL_FILE_NAME).exists()
 }

@@ -31,6 +31,7 @@ pub mod log;
 mod options;
 mod recorder;
 mod report;
+mod seal;
 mod summary;
 
 pub use directory::{check_compacted, check_directory, compact_directory, list_logs, read_log, seal_directory};

@@ -82,7 +82,7 @@ fn compute_checksum(record: &[u8]) -> u8 {
 }
 
 /// The content of a log file.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct LogReader {
     bytes: Vec<u8>,
 }
@@ -91,6 +91,10 @@ impl LogReader {
     /// Reads the file at `path` into memory.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         Ok(Self { bytes: fs::read(path)? })
+    }
+
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.bytes.len() as u64
     }
 
     /// Iterates over the longest intact prefix of the records.
@@ -115,6 +119,11 @@ impl Records<'_> {
         // A kill can leave the payload of one frame without its length.
         let mut expected_zeros = remainder.iter().take(1).chain(remainder.iter().skip(MAX_FRAME_BYTES));
         has_partial_chunk || self.has_failure_flag() || expected_zeros.any(|&byte| byte != 0)
+    }
+
+    /// After the iteration has ended, returns whether the file ends where a chunk of further records could follow.
+    pub(crate) fn may_lack_chunk(&self) -> bool {
+        self.chunks.is_empty()
     }
 
     fn has_failure_flag(&self) -> bool {

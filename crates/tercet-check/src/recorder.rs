@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::error::access_file;
 use crate::log::{LogReader, LogWriter, MAX_RECORD_BYTES, Records};
+use crate::seal::SealEntry;
 use crate::{Error, Event, History, NodeName, Record};
 
 /// How often to call [`Recorder::record_heartbeat`].
@@ -105,25 +106,33 @@ pub(crate) struct HistoryDecoder<'a> {
     pub node: NodeName,
     records: Records<'a>,
     time_us: u64,
+    seal_entry: SealEntry,
+    byte_count: u64,
     has_exit: bool,
     has_invalid_record: bool,
 }
 
 impl<'a> HistoryDecoder<'a> {
-    pub fn new(log: &'a LogReader) -> io::Result<Self> {
+    pub fn new(log: &'a LogReader, path: &Path, seal_entry: SealEntry) -> io::Result<Self> {
         let mut records = log.iter();
         let node = match records.next().map(postcard::from_bytes::<(&str, NodeName)>) {
             Some(Ok((LOG_FORMAT, node))) => node,
             Some(_) => return Err(io::Error::other(format!("expected a log in the format {LOG_FORMAT:?}"))),
             // The process or its machine died before the header was stored.
-            None => NodeName::default(),
+            None => path.file_stem().and_then(|stem| NodeName::parse_canonical(stem.to_str()?)).unwrap_or_default(),
         };
-        Ok(Self { node, records, time_us: 0, has_exit: false, has_invalid_record: false })
+        let byte_count = log.count_bytes();
+        Ok(Self { node, records, time_us: 0, seal_entry, byte_count, has_exit: false, has_invalid_record: false })
     }
 
     /// After the iteration has ended, returns whether events may have been lost.
-    pub fn is_truncated(&self, is_sealed: bool) -> bool {
-        !(is_sealed || self.has_exit) || self.has_invalid_record || self.records.is_damaged()
+    pub fn is_truncated(&self) -> bool {
+        let is_complete = match self.seal_entry {
+            SealEntry::Length(length) => self.byte_count >= length,
+            SealEntry::UnknownLength => !self.records.may_lack_chunk(),
+            SealEntry::Absent => self.has_exit && !self.records.may_lack_chunk(),
+        };
+        !is_complete || self.has_invalid_record || self.records.is_damaged()
     }
 }
 

@@ -25,10 +25,13 @@ pub(super) fn check_progress(
     report: &mut Report,
 ) {
     let (Origin::Gift(gift) | Origin::Pipelined(gift, _)) = reference.held.origin else { return };
-    let (Some(since_us), Some(bound), Some(host)) = (reference.held.stalled_since_us, options.max_gift_delay, host)
-    else {
-        return;
-    };
+    let (held, Some(bound), Some(host)) = (reference.held, options.max_gift_delay, host) else { return };
+    // A detached call has no end, and may have been refused. Only its start shows that it has waited.
+    let has_run = |position| reference.execution.is_some_and(|execution| execution.contains_position(position));
+    let detached_call =
+        held.unanswered_calls.iter().find(|call| call.details.first_dependent.is_some() && has_run(call.position));
+    let detached_since_us = detached_call.and_then(|call| Some(call.details.send_us.max(held.working_since_us?)));
+    let Some(since_us) = held.stalled_since_us.into_iter().chain(detached_since_us).min() else { return };
     let wait = since_us..since_us.saturating_add(bound.saturating_add(options.slack).as_micros() as u64);
     if reference.execution.is_none_or(|execution| execution.first_run_us > wait.end)
         && [reference.holder, host].into_iter().all(|node| was_in_service(node, &wait, options))

@@ -52,6 +52,8 @@ impl<'a> SkipChecker<'a> {
                     ReferenceOrder,
                     "call {later} ran, although the detached call {skipped} had not"
                 );
+            } else if reference.holder.truncated && call.gift_count == u32::MAX {
+                // The lost events may have shown a refusal by the holder's own node, or an earlier deadline.
             } else if call.precedes_early_result && call.details.first_dependent.is_none() {
                 // A refusal would have reached the caller before that result.
                 add_violation!(report, ReferenceOrder, "call {later} ran, although {skipped} had not");

@@ -6,11 +6,12 @@ use std::path::Path;
 use serde_json::Value;
 
 use super::{CallOutcome, HandoffOutcome, JsonEvent, Line};
-use crate::{Digest, Error, Event, History, Outcome, list_logs, read_log};
+use crate::directory::iter_histories;
+use crate::{Digest, Error, Event, History, Outcome};
 
 /// Writes every log in `directory` to `output` as JSON Lines.
 pub fn export_directory(directory: &Path, mut output: impl Write) -> Result<(), Error> {
-    list_logs(directory)?.iter().try_for_each(|path| export_history(&read_log(path)?, &mut output))
+    iter_histories(directory)?.try_for_each(|history| export_history(&history?, &mut output))
 }
 
 /// Writes `history` to `output` as JSON Lines.

@@ -53,6 +53,14 @@ fn parse_canonical<T: std::str::FromStr + ToString>(text: &str) -> Option<T> {
     text.parse().ok().filter(|number: &T| number.to_string() == text)
 }
 
+impl NodeName {
+    /// Parses the output of `Display`.
+    pub(crate) fn parse_canonical(text: &str) -> Option<Self> {
+        let (identity, incarnation) = text.strip_prefix('n')?.split_once('@')?;
+        Some(Self { identity: parse_canonical(identity)?, incarnation: parse_canonical(incarnation)? })
+    }
+}
+
 #[derive(Default)]
 struct Importer<'a> {
     /// The numbers of the strings that are not in the exported form.
@@ -165,11 +173,8 @@ impl<'a> Importer<'a> {
     }
 
     fn get_node(&mut self, name: &str) -> NodeName {
-        let parse_node = || {
-            let (identity, incarnation) = name.strip_prefix('n')?.split_once('@')?;
-            Some(NodeName { identity: parse_canonical(identity)?, incarnation: parse_canonical(incarnation)? })
-        };
-        parse_node().unwrap_or_else(|| NodeName { identity: self.intern_name(name) as u32, incarnation: 0 })
+        NodeName::parse_canonical(name)
+            .unwrap_or_else(|| NodeName { identity: self.intern_name(name) as u32, incarnation: 0 })
     }
 
     fn get_digest(&mut self, value: &Value) -> Digest {

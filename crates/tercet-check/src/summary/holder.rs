@@ -26,7 +26,7 @@ pub(crate) struct HeldReference {
     pub held_until_us: u64,
     /// When the holder learned that the handoff had failed, unless it had released the reference.
     pub failed_us: Option<u64>,
-    /// The start of the first wait of a call, after the confirmation, that exceeded `max_gift_delay`.
+    /// When the waits of the calls since the confirmation first added up to `max_gift_delay` and the slack, less that sum.
     pub stalled_since_us: Option<u64>,
     pub call_count: u32,
     /// The bit set of the methods of the ordinary calls.
@@ -127,6 +127,27 @@ struct ReferenceState {
     last_fence: u32,
     /// The position and the time of each result that had the highest position so far.
     results: Vec<(u32, u64)>,
+    /// The time during which calls have waited since the confirmation, up to `counted_until_us`.
+    waited_us: u64,
+    counted_until_us: u64,
+}
+
+impl ReferenceState {
+    /// Notes that a call was pending during `period_us`. The wait of a call that `was_refused` counts only by itself,
+    /// since an open gift can refuse any number of calls.
+    fn record_wait(&mut self, period_us: Range<u64>, was_refused: bool, options: &Options) {
+        let (Some(confirmed_us), Some(bound)) = (self.held.working_since_us, options.max_gift_delay) else { return };
+        let mut waited_us = period_us.end.saturating_sub(period_us.start.max(confirmed_us));
+        if !was_refused {
+            self.waited_us += waited_us.min(period_us.end.saturating_sub(self.counted_until_us));
+            self.counted_until_us = self.counted_until_us.max(period_us.end);
+            waited_us = waited_us.max(self.waited_us);
+        }
+        if options.exceeds_bound(waited_us, bound) {
+            let since_us = period_us.end.saturating_sub(waited_us);
+            self.held.stalled_since_us = Some(since_us.min(self.held.stalled_since_us.unwrap_or(u64::MAX)));
+        }
+    }
 }
 
 struct PendingCall {
@@ -262,7 +283,15 @@ impl<'a> HolderSummarizer<'a> {
             unanswered_calls: Vec::new(),
             overloaded_calls: Vec::new(),
         };
-        let state = ReferenceState { held, pending_count: 0, is_released: false, last_fence: 0, results: Vec::new() };
+        let state = ReferenceState {
+            held,
+            pending_count: 0,
+            is_released: false,
+            last_fence: 0,
+            results: Vec::new(),
+            waited_us: 0,
+            counted_until_us: 0,
+        };
         insert_new(&mut self.references, id, state)
     }
 
@@ -295,13 +324,9 @@ impl<'a> HolderSummarizer<'a> {
         self.timing.end_operation(Operation::Call { call, deadline }, start);
         let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
         state.pending_count -= 1;
+        let was_refused = matches!(outcome, Outcome::NotExecuted | Outcome::Overloaded);
+        state.record_wait(start.time_us..time_us, was_refused, self.options);
         let (held, position, counts) = (&mut state.held, call.position, &mut report.counts);
-        if let (Some(confirmed_us), Some(bound)) = (held.working_since_us, self.options.max_gift_delay) {
-            let since_us = confirmed_us.max(start.time_us);
-            if self.options.exceeds_bound(time_us.saturating_sub(since_us), bound) {
-                held.stalled_since_us = Some(since_us.min(held.stalled_since_us.unwrap_or(u64::MAX)));
-            }
-        }
         let unanswered = pending.to_unanswered(position, self.gifts.len() as u32);
         held.unanswered_calls.extend(match outcome {
             Outcome::Result(_) => None,
@@ -400,10 +425,11 @@ impl<'a> HolderSummarizer<'a> {
         for (call, pending) in self.pending_calls.drain() {
             let PendingCall { start, method, digest, deadline, .. } = pending;
             report.counts.unfinished_calls += 1;
+            let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
             if pending.first_dependent.is_none() {
                 self.timing.abandon_operation(Operation::Call { call, deadline }, start, report);
+                state.record_wait(start.time_us..self.timing.get_last_active_us(), false, self.options);
             }
-            let state = self.references.get_mut(&call.reference).expect("a pending call has a reference");
             state.held.unanswered_calls.push(pending.to_unanswered(call.position, u32::MAX));
             state.held.listed_calls.push(ListedCall { position: call.position, method, digest, reply_digest: None });
         }

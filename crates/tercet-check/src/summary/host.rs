@@ -231,8 +231,9 @@ impl HostSummarizer {
 
     pub fn finish(self, summary: &mut Summary) {
         summary.refusals = self.refusals;
-        // A host that was killed has not counted its last refusals.
-        if let Some(start_us) = self.counted_until_us.filter(|_| !self.has_exited) {
+        // A host that was killed has not counted its last refusals, and a truncated log may lack every count.
+        let lost_since_us = summary.truncated.then_some(self.counted_until_us.unwrap_or(0));
+        if let Some(start_us) = lost_since_us.or(self.counted_until_us.filter(|_| !self.has_exited)) {
             summary.refusals.push(RefusalPeriod { start_us, end_us: u64::MAX, call_count: u64::MAX });
         }
         summary.objects = self.objects.into_values().map(|state| state.hosted).collect();

@@ -6,7 +6,9 @@ use std::{env, fs};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tercet_check::{Event, NodeName, ObjectId, Options, Recorder, list_logs, read_log, seal_directory};
+use tercet_check::{
+    Event, NodeName, ObjectId, Options, Recorder, Verdict, check_directory, list_logs, read_log, seal_directory,
+};
 
 use crate::generator::{Workload, generate_histories};
 use crate::store_histories;
@@ -73,6 +75,29 @@ fn damaged_log_is_read_as_a_truncated_prefix() {
         fs::write(path, bytes).unwrap();
         let history = read_log(path).unwrap();
         assert!(history.truncated && histories[1].records.starts_with(&history.records), "offset {offset}");
+    }
+}
+
+#[test]
+fn interrupted_copy_of_a_sealed_directory_is_inconclusive() {
+    let histories = generate_histories(&Workload { gift_count: 400, ..Workload::default() }, 1);
+    // Releases up to 0.2.0 wrote an empty seal, which cannot show that a whole log is absent.
+    for (length, is_seal_empty) in
+        [(Some(65_536), false), (Some(0), false), (None, false), (Some(65_536), true), (Some(0), true)]
+    {
+        let directory = store_histories(&histories);
+        seal_directory(directory.path()).unwrap();
+        if is_seal_empty {
+            fs::write(directory.path().join("sealed"), "").unwrap();
+        }
+        let get_verdict = || check_directory(directory.path(), &Options::default()).unwrap().verdict;
+        assert_eq!(get_verdict(), Verdict::Pass);
+        let path = directory.path().join(format!("{}.history", histories[1].node));
+        match length {
+            Some(length) => fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap(),
+            None => fs::remove_file(path).unwrap(),
+        }
+        assert_eq!(get_verdict(), Verdict::Inconclusive, "length={length:?} is_seal_empty={is_seal_empty}");
     }
 }
 

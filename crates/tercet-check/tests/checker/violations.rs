@@ -310,6 +310,46 @@ fn confirmed_gift_must_not_wait_for_its_giver() {
 }
 
 #[test]
+fn stalled_gift_is_reported_whatever_its_calls_timeouts() {
+    let options = Options { shared_clock: true, max_gift_delay: Some(Duration::from_secs(5)), ..Options::default() };
+    let confirmed = Scenario::new().with_options(options).complete_handoff(GIVER, RECIPIENT);
+    let repeat_calls = |count, outcome| {
+        (0..count).fold(confirmed.clone(), |scenario, position| {
+            scenario.send_call(RECIPIENT).advance_seconds(1).end_call(RECIPIENT, position, outcome).advance_seconds(1)
+        })
+    };
+    for outcome in [Outcome::Unknown, Outcome::Expired] {
+        repeat_calls(20, outcome).assert_violations([StalledGift]);
+        repeat_calls(7, outcome).complete_call(RECIPIENT).assert_violations([]);
+    }
+    repeat_calls(20, Outcome::NotExecuted).assert_violations([]);
+
+    let (sent, call) =
+        (confirmed.send_method(RECIPIENT, 0, true), CallId { reference: get_reference(RECIPIENT), position: 0 });
+    let detached = sent.add_event(RECIPIENT, Event::Detach { call });
+    detached.advance_seconds(20).run_call(RECIPIENT, 0).assert_violations([StalledGift]);
+    detached.run_call(RECIPIENT, 0).advance_seconds(20).assert_violations([]);
+    // The holder does not learn whether a detached call was refused.
+    detached.advance_seconds(20).assert_violations([]);
+
+    let heartbeat = Event::Refuse { call_count: 0 };
+    let unfinished = sent.advance_seconds(20).add_event(RECIPIENT, heartbeat).add_event(HOST, heartbeat);
+    assert_eq!(get_kinds(&unfinished.get_report()), [StalledGift].into());
+}
+
+#[test]
+fn lost_refusal_causes_no_violation() {
+    let start = Scenario::new().with_options(Options { shared_clock: true, ..Options::default() });
+    let skipped = start.send_call(GIVER).send_call(GIVER).run_call(GIVER, 1);
+    let timed_out = skipped.advance_seconds(1).end_call(GIVER, 0, Outcome::Unknown);
+    for (mut scenario, node) in [(timed_out, HOST), (skipped.add_event(HOST, Event::Exit), GIVER)] {
+        assert_eq!(scenario.get_report().verdict, Verdict::Fail);
+        scenario.histories[node].truncated = true;
+        assert_eq!(scenario.get_report().verdict, Verdict::Inconclusive, "node={node}");
+    }
+}
+
+#[test]
 fn calls_after_a_gift_may_run_later() {
     let sent = Scenario::new().complete_call(GIVER).complete_handoff(GIVER, RECIPIENT).send_call(GIVER);
     sent.complete_call(RECIPIENT).run_call(GIVER, 1).end_call(GIVER, 1, RESULT).assert_violations([]);
