@@ -16,6 +16,7 @@ mod workload;
 
 use std::{path::PathBuf, process::ExitCode};
 
+use anstream::{eprintln, println};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
@@ -104,10 +105,11 @@ fn run_workload(launch: &Launch) -> Result<u8> {
     if launch.run_nodes()? {
         tercet_check::seal_directory(&directory.join(layout::HISTORY_DIRECTORY))?;
     }
-    report::summarize_machine(directory)?;
+    let violations = report::summarize_machine(directory)?;
     if launch.plan.is_fleet() {
         println!("This machine's part is complete. Merge every machine's output with `tercet-grid report`.");
-        return Ok(0);
+        violations.iter().for_each(|violation| eprintln!("Violation: {violation}"));
+        return Ok(Verdict::decide(&violations, &[], &[]).get_exit_code());
     }
     Ok(report::write_report(&[directory], directory)?.get_exit_code())
 }

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, BufRead, BufReader, Write},
     net::{Ipv4Addr, TcpStream},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -31,11 +31,19 @@ fn create_run_command(output_directory: &Path) -> Command {
     command
 }
 
-/// Counts the processes that have `output_directory` as their second argument, as nodes do.
+/// Lists the processes that have `output_directory` as their second argument, as nodes do, with their node's index.
+fn list_nodes(output_directory: &Path) -> Vec<(u64, Pid)> {
+    let find_node = |path: PathBuf| {
+        let line = fs::read_to_string(path.join("cmdline")).ok()?;
+        let mut arguments = line.split('\0').skip(2);
+        (arguments.next() == output_directory.to_str()).then_some(())?;
+        Some((arguments.next()?.parse().ok()?, Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)?))
+    };
+    fs::read_dir("/proc").unwrap().filter_map(|entry| find_node(entry.ok()?.path())).collect()
+}
+
 fn count_nodes(output_directory: &Path) -> usize {
-    let command_lines =
-        fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
-    command_lines.filter(|line| line.split('\0').nth(2) == output_directory.to_str()).count()
+    list_nodes(output_directory).len()
 }
 
 fn wait_until(condition: impl Fn() -> bool) {
@@ -115,6 +123,37 @@ fn nodes_end_with_the_launcher_even_while_paused() {
 }
 
 #[test]
+fn crash_during_a_rolling_restart_fails_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    // The pause keeps the shards in their drain until the test has killed them.
+    let faults = "--set=fault=[{ at_s = 0, kind = 'pause', target = 'shards', length_s = 60 }, \
+                  { at_s = 0.5, kind = 'rolling_restart', target = 'shards', length_s = 60, every_s = 60 }]";
+    let mut command = create_run_command(directory.path());
+    let mut launcher = command.args(["--set=warmup_s=0", "--set=duration_s=30", faults]).spawn().unwrap();
+    let mut lines = BufReader::new(launcher.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("rolling_restart on")));
+    let records = fs::read_to_string(directory.path().join("faults.jsonl")).unwrap();
+    let record = records.lines().find(|line| line.contains("rolling_restart")).unwrap();
+    let target = serde_json::from_str::<Value>(record).unwrap()["nodes"][0].as_u64().unwrap();
+    let (_, pid) = list_nodes(directory.path()).into_iter().find(|&(node, _)| node == target).unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    let is_reported = lines.any(|line| line.contains("ended with signal: 9"));
+    kill_process(Pid::from_child(&launcher), Signal::INT).unwrap();
+    launcher.wait().unwrap();
+    assert!(is_reported);
+}
+
+#[test]
+fn machine_of_a_fleet_fails_if_one_of_its_nodes_exits() {
+    let fleet = Fleet::new(6);
+    let [scheduler_launcher, shard_launcher, worker_launcher] = [0, 1, 2].map(|index| fleet.start_machine(index, &[]));
+    wait_for_first_sample(&fleet.get_output(2));
+    kill_process(list_nodes(&fleet.get_output(2))[0].1, Signal::KILL).unwrap();
+    assert_exit(worker_launcher, 1, "ended with signal: 9");
+    [scheduler_launcher, shard_launcher].into_iter().for_each(|launcher| assert_exit(launcher, 0, ""));
+}
+
+#[test]
 fn baselines_carry_the_schedule() {
     for baseline in [&["--plain-sockets"][..], &["--grpc"], &["--grpc", "--grpc-pool=1"], &["--harness-only"]] {
         let directory = tempfile::tempdir().unwrap();
@@ -141,6 +180,14 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
     assert_eq!(report["process_count"], PROCESS_COUNT);
     assert!(report["checked"]["calls"].as_u64() > Some(500), "{report:#}");
     assert_eq!(fleet.merge_outputs(&[0, 2])["verdict"], "void");
+
+    let manifest_path = fleet.get_output(0).join("summary/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["workload"]["duration_s"] = 5.into();
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+    let mut command = Command::new(GRID);
+    command.arg("report").arg(fleet.get_output(0).join("summary")).arg("--output").arg(fleet.directory.path());
+    assert_exit(command.stderr(Stdio::piped()).spawn().unwrap(), 2, "another run, workload");
 }
 
 #[test]

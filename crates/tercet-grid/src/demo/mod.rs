@@ -4,6 +4,7 @@ mod project;
 
 use std::{num::NonZeroU16, path::Path, time::Duration};
 
+use anstream::println;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use rustix::process::Signal;

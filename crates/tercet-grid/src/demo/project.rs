@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tercet::Bytes;

@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use rustix::{
     event::{PollFd, PollFlags, poll},

@@ -17,6 +17,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use anstream::eprintln;
 use anyhow::{Result, ensure};
 
 use crate::{fault::NetworkFaults, plan::Plan};

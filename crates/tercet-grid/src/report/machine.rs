@@ -22,8 +22,9 @@ use crate::{
 /// The precision of a fleet's one-second histograms, which dominate the size of a summary: at most 25% too high.
 const FLEET_CHART_BITS: u32 = 3;
 
-/// Writes `summary/` in the output `directory` of this machine, from the logs in that directory.
-pub fn summarize_machine(directory: &Path) -> Result<()> {
+/// Writes `summary/` in the output `directory` of this machine, from the logs in that directory. Returns the violations
+/// that its measurements and its nodes' exits show.
+pub fn summarize_machine(directory: &Path) -> Result<Vec<String>> {
     let plan = Plan::load(directory)?;
     let mut summary = create_summary(&plan, directory)?;
     let summary_directory = directory.join(SUMMARY_DIRECTORY);
@@ -40,7 +41,8 @@ pub fn summarize_machine(directory: &Path) -> Result<()> {
             Manifest::load(directory)?.save(&summary_directory)?;
         }
     }
-    summary.save(&summary_directory.join(SUMMARY_FILE), &plan)
+    summary.save(&summary_directory.join(SUMMARY_FILE), &plan)?;
+    Ok(summary.violations)
 }
 
 pub fn create_check_options(plan: &Plan) -> Result<tercet_check::Options> {

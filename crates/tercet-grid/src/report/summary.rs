@@ -19,7 +19,7 @@ use crate::{
 
 /// The most messages of each kind that a summary keeps.
 const MAX_MESSAGES: usize = 100;
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// What a histogram measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -118,11 +118,14 @@ struct Header {
     seed: u64,
     start_at: Option<u64>,
     machine_index: usize,
+    /// The workload, its scale and the baseline, as JSON.
+    settings: String,
 }
 
 impl Header {
     fn new(plan: &Plan, machine_index: usize) -> Self {
-        Self { format_version: FORMAT_VERSION, seed: plan.seed, start_at: plan.start_at, machine_index }
+        let settings = serde_json::json!([plan.workload, plan.scale, plan.baseline]).to_string();
+        Self { format_version: FORMAT_VERSION, seed: plan.seed, start_at: plan.start_at, machine_index, settings }
     }
 }
 
@@ -175,7 +178,7 @@ impl Summary {
             let (header, body) = postcard::take_from_bytes::<Header>(&bytes)?;
             ensure!(
                 header == Header::new(plan, header.machine_index) && header.machine_index < plan.machines.len(),
-                "it belongs to another run, or to another version of tercet-grid"
+                "it belongs to another run, workload or version of tercet-grid"
             );
             Ok((header.machine_index, postcard::from_bytes(body)?))
         };

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anstream::eprintln;
 use anyhow::Result;
 use rustix::process::Signal;
 
@@ -36,6 +37,8 @@ pub(super) struct NodeState {
     next_generation: u32,
     /// Set from a kill until the restart.
     down_until: Option<Duration>,
+    /// The process was told to drain for a rolling restart, and has not crashed on purpose since.
+    pub is_draining: bool,
     paused_until: Duration,
 }
 
@@ -136,8 +139,10 @@ impl Supervisor<'_> {
             }
             FaultKind::RollingRestart => {
                 self.schedule_restarts(&local_targets, fault.end);
-                let children = local_targets.iter().filter_map(|node| self.children.running.get(node));
-                children.for_each(|child| child.send_command(Command::Restart));
+                for child in local_targets.iter().filter_map(|node| self.children.running.get(node)) {
+                    self.nodes.entry(child.identity.node).or_default().is_draining = true;
+                    child.send_command(Command::Restart);
+                }
                 Ok(())
             }
             FaultKind::Pause => local_targets.into_iter().try_for_each(|node| self.pause_node(node, fault.end)),

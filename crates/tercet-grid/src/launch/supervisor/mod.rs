@@ -15,6 +15,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
+use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -219,7 +220,9 @@ impl<'a> Supervisor<'a> {
 
     fn handle_notification(&mut self, notification: Notification) -> Result<()> {
         let Notification { node, generation, event } = notification;
-        if !self.nodes.get(&node).is_some_and(|state| state.is_current(generation)) {
+        let Some(state) = self.nodes.get_mut(&node) else { return Ok(()) };
+        if !state.is_current(generation) {
+            state.is_draining &= !matches!(event, NodeEvent::Crashing { .. });
             return Ok(());
         }
         match event {
@@ -246,8 +249,12 @@ impl<'a> Supervisor<'a> {
 
     fn handle_exit(&mut self, child: &Child, status: ExitStatus) -> Result<()> {
         let (node, generation) = (child.identity.node, child.identity.generation);
-        let is_orderly = status.success() && self.get_time() >= self.plan.workload.get_scored_range().end;
-        if is_orderly || !self.nodes[&node].is_current(generation) {
+        let is_expected = match &self.nodes[&node] {
+            state if state.is_draining => status.success(),
+            state if !state.is_current(generation) => true,
+            _ => status.success() && self.get_time() >= self.plan.workload.get_scored_range().end,
+        };
+        if is_expected {
             return Ok(());
         }
         let description = format!("{} ended with {status}", self.plan.format_node_name(node, generation));
