@@ -3,6 +3,8 @@
 use std::marker::PhantomData;
 use std::mem;
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
@@ -10,7 +12,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{CallId, MethodName, OutgoingCall};
 
-use crate::context::ParentWatch;
+use crate::attempt::AttemptShare;
+use crate::context::{NestedCall, ParentWatch};
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
@@ -58,9 +61,8 @@ impl<T> Call<T> {
     ///
     /// The call is already queued, so its handler may have started. Its [`deadline`](crate::Context::deadline) then
     /// moves. [`Remote::with_timeout`] sets the timeout before the call.
-    pub fn timeout(mut self, timeout: Duration) -> Self {
-        self.inner.timeout = Some(timeout);
-        self.inner.update_timeout();
+    pub fn timeout(self, timeout: Duration) -> Self {
+        self.inner.set_timeout(timeout);
         self
     }
 
@@ -80,7 +82,7 @@ impl<T> Call<T> {
     /// broken or its queue is full. Later calls then proceed without it. See [`Remote::writable`].
     /// A call that has already timed out returns that error.
     pub fn detach(mut self) -> Result<(), CallError> {
-        self.inner.cancels_on_drop = false;
+        (self.inner.cancels_on_drop, self.inner.parent) = (false, None);
         self.inner.release(true).map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
     }
 
@@ -92,7 +94,8 @@ impl<T> Call<T> {
     }
 
     pub(crate) fn pipelined_reference(&self) -> Reference {
-        let UntypedCall { node, pipelined, .. } = &self.inner;
+        let UntypedCall { node, pipelined, is_pipelined, .. } = &self.inner;
+        is_pipelined.store(true, Relaxed);
         pipelined.clone().unwrap_or_else(|| Reference::new_broken(node, ReferenceError::PipelineFailed))
     }
 }
@@ -128,8 +131,8 @@ struct UntypedCall {
     node: Node,
     stage: Stage,
     pipelined: Option<Reference>,
-    /// The program's own limit, which `parent` can shorten.
-    timeout: Option<Duration>,
+    /// Whether the program has taken `pipelined`.
+    is_pipelined: AtomicBool,
     parent: Option<Box<ParentWatch>>,
     observation: Option<Box<Observation>>,
     cancels_on_drop: bool,
@@ -137,8 +140,7 @@ struct UntypedCall {
 
 #[derive(Debug)]
 enum Stage {
-    /// The call has no position on this reference.
-    Refused(Box<(Reference, RejectReason)>),
+    Refused(Box<Refusal>),
     Pending {
         id: CallId,
         /// The index in the node's `CallTable`.
@@ -148,17 +150,42 @@ enum Stage {
     Ended,
 }
 
+/// A call that has no position on `target`.
+#[derive(Debug)]
+struct Refusal {
+    target: Reference,
+    reason: RejectReason,
+    is_reported: AtomicBool,
+}
+
+impl Refusal {
+    /// Tells the endpoint, once, whether later calls and gifts may proceed without the call.
+    fn report_end(&self, is_read: bool) {
+        self.target.node().shared().update(|state| {
+            if !self.is_reported.swap(true, Relaxed) {
+                state.endpoint.reference(self.target.id()).end_refusal(is_read);
+            }
+        });
+    }
+}
+
 impl UntypedCall {
     fn start(target: &Reference, method: Method, arguments: Result<Encoded, String>) -> Self {
         let parent = target.options().parent.as_ref().map(ParentWatch::new);
-        let (node, cancels_on_drop) = (target.node().clone(), parent.is_some());
+        let (node, is_pipelined) = (target.node().clone(), false.into());
         let observation = Observation::for_call(&node, &method, &target.options().metadata);
-        let timeout = target.options().timeout;
-        let mut call =
-            Self { node, stage: Stage::Ended, pipelined: None, timeout, parent, observation, cancels_on_drop };
+        let mut call = Self {
+            node,
+            stage: Stage::Ended,
+            pipelined: None,
+            is_pipelined,
+            parent,
+            observation,
+            cancels_on_drop: false,
+        };
         call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| {
             call.node.shared().lock().endpoint.reference(target.id()).start_refusal();
-            Stage::Refused(Box::new((target.clone(), reason)))
+            Stage::Refused(Box::new(Refusal { target: target.clone(), reason, is_reported: false.into() }))
         });
         call
     }
@@ -174,27 +201,32 @@ impl UntypedCall {
         let find_callee = || shared.lock().endpoint.reference(target.id()).callee_id();
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
-        if self.parent.as_deref().is_some_and(ParentWatch::has_ended) {
+        if self.parent.as_ref().is_some_and(|parent| parent.lifetime.has_ended()) {
             return Err(RejectReason::Cancelled);
         }
 
-        let timeout = self.compute_timeout();
+        let (timeout, mut share) = (target.options().timeout, AttemptShare::record_call(target));
         let mut attachments = None;
         let started = shared.update(|state| {
             let message;
             (message, attachments) = arguments.into_message(&mut state.endpoint);
+            let nested = self.parent.as_ref().map(|parent| NestedCall::new(&parent.lifetime, shared, timeout));
             let call = OutgoingCall {
                 method: method.name,
                 message,
-                timeout,
+                timeout: nested.as_ref().map(NestedCall::compute_timeout).or(timeout),
                 returns_reference: method.returns_reference,
                 metadata: metadata.unwrap_or_default(),
             };
             let (id, pipelined) = state.endpoint.reference(target.id()).start_call(call)?;
-            Ok::<_, RejectReason>((id, state.calls.insert(id), pipelined))
+            Ok::<_, RejectReason>((id, state.calls.insert(id, nested, share.take()), pipelined))
         });
         if let Some(attachments) = attachments {
             attachments.start_streams(shared);
+        }
+
+        if let (Some(share), Err(reason)) = (share, &started) {
+            share.record_error(&CallError::NotExecuted(reason.clone()));
         }
 
         let (id, slot_index, pipelined) = started?;
@@ -202,29 +234,28 @@ impl UntypedCall {
         Ok(Stage::Pending { id, slot_index, is_unpolled: true })
     }
 
-    /// A nested call has the rest of its parent's timeout, or else a shorter one of its own.
-    fn compute_timeout(&self) -> Option<Duration> {
-        self.timeout.into_iter().chain(self.parent.as_deref().map(ParentWatch::compute_timeout)).min()
-    }
-
-    fn update_timeout(&self) {
-        if let (Stage::Pending { id, .. }, Some(timeout)) = (&self.stage, self.compute_timeout()) {
-            self.node.shared().update(|state| state.endpoint.call(*id).set_timeout(timeout));
-        }
+    fn set_timeout(&self, timeout: Duration) {
+        let Stage::Pending { id, .. } = self.stage else { return };
+        self.node.shared().update(|state| {
+            let limited = state.calls.find_nested(id).map(|nested| {
+                nested.timeout = Some(timeout);
+                nested.compute_timeout()
+            });
+            state.endpoint.call(id).set_timeout(limited.unwrap_or(timeout));
+        });
     }
 
     fn cancel(&self) {
-        if let Stage::Pending { id, .. } = self.stage {
-            self.node.shared().update(|state| state.endpoint.call(id).cancel());
+        match &self.stage {
+            Stage::Pending { id, .. } => self.node.shared().update(|state| state.endpoint.call(*id).cancel()),
+            Stage::Refused(refusal) => refusal.report_end(true),
+            Stage::Ended => {}
         }
     }
 
     fn poll_reply(&mut self, context: &mut task::Context<'_>) -> Poll<Result<Received, CallError>> {
-        while let Some(Poll::Ready(status)) = self.parent.as_mut().map(|parent| parent.poll_change(context)) {
-            match self.parent.take_if(|_| status.is_cancelled) {
-                Some(_) => self.cancel(),
-                None => self.update_timeout(),
-            }
+        if self.parent.as_mut().is_some_and(|parent| parent.poll_cancelled(context).is_ready()) {
+            self.cancel();
         }
         let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
             return Poll::Ready(Err(self.release(true).expect("`Call` polled after completion")));
@@ -240,7 +271,8 @@ impl UntypedCall {
         drop(state);
         let Ok(outcome) = outcome else { return Poll::Pending };
         self.stage = Stage::Ended;
-        Poll::Ready(outcome.map(|message| Received::new(&self.node, message)))
+        let parent = self.parent.as_ref().map(|parent| &parent.lifetime);
+        Poll::Ready(outcome.map(|message| Received::new(&self.node, message).with_parent(parent)))
     }
 
     #[inline]
@@ -265,17 +297,24 @@ impl UntypedCall {
         let refusal = match mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Ended => return None,
             Stage::Refused(refusal) => {
-                let ((target, reason), is_read) = (*refusal, reads_refusal || self.cancels_on_drop);
-                shared.update(|state| state.endpoint.reference(target.id()).end_refusal(is_read));
-                reads_refusal.then_some(CallError::NotExecuted(reason))
+                refusal.report_end(reads_refusal || self.cancels_on_drop || self.parent.is_some());
+                reads_refusal.then_some(CallError::NotExecuted(refusal.reason))
             }
             Stage::Pending { id, slot_index, .. } => {
                 let (outcome, refusal) = shared.update(|state| {
                     let refusal = if reads_refusal { state.endpoint.call(id).take_refusal() } else { None };
-                    match refusal {
-                        Some(_) => {}
-                        None if self.cancels_on_drop => state.endpoint.call(id).cancel(),
-                        None => state.endpoint.call(id).detach(),
+                    match (&refusal, &self.parent) {
+                        (Some(error), _) => state.calls.remove_observers(id, Some(error)),
+                        (None, None) if !self.cancels_on_drop => state.endpoint.call(id).detach(),
+                        // The pipelined reference needs the call.
+                        (None, Some(_)) if !self.cancels_on_drop && self.is_pipelined.load(Relaxed) => {
+                            state.endpoint.call(id).detach();
+                            if let Some(nested) = state.calls.find_nested(id) {
+                                nested.follows_cancellation = true;
+                                nested.update_call(state.endpoint.call(id));
+                            }
+                        }
+                        (None, _) => state.endpoint.call(id).cancel(),
                     }
                     (state.calls.remove(slot_index), refusal)
                 });

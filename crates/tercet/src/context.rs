@@ -1,10 +1,13 @@
 //! What a handler knows about its call.
 
-use std::task::{self, Poll};
+use std::sync::{Arc, Weak};
+use std::task::{self, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use tercet_proto::{RequestId, Time};
+use parking_lot::Mutex;
+use slab::Slab;
+use tercet_proto::{CallHandle, CallId, RequestId, Time};
 use tokio::sync::watch;
 use tokio_stream::wrappers::WatchStream;
 
@@ -69,7 +72,7 @@ impl Context {
 
     /// Waits until [`is_cancelled`](Self::is_cancelled) is true. That does not change after the handler has returned.
     pub async fn cancelled(&self) {
-        _ = self.lifetime.0.subscribe().wait_for(|status| status.is_cancelled).await;
+        _ = self.lifetime.0.status.subscribe().wait_for(|status| status.is_cancelled).await;
     }
 
     /// Checks that a call which a [`DynamicObject`](crate::DynamicObject) has queued for its own executor may still start.
@@ -100,12 +103,20 @@ impl Context {
 
 /// For how long the caller of a handler waits. Clones share their status.
 #[derive(Clone, Debug)]
-pub(crate) struct CallLifetime(watch::Sender<CallStatus>);
+pub(crate) struct CallLifetime(Arc<LifetimeState>);
+
+#[derive(derive_more::Debug)]
+struct LifetimeState {
+    status: watch::Sender<CallStatus>,
+    /// Locked after a partition, never before one.
+    #[debug(skip)]
+    nested_calls: Mutex<Slab<(Weak<Shared>, CallId)>>,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CallStatus {
     deadline: Option<Instant>,
-    pub is_cancelled: bool,
+    is_cancelled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -116,18 +127,34 @@ pub(crate) enum StatusChange {
 
 impl CallLifetime {
     pub(crate) fn new(shared: &Shared, deadline: Option<Time>, is_cancelled: bool) -> Self {
-        Self(watch::Sender::new(CallStatus { deadline: convert_deadline(shared, deadline), is_cancelled }))
+        let status = watch::Sender::new(CallStatus { deadline: convert_deadline(shared, deadline), is_cancelled });
+        Self(Arc::new(LifetimeState { status, nested_calls: Mutex::default() }))
     }
 
     pub(crate) fn apply_change(&self, shared: &Shared, change: StatusChange) {
-        self.0.send_modify(|status| match change {
+        self.0.status.send_modify(|status| match change {
             StatusChange::Cancel => status.is_cancelled = true,
             StatusChange::SetDeadline(deadline) => status.deadline = convert_deadline(shared, deadline),
         });
+        let partitions =
+            Vec::from_iter(self.0.nested_calls.lock().iter().map(|(index, entry)| (index, entry.0.clone())));
+        for (index, partition) in partitions {
+            let Some(partition) = partition.upgrade() else { continue };
+            partition.update(|state| {
+                // A call that is being started has its ID once its partition is unlocked. The index may have been reused.
+                let id = self.0.nested_calls.lock().get(index)?.1;
+                state.calls.find_nested(id).map(|nested| nested.update_call(state.endpoint.call(id)))
+            });
+        }
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        let CallStatus { deadline, is_cancelled } = self.get_status();
+        is_cancelled || deadline.is_some_and(|deadline| deadline <= tokio::time::Instant::now().into_std())
     }
 
     fn get_status(&self) -> CallStatus {
-        *self.0.borrow()
+        *self.0.status.borrow()
     }
 }
 
@@ -135,31 +162,68 @@ fn convert_deadline(shared: &Shared, deadline: Option<Time>) -> Option<Instant> 
     deadline.map(|deadline| shared.runtime.to_instant(deadline).into_std())
 }
 
-/// Ties a nested call to the call whose handler made it.
+/// Lets a task wait for the cancellation of the call on whose behalf it works.
 pub(crate) struct ParentWatch {
-    lifetime: CallLifetime,
-    /// The endpoint counts the nested call's timeout from this time.
-    started_at: Instant,
-    /// Never ends, because `lifetime` is a sender.
+    pub lifetime: CallLifetime,
+    /// Never ends, because `lifetime` has the sender.
     changes: WatchStream<CallStatus>,
 }
 
 impl ParentWatch {
     pub(crate) fn new(lifetime: &CallLifetime) -> Box<Self> {
-        let changes = WatchStream::from_changes(lifetime.0.subscribe());
-        Box::new(Self { lifetime: lifetime.clone(), started_at: tokio::time::Instant::now().into_std(), changes })
+        Box::new(Self { lifetime: lifetime.clone(), changes: WatchStream::from_changes(lifetime.0.status.subscribe()) })
+    }
+
+    pub(crate) fn poll_cancelled(&mut self, context: &mut task::Context<'_>) -> Poll<()> {
+        while !self.lifetime.get_status().is_cancelled {
+            ready!(self.changes.poll_next_unpin(context));
+        }
+        Poll::Ready(())
+    }
+}
+
+/// Ties a pending call to the call whose handler made it, whether or not the handler polls it.
+pub(crate) struct NestedCall {
+    parent: CallLifetime,
+    /// The index in the parent's `nested_calls`.
+    index: usize,
+    /// The endpoint counts the nested call's timeout from this time.
+    started_at: Instant,
+    /// The program's own limit, which `parent` can shorten.
+    pub timeout: Option<Duration>,
+    /// Set if no [`Call`](crate::Call) is left to pass the cancellation on.
+    pub follows_cancellation: bool,
+}
+
+impl NestedCall {
+    /// The caller holds the lock of `shared` until it has stored the result and started the call, so no change is missed.
+    pub(crate) fn new(parent: &CallLifetime, shared: &Arc<Shared>, timeout: Option<Duration>) -> Self {
+        let index = parent.0.nested_calls.lock().insert((Arc::downgrade(shared), CallId::default()));
+        let started_at = tokio::time::Instant::now().into_std();
+        Self { parent: parent.clone(), index, started_at, timeout, follows_cancellation: false }
+    }
+
+    pub(crate) fn set_id(&self, id: CallId) {
+        self.parent.0.nested_calls.lock()[self.index].1 = id;
     }
 
     /// Without a deadline, the parent's cancellation ends the nested call when the parent times out.
     pub(crate) fn compute_timeout(&self) -> Duration {
-        self.lifetime.get_status().deadline.map_or(Duration::MAX, |deadline| deadline - self.started_at)
+        let remaining = self.parent.get_status().deadline.map_or(Duration::MAX, |deadline| deadline - self.started_at);
+        remaining.min(self.timeout.unwrap_or(Duration::MAX))
     }
 
-    pub(crate) fn has_ended(&self) -> bool {
-        self.lifetime.get_status().is_cancelled || self.compute_timeout().is_zero()
+    pub(crate) fn update_call(&self, mut call: CallHandle<'_>) {
+        match self.parent.get_status().is_cancelled {
+            false => call.set_timeout(self.compute_timeout()),
+            true if self.follows_cancellation => call.cancel(),
+            true => {}
+        }
     }
+}
 
-    pub(crate) fn poll_change(&mut self, context: &mut task::Context<'_>) -> Poll<CallStatus> {
-        self.changes.poll_next_unpin(context).map(|_| self.lifetime.get_status())
+impl Drop for NestedCall {
+    fn drop(&mut self) {
+        self.parent.0.nested_calls.lock().remove(self.index);
     }
 }

@@ -94,7 +94,8 @@ pub trait DynamicObject: Send + Sync + 'static {
     /// Runs one call.
     ///
     /// [`RequestError::UnknownMethod`] and [`RequestError::InvalidArguments`] tell the caller that the call was not
-    /// executed, so they must be returned only before any side effect.
+    /// executed, so they must be returned only before any side effect. Once a concurrent method has let later calls
+    /// start, at its first wait or through [`Context::unblock_queue`], their outcome is unknown instead.
     fn call(
         &self,
         context: Context,

@@ -40,6 +40,7 @@ extern crate self as tercet;
 #[path = "private.rs"]
 pub mod __private;
 mod administration;
+mod attempt;
 mod builder;
 mod call;
 mod context;

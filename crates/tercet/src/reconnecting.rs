@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::net::IpAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use futures_util::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use tercet_proto::log_limited;
 use tokio::sync::watch;
-use tokio::time::{Instant, Timeout, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::{Address, Node, PeerDescription, ReferenceError, ReferenceState, Remote, SessionError, Uri};
 
@@ -39,6 +41,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(600);
 pub struct Reconnecting<R> {
     reference: watch::Receiver<Option<R>>,
     last_error: Arc<Mutex<ReferenceError>>,
+    first_attempt_ended: CancellationToken,
     node: Node,
 }
 
@@ -48,14 +51,17 @@ impl<R: Remote> Reconnecting<R> {
         Self::from_fn(node, move || uri.clone())
     }
 
-    /// Like [`new`](Self::new), but asks `find_uri` before each attempt, for service discovery without DNS.
+    /// Like [`new`](Self::new), but asks `find_uri` before each attempt, for service discovery without DNS. If it
+    /// panics after the first time, the previous URI is used.
     pub fn from_fn(node: &Node, find_uri: impl Fn() -> Uri + Send + Sync + 'static) -> Self {
         let ((sender, reference), uri) = (watch::channel(None), find_uri());
         let last_error = Arc::new(Mutex::new(describe_silence(node, &uri)));
+        let first_attempt_ended = CancellationToken::new();
         let mut connector = Connector {
             node: node.clone(),
             find_uri: Box::new(find_uri),
             last_error: last_error.clone(),
+            first_attempt_ended: first_attempt_ended.clone(),
             uri,
             ips: BTreeSet::new(),
             retry_delay: MIN_RETRY_DELAY,
@@ -68,9 +74,8 @@ impl<R: Remote> Reconnecting<R> {
                 () = connector.node.shared().stopped.clone().cancelled_owned() => {}
                 () = connector.maintain_reference(&sender) => {}
             }
-            *connector.last_error.lock() = ReferenceError::Session(SessionError::LocalShutdown);
         });
-        Self { reference, last_error, node: node.clone() }
+        Self { reference, last_error, first_attempt_ended, node: node.clone() }
     }
 
     /// Returns the reference if it is healthy.
@@ -100,7 +105,12 @@ impl<R: Remote> Reconnecting<R> {
                 }
             }
         };
-        apply_handoff_timeout(&self.node, wait).await.ok().flatten().ok_or_else(|| self.last_error.lock().clone())
+        apply_handoff_timeout(&self.node, wait).await.flatten().ok_or_else(|| {
+            match self.node.shared().stopped.is_cancelled() {
+                true => ReferenceError::Session(SessionError::LocalShutdown),
+                false => self.last_error.lock().clone(),
+            }
+        })
     }
 
     /// Waits for a reference that this handle has not returned from this method: the first, or the latest replacement.
@@ -109,6 +119,14 @@ impl<R: Remote> Reconnecting<R> {
         self.reference.changed().await.ok()?;
         self.reference.borrow_and_update().clone()
     }
+
+    pub(crate) fn is_first_attempt_pending(&self) -> bool {
+        !self.first_attempt_ended.is_cancelled()
+    }
+
+    pub(crate) async fn wait_for_first_attempt(&self) {
+        self.first_attempt_ended.cancelled().await;
+    }
 }
 
 /// The background task of a [`Reconnecting`].
@@ -116,7 +134,8 @@ struct Connector {
     node: Node,
     find_uri: Box<dyn Fn() -> Uri + Send + Sync>,
     last_error: Arc<Mutex<ReferenceError>>,
-    /// The destination of the latest attempt.
+    first_attempt_ended: CancellationToken,
+    /// The destination of the latest attempt, or of the reference that has just become unhealthy.
     uri: Uri,
     /// The result of the latest lookup of the names in `uri`.
     ips: BTreeSet<IpAddr>,
@@ -128,10 +147,12 @@ struct Connector {
 impl Connector {
     /// Never returns.
     async fn maintain_reference<R: Remote>(&mut self, sender: &watch::Sender<Option<R>>) {
-        let mut reference: R = self.connect().await;
+        let (mut reference, mut uri): (R, _) = self.connect().await;
         sender.send_replace(Some(reference.clone()));
+        self.first_attempt_ended.cancel();
         loop {
             let state = reference.wait_for_state(|state| !is_healthy(state)).await;
+            self.uri = uri.clone();
             *self.last_error.lock() = match &state {
                 ReferenceState::Broken(error) => error.clone(),
                 ReferenceState::Draining => ReferenceError::Session(SessionError::Draining),
@@ -152,7 +173,7 @@ impl Connector {
                 }
                 self.connect().await
             };
-            reference = tokio::select! {
+            (reference, uri) = tokio::select! {
                 biased;
                 () = wait_until_healthy(Some(&reference)) => continue,
                 replacement = replacement => replacement,
@@ -163,7 +184,7 @@ impl Connector {
 
     /// A handshake repeats itself, so another attempt starts beside it only if the host may have moved. A slow host must
     /// have all of `handoff_timeout`, so the oldest attempt runs to its end, and each further one replaces the one before it.
-    async fn connect<R: Remote>(&mut self) -> R {
+    async fn connect<R: Remote>(&mut self) -> (R, Uri) {
         let (mut oldest, mut newest, mut logged_error, mut is_unanswered) =
             (Fuse::terminated(), Fuse::terminated(), None, false);
         loop {
@@ -180,7 +201,7 @@ impl Connector {
                 result = &mut newest => result,
                 () = next_attempt => {
                     is_unanswered = true;
-                    (self.uri, self.next_attempt) = ((self.find_uri)(), add_jitter(MAX_RETRY_DELAY));
+                    (self.uri, self.next_attempt) = (self.discover_uri(), add_jitter(MAX_RETRY_DELAY));
                     let (node, uri) = (self.node.clone(), self.uri.clone());
                     let attempt = Box::pin(async move { (node.connect::<R>(&uri).await, uri) });
                     *(if oldest.is_terminated() { &mut oldest } else { &mut newest }) = attempt.fuse();
@@ -193,15 +214,16 @@ impl Connector {
             let (node, peer) = (self.node.name(), uri.node_id());
             let address = Vec::from_iter(uri.addresses().iter().map(ToString::to_string)).join(",");
             match result {
-                Ok(reference) if logged_error.is_none() => return reference,
+                Ok(reference) if logged_error.is_none() => return (reference, uri),
                 Ok(reference) => {
                     log_limited!(INFO, node, %peer, %address, "reconnected");
-                    return reference;
+                    return (reference, uri);
                 }
                 Err(error) if logged_error.as_ref() == Some(&error) => {}
                 Err(error) => {
                     log_limited!(INFO, node, %peer, %address, %error, "cannot reconnect");
                     *self.last_error.lock() = logged_error.insert(error).clone();
+                    self.first_attempt_ended.cancel();
                 }
             }
         }
@@ -209,12 +231,16 @@ impl Connector {
 
     /// Waits until the URI differs from that of the latest attempt, or its names may have other addresses.
     async fn wait_for_move(&mut self) {
-        while (self.find_uri)() == self.uri
+        while self.discover_uri() == self.uri
             && let Ok(ips) = timeout(MAX_RETRY_DELAY, self.resolve_names()).await
             && std::mem::replace(&mut self.ips, ips) == self.ips
         {
             sleep_until(add_jitter(MAX_RETRY_DELAY)).await;
         }
+    }
+
+    fn discover_uri(&self) -> Uri {
+        catch_unwind(AssertUnwindSafe(&self.find_uri)).unwrap_or_else(|_| self.uri.clone())
     }
 
     async fn resolve_names(&self) -> BTreeSet<IpAddr> {
@@ -233,11 +259,21 @@ fn add_jitter(delay: Duration) -> Instant {
     Instant::now() + rand::random_range(delay / 2..delay)
 }
 
-/// Limits `wait` to the `handoff_timeout` of `node`.
-pub(crate) fn apply_handoff_timeout<F: Future>(node: &Node, wait: F) -> Timeout<F> {
-    // The caller may be outside any runtime.
-    let _entered = node.shared().runtime.handle.enter();
-    timeout(node.config().handoff_timeout, wait)
+/// Returns `None` after the `handoff_timeout` of `node`, or once its runtime has ended.
+pub(crate) async fn apply_handoff_timeout<F: Future>(node: &Node, wait: F) -> Option<F::Output> {
+    // The caller may be outside any runtime, and a timer panics if it is polled after the end of its own.
+    let timer = async {
+        let runtime = &node.shared().runtime;
+        let deadline = runtime.to_instant(runtime.now() + node.config().handoff_timeout);
+        let mut task =
+            scopeguard::guard(runtime.spawn(async move { sleep_until(deadline).await }), |task| task.abort());
+        _ = (&mut *task).await;
+    };
+    tokio::select! {
+        biased;
+        output = wait => Some(output),
+        () = timer => None,
+    }
 }
 
 async fn wait_until_healthy(reference: Option<&impl Remote>) {

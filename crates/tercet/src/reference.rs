@@ -1,11 +1,12 @@
 //! Untyped references.
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
 use tercet_proto::{Gift, ReferenceHandle, ReferenceId};
 
+use crate::attempt::Attempt;
 use crate::context::CallLifetime;
 use crate::{Grant, Metadata, Node, NodeId, ReferenceError, Remote, Revoker};
 
@@ -33,6 +34,7 @@ pub struct Reference {
 pub(crate) struct ReferenceOptions {
     pub timeout: Option<Duration>,
     pub parent: Option<CallLifetime>,
+    pub attempt: Weak<Attempt>,
     pub metadata: Metadata,
     pub grant: Grant,
     /// Present if `grant` names a method that the interface lacks.

@@ -115,8 +115,9 @@ pub trait Remote: Clone + Send + Sync + 'static {
     /// Returns a clone for the calls that a handler makes on behalf of its caller.
     ///
     /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. They are
-    /// cancelled when the handler's call is cancelled while they are awaited, and when they are dropped. After that
-    /// cancellation or the deadline, they are not executed. See [`NestedCallError`](crate::NestedCallError) for an
+    /// cancelled when the handler's call is cancelled while they are awaited, and when they are dropped. One that was
+    /// [pipelined](crate::Call::pipeline) continues after its drop, until the handler's call is cancelled. After that
+    /// cancellation or the deadline, they are not executed, and after the cancellation the streams in their results fail. See [`NestedCallError`](crate::NestedCallError) for an
     /// example.
     #[must_use = "only calls on the returned reference have the context"]
     fn with_context(&self, context: &Context) -> Self {

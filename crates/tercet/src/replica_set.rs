@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
 use tokio::sync::watch;
 
+use crate::attempt::Attempt;
 use crate::reconnecting::apply_handoff_timeout;
-use crate::{CallError, Node, NodeId, Reconnecting, RejectReason, Remote, UnknownReason, Uri};
+use crate::{CallError, Node, NodeId, Reconnecting, Remote, Uri};
 
 const MAX_ATTEMPTS: usize = 3;
 /// Each call adds one token to the retry budget, and each retry removes this many.
@@ -112,24 +113,46 @@ impl<R: Remote> ReplicaSet<R> {
 
     /// Returns the healthy member with the highest rendezvous hash of `key`. Every node and release makes the same choice.
     ///
+    /// It waits for a member whose first connection attempt is under way. The keys of one that has failed go to others.
+    ///
     /// # Errors
     ///
     /// Fails like [`choose_by_load`](Self::choose_by_load).
     pub async fn choose_by_key(&self, key: &[u8]) -> Result<Replica<R>, ReplicaError> {
-        self.wait_for_choice(|members| {
-            let mut ids = Vec::from_iter(members.keys().copied());
+        let mut receiver = self.receiver.clone();
+        let initial_members = receiver.borrow().clone();
+        let wait = async {
             loop {
-                let id = choose_id_by_key(ids.iter().copied(), key)?;
-                match members[&id].acquire_replica() {
-                    None => ids.retain(|other_id| *other_id != id),
-                    replica => return replica,
+                let members = receiver.borrow_and_update().clone();
+                let connecting = match find_by_key(&members, key, |_| true) {
+                    Ok(replica) => return Some(replica),
+                    Err(connecting) => connecting,
+                };
+                match connecting {
+                    Some(member) => {
+                        self.wait_for_change(
+                            &mut receiver,
+                            FuturesUnordered::from_iter([member.handle.wait_for_first_attempt()]),
+                        )
+                        .await?
+                    }
+                    None => self.wait_for_change(&mut receiver, wait_until_ready(&members)).await?,
                 }
             }
-        })
-        .await
+        };
+        let replica = apply_handoff_timeout(&self.node, wait).await.flatten().or_else(|| {
+            // The first attempt of an initial member has had all of `handoff_timeout`.
+            let is_initial = |member: &Member<R>| initial_members.values().any(|initial| initial.uri == member.uri);
+            let members = self.receiver.borrow().clone();
+            find_by_key(&members, key, |member| !is_initial(member)).ok()
+        });
+        replica.ok_or(ReplicaError::Unavailable)
     }
 
     /// Runs `make_call` on a member chosen by load, and on another if a failed or overloaded host did not execute it.
+    ///
+    /// `make_call` can make several calls. It is repeated, or reported as [`CallError::NotExecuted`], only if none of them
+    /// can have run. That includes each call of its own task, and each call on a clone of its reference.
     ///
     /// # Errors
     ///
@@ -161,16 +184,17 @@ impl<R: Remote> ReplicaSet<R> {
         self.retry_tokens.update(Relaxed, Relaxed, |tokens| MAX_RETRY_TOKENS.min(tokens + 1));
         let (mut replica, mut failed_ids, mut unknown_outcome) = (self.choose_by_load().await?, Vec::new(), None);
         loop {
-            let error = match make_call(replica.reference.clone()).await {
+            let attempt = Attempt::new();
+            let (is_transient, error) = match attempt.run(&replica.reference, &mut make_call).await {
                 Ok(value) => return Ok(value),
-                Err(error) => error,
+                Err(error) => (attempt.is_transient(&error), attempt.convert_error(error)),
             };
             failed_ids.push(replica.id);
             if is_unknown(&error) {
                 unknown_outcome = Some(error.clone());
             }
             let find_other = |members: &_| find_by_load(members, &failed_ids).or_else(|| find_by_load(members, &[]));
-            if is_transient(&error)
+            if is_transient
                 && (is_idempotent || !is_unknown(&error))
                 && failed_ids.len() < MAX_ATTEMPTS
                 && self.retry_tokens.try_update(Relaxed, Relaxed, |tokens| tokens.checked_sub(TOKENS_PER_RETRY)).is_ok()
@@ -194,15 +218,23 @@ impl<R: Remote> ReplicaSet<R> {
                 if let Some(replica) = choose(&members) {
                     return Some(replica);
                 }
-                let mut waits = FuturesUnordered::from_iter(members.values().map(|member| member.handle.ready()));
-                tokio::select! {
-                    () = self.node.shared().stopped.cancelled() => return None,
-                    Some(_) = waits.next() => {}
-                    _ = receiver.changed() => {}
-                }
+                self.wait_for_change(&mut receiver, wait_until_ready(&members)).await?;
             }
         };
-        apply_handoff_timeout(&self.node, wait).await.ok().flatten().ok_or(ReplicaError::Unavailable)
+        apply_handoff_timeout(&self.node, wait).await.flatten().ok_or(ReplicaError::Unavailable)
+    }
+
+    /// Waits for new members or for one of `waits`. Returns `None` once the node has stopped.
+    async fn wait_for_change(
+        &self,
+        receiver: &mut watch::Receiver<Members<R>>,
+        mut waits: FuturesUnordered<impl Future>,
+    ) -> Option<()> {
+        tokio::select! {
+            () = self.node.shared().stopped.cancelled() => None,
+            Some(_) = waits.next() => Some(()),
+            _ = receiver.changed() => Some(()),
+        }
     }
 }
 
@@ -218,6 +250,30 @@ fn create_members<R: Remote>(node: &Node, previous: &Members<R>, uris: impl Into
         _ => Member { handle: Reconnecting::new(node, uri.clone()), uri, load: Arc::new(()) },
     };
     Arc::new(uris.into_iter().map(|uri| (uri.node_id(), create_member(uri))).collect())
+}
+
+fn wait_until_ready<R: Remote>(members: &Members<R>) -> FuturesUnordered<impl Future<Output: Send> + Send> {
+    members.values().map(|member| member.handle.ready()).collect()
+}
+
+/// Fails with the member to wait for, if one with a higher hash is in its first attempt and satisfies `may_wait`.
+fn find_by_key<'a, R: Remote>(
+    members: &'a Members<R>,
+    key: &[u8],
+    may_wait: impl Fn(&Member<R>) -> bool,
+) -> Result<Replica<R>, Option<&'a Member<R>>> {
+    let mut ids = Vec::from_iter(members.keys().copied());
+    while let Some(id) = choose_id_by_key(ids.iter().copied(), key) {
+        let member = &members[&id];
+        // The attempt can succeed between the two reads.
+        let is_connecting = member.handle.is_first_attempt_pending();
+        match member.acquire_replica() {
+            Some(replica) => return Ok(replica),
+            None if is_connecting && may_wait(member) => return Err(Some(member)),
+            None => ids.retain(|other_id| *other_id != id),
+        }
+    }
+    Err(None)
 }
 
 fn find_by_load<R: Remote>(members: &Members<R>, excluded_ids: &[NodeId]) -> Option<Replica<R>> {
@@ -239,16 +295,4 @@ fn mix_hash(hash: u64, word: u64) -> u64 {
     let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     hash ^ (hash >> 31)
-}
-
-/// Returns whether `error` is a failure of the host rather than of the call.
-fn is_transient(error: &CallError) -> bool {
-    use RejectReason::{BrokenReference, Expired, Overloaded, ShuttingDown, Throttled};
-    use UnknownReason::{Cancelled, HandlerPanicked, InvalidResult};
-    match error {
-        CallError::NotExecuted(reason) => {
-            matches!(reason, BrokenReference(_) | ShuttingDown | Expired { .. } | Overloaded { .. } | Throttled { .. })
-        }
-        CallError::OutcomeUnknown(reason) => !matches!(reason, Cancelled | HandlerPanicked(_) | InvalidResult(_)),
-    }
 }

@@ -2,9 +2,13 @@
 
 use std::task::Waker;
 
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use slotmap::SecondaryMap;
 use tercet_proto::{CallError, CallId, IncomingMessage};
+
+use crate::attempt::AttemptShare;
+use crate::context::NestedCall;
 
 type Outcome = Result<IncomingMessage, CallError>;
 
@@ -15,6 +19,8 @@ type Outcome = Result<IncomingMessage, CallError>;
 pub(crate) struct CallTable {
     slots: Slab<Slot>,
     slot_indexes: SecondaryMap<CallId, usize>,
+    /// What follows a call until its end, even if its `Call` is dropped. Most calls have neither part.
+    observers: FxHashMap<CallId, (Option<NestedCall>, Option<AttemptShare>)>,
 }
 
 enum Slot {
@@ -26,6 +32,7 @@ impl CallTable {
     /// Returns the call's waker, or the reply if its `Call` was dropped.
     #[inline]
     pub(crate) fn complete(&mut self, id: CallId, outcome: Outcome) -> Result<Waker, Option<IncomingMessage>> {
+        self.remove_observers(id, outcome.as_ref().err());
         let Some(slot_index) = self.slot_indexes.remove(id) else { return Err(outcome.ok()) };
         match std::mem::replace(&mut self.slots[slot_index], Slot::Ended(outcome)) {
             Slot::Pending { waker, .. } => Ok(waker),
@@ -34,10 +41,26 @@ impl CallTable {
     }
 
     #[inline]
-    pub(crate) fn insert(&mut self, id: CallId) -> usize {
+    pub(crate) fn insert(&mut self, id: CallId, nested: Option<NestedCall>, share: Option<AttemptShare>) -> usize {
+        if nested.is_some() || share.is_some() {
+            self.observers.insert(id, (nested.inspect(|nested| nested.set_id(id)), share));
+        }
         let slot_index = self.slots.insert(Slot::Pending { id, waker: Waker::noop().clone() });
         self.slot_indexes.insert(id, slot_index);
         slot_index
+    }
+
+    pub(crate) fn find_nested(&mut self, id: CallId) -> Option<&mut NestedCall> {
+        self.observers.get_mut(&id)?.0.as_mut()
+    }
+
+    #[inline]
+    pub(crate) fn remove_observers(&mut self, id: CallId, error: Option<&CallError>) {
+        if !self.observers.is_empty()
+            && let (Some((_, Some(share))), Some(error)) = (self.observers.remove(&id), error)
+        {
+            share.record_error(error);
+        }
     }
 
     /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must

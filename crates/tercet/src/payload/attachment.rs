@@ -24,7 +24,7 @@ thread_local! {
 pub(crate) struct IncomingTables {
     references: Vec<Reference>,
     /// Kept open until decoding ends, since an `untagged` enum can decode a stream, drop it and decode it again.
-    streams: Vec<ByteStream>,
+    pub(super) streams: Vec<ByteStream>,
 }
 
 impl IncomingTables {

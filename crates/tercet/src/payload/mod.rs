@@ -18,6 +18,7 @@ use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 use self::attachment::IncomingTables;
 pub(crate) use self::decode::{decode_buffer, decode_payload};
 pub(crate) use self::encode::Encoder;
+use crate::context::CallLifetime;
 use crate::shared::Shared;
 use crate::stream::{Source, spawn_sender};
 use crate::{Node, NodeId, Reference};
@@ -112,6 +113,15 @@ impl Received {
     pub(crate) fn new(node: &Node, IncomingMessage { payload, references, streams }: IncomingMessage) -> Self {
         let has_tables = !references.is_empty() || !streams.is_empty();
         Self { payload, tables: has_tables.then(|| IncomingTables::new(node, &references, &streams)) }
+    }
+
+    /// Makes the streams of a nested call's result fail once `parent` is cancelled.
+    #[inline]
+    pub(crate) fn with_parent(self, parent: Option<&CallLifetime>) -> Self {
+        if let (Some(tables), Some(parent)) = (&self.tables, parent) {
+            tables.streams.iter().for_each(|stream| stream.set_parent(parent));
+        }
+        self
     }
 
     pub(crate) fn is_err(&self) -> bool {

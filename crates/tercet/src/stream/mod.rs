@@ -13,7 +13,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -27,7 +27,8 @@ use tokio::task::coop;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
-use crate::Node;
+use crate::context::{CallLifetime, ParentWatch};
+use crate::{Node, StreamError};
 
 /// How often a reader that is slow to use a chunk reports its progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
@@ -38,7 +39,7 @@ const MAX_CLOCK_READS: u32 = 256;
 ///
 /// The source is read only as fast as the receiver reads, so memory does not depend on the length. A stream that is
 /// truncated ends in an error, never in end-of-file; the [`io::Error`] of a received stream wraps a
-/// [`StreamError`](crate::StreamError). Dropping a received stream stops its sender.
+/// [`StreamError`]. Dropping a received stream stops its sender.
 ///
 /// A stream fails once it has made no progress for its call's timeout. Time spent behind other streams of the same
 /// reference, or in a node's queue of transfers, does not count. For a stream that may stay quiet, such as a log, make
@@ -178,13 +179,19 @@ impl ByteStream {
 
     /// Takes ownership of the incoming stream `id`.
     pub(crate) fn new_incoming(node: &Node, id: StreamId) -> Self {
-        Self::new(Origin::Remote(Arc::new(Receiver { node: node.clone(), id })))
+        Self::new(Origin::Remote(Arc::new(Receiver { node: node.clone(), id, parent: OnceLock::new() })))
     }
 
     /// Returns another handle to a received stream, unless one exists. The stream closes with its last handle.
     pub(crate) fn share_incoming(&self) -> Option<Self> {
         let Origin::Remote(receiver) = &*self.0.origin.lock() else { return None };
         (Arc::strong_count(receiver) == 1).then(|| Self::new(Origin::Remote(receiver.clone())))
+    }
+
+    pub(crate) fn set_parent(&self, parent: &CallLifetime) {
+        if let Origin::Remote(receiver) = &*self.0.origin.lock() {
+            receiver.parent.get_or_init(|| Mutex::new(ParentWatch::new(parent)));
+        }
     }
 
     pub(crate) fn take_source(&self) -> Result<Source, &'static str> {
@@ -275,13 +282,20 @@ impl AsyncRead for ByteStream {
 struct Receiver {
     node: Node,
     id: StreamId,
+    /// Present in the result of a nested call.
+    parent: OnceLock<Mutex<Box<ParentWatch>>>,
 }
 
 impl Receiver {
     fn poll_chunk(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
         let budget = ready!(coop::poll_proceed(context));
-        let Self { node, id } = self;
-        let result = ready!(node.shared().poll_stream(*id, context.waker(), |endpoint| endpoint.stream(*id).read()));
+        let Self { node, id, parent } = self;
+        let result = match parent.get().map(|parent| parent.lock().poll_cancelled(context)) {
+            Some(Poll::Ready(())) => {
+                Err(StreamError::Aborted("the call of the handler that reads it was cancelled".into()))
+            }
+            _ => ready!(node.shared().poll_stream(*id, context.waker(), |endpoint| endpoint.stream(*id).read())),
+        };
         budget.made_progress();
         Poll::Ready(result.map_err(|error| io::Error::new(io::ErrorKind::ConnectionAborted, error)))
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tercet::{CallError, Context, NestedCallError, RejectReason, Remote};
+use tercet::{ByteStream, CallError, Context, NestedCallError, RejectReason, Remote};
 
 use crate::support::*;
 
@@ -18,6 +18,11 @@ test_matrix!(
     nested_call_has_the_deadline_of_its_parent,
     cancellation_reaches_nested_call_and_stops_further_ones,
     nested_failure_is_a_result_of_the_outer_call,
+    late_timeout_moves_the_deadline_of_a_nested_call_that_is_not_polled,
+    nested_call_can_be_pipelined,
+    cancellation_reaches_a_nested_call_that_was_pipelined,
+    cancelling_a_refused_call_lets_gifts_proceed,
+    cancellation_ends_the_read_of_a_nested_result,
 );
 
 #[tercet::interface]
@@ -48,6 +53,45 @@ trait Relay {
 
     async fn forward_wait(&self, context: Context, next: RelayRef, log: ServiceRef) -> [Option<Duration>; 2] {
         next.with_context(&context).wait_for_later_deadline(log).await.unwrap()
+    }
+
+    async fn forward_wait_without_polling(
+        &self,
+        context: Context,
+        next: RelayRef,
+        log: ServiceRef,
+    ) -> Option<Duration> {
+        let call = next.with_context(&context).wait_for_later_deadline(log);
+        next.as_reference().describe().timeout(LONG_TIMEOUT).await.unwrap();
+        call.await.unwrap()[1]
+    }
+
+    async fn append_to_child(&self, context: Context, target: ServiceRef) -> Result<usize, NestedCallError> {
+        let child = target.with_context(&context).create_child().pipeline();
+        Ok(child.append(1).await?)
+    }
+
+    async fn return_after_cancellation(&self, context: Context, log: ServiceRef) -> ServiceRef {
+        log.append(1).await.unwrap();
+        context.cancelled().await;
+        log.append(2).await.unwrap();
+        log
+    }
+
+    async fn wait_for_pipeline(&self, context: Context, next: RelayRef, log: ServiceRef) {
+        let pipelined = next.with_context(&context).return_after_cancellation(log).pipeline();
+        _ = pipelined.ready().await;
+    }
+
+    async fn open_quiet_stream(&self) -> ByteStream {
+        ByteStream::from_stream(futures_util::stream::pending())
+    }
+
+    async fn read_quiet_stream(&self, context: Context, next: RelayRef, log: ServiceRef) {
+        let stream = next.with_context(&context).open_quiet_stream().await.unwrap();
+        log.append(1).await.unwrap();
+        read_to_end(stream).await.unwrap_err();
+        log.append(2).await.unwrap();
     }
 
     async fn panic(&self, target: ServiceRef) -> Result<(), NestedCallError> {
@@ -158,5 +202,52 @@ async fn nested_failure_is_a_result_of_the_outer_call() -> Result<()> {
     broken.closed().await;
     let error = relay.panic(broken).await?.unwrap_err();
     assert!(!error.may_have_executed() && error.is_reference_broken(), "{error:?}");
+    Ok(())
+}
+
+async fn late_timeout_moves_the_deadline_of_a_nested_call_that_is_not_polled() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let call =
+        RelayRef::new(&client, ()).forward_wait_without_polling(RelayRef::new(&client, ()), host.service.clone());
+    host.server.wait_for_log(&[1]).await;
+    assert_near(call.timeout(LONG_TIMEOUT).await?, LONG_TIMEOUT);
+    Ok(())
+}
+
+async fn nested_call_can_be_pipelined() -> Result<()> {
+    let (client, host) = start_pair().await;
+    assert_eq!(RelayRef::new(&client, ()).append_to_child(host.service).await?, Ok(1));
+    Ok(())
+}
+
+async fn cancellation_reaches_a_nested_call_that_was_pipelined() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let relay = RelayRef::new(&client, ()).with_timeout(LONG_TIMEOUT);
+    let call = relay.wait_for_pipeline(RelayRef::new(&client, ()), host.service.clone());
+    host.server.wait_for_log(&[1]).await;
+    assert_eq!(host.service.read_log().await?, [1]);
+    call.cancel();
+    host.server.wait_for_log(&[1, 2]).await;
+    Ok(())
+}
+
+async fn cancelling_a_refused_call_lets_gifts_proceed() -> Result<()> {
+    let (giver, host, recipient) = start_triple().await;
+    let call = host.service.echo(generate_bytes(giver.config().max_message_bytes + 1));
+    call.cancel();
+    call.cancel();
+    assert_eq!(recipient.service.append_to(host.service.clone(), 1).await?, Ok(1));
+    drop(call);
+    assert_eq!(host.service.append(2).await?, 2);
+    Ok(())
+}
+
+async fn cancellation_ends_the_read_of_a_nested_result() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let relay = RelayRef::new(&client, ()).with_timeout(Duration::MAX);
+    let call = relay.read_quiet_stream(RelayRef::new(&client, ()), host.service.clone());
+    host.server.wait_for_log(&[1]).await;
+    call.cancel();
+    host.server.wait_for_log(&[1, 2]).await;
     Ok(())
 }

@@ -124,3 +124,30 @@ async fn unblock_queue_dispatches_the_next_call_only_outside_the_runtime() -> Re
     assert_eq!(receiver.recv().await.unwrap().1, 2.into());
     Ok(())
 }
+
+/// Refuses each call after it has waited for a permit.
+struct LateRefusal(std::sync::Arc<tokio::sync::Semaphore>);
+
+impl DynamicObject for LateRefusal {
+    fn describe(&self) -> InterfaceDescription {
+        Echo.describe()
+    }
+
+    async fn call(&self, _: Context, _: &str, _: Value) -> Result<Value, RequestError> {
+        tokio::task::yield_now().await;
+        self.0.acquire().await.unwrap().forget();
+        Err(RequestError::InvalidArguments("the job is unknown".into()))
+    }
+}
+
+#[tokio::test]
+async fn refusal_is_not_executed_only_while_later_calls_wait() -> Result<()> {
+    let permits = std::sync::Arc::new(tokio::sync::Semaphore::new(0));
+    let (_host, object) = host_remotely(|node| Reference::new_dynamic(node, LateRefusal(permits.clone()))).await;
+    let concurrent_call = object.call_dynamic("wait", Value::Null);
+    object.describe().await?;
+    permits.add_permits(2);
+    assert_contains(expect_unknown(concurrent_call.await), "the job is unknown");
+    assert_contains(expect_not_executed(object.call_dynamic("other", Value::Null).await), "the job is unknown");
+    Ok(())
+}

@@ -111,6 +111,9 @@ fn follow_uri(client: &tercet::Node, uri: Arc<Mutex<Uri>>) -> Reconnecting<Servi
 #[tercet::interface]
 trait Pausable {
     async fn pause(&self);
+
+    /// Makes the interface compatible with `Service`.
+    async fn read_log(&self) {}
 }
 
 impl Pausable for std::sync::Barrier {
@@ -141,6 +144,48 @@ async fn paused_host_is_suspect_and_revocation_ends_in_time() -> Result<()> {
     call.await?;
     revoker.revoke().await?;
     assert_eq!(reference.wait_for_state(|state| *state == ReferenceState::Healthy).await, ReferenceState::Healthy);
+    handle.ready().await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn handle_leaves_a_suspect_host_for_a_uri_that_it_has_tried_before() -> Result<()> {
+    let client = start_node_with(Config { lease_duration: Duration::from_secs(600), ..create_config() }).await;
+    let (sender, mut attempts) = tokio::sync::mpsc::unbounded_channel();
+    let standby = create_builder().peer_filter(move |_| sender.send(()).is_ok()).start().await?;
+    let primary = create_builder().start_on_thread().await?;
+    let barrier = Arc::new(std::sync::Barrier::new(2));
+    let uri = Arc::new(Mutex::new(primary.publish("object", &PausableRef::new(&primary, barrier.clone()))?));
+    let mut handle = follow_uri(&client, uri.clone());
+    let reference: PausableRef = handle.next_reference().await.unwrap().as_reference().cast();
+    *uri.lock().unwrap() = publish_server(&standby);
+    standby.unpublish("object");
+
+    let call = reference.pause();
+    barrier.wait();
+    attempts.recv().await;
+    barrier.wait();
+    call.await?;
+    handle.ready().await?;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+
+    reference.pause().detach()?;
+    barrier.wait();
+    publish_server(&standby);
+    let replacement = tokio::time::timeout(Duration::from_secs(30), handle.next_reference()).await;
+    barrier.wait();
+    assert_eq!(replacement?.unwrap().append(1).await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn handle_survives_a_panic_of_its_service_discovery() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    let (uri, call_count) = (publish_server(&host), std::sync::atomic::AtomicUsize::new(0));
+    let handle = Reconnecting::<ServiceRef>::from_fn(&client, move || {
+        assert_ne!(call_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed), 1, "requested panic");
+        uri.clone()
+    });
     handle.ready().await?;
     Ok(())
 }

@@ -27,11 +27,12 @@ impl ActiveSession<'_> {
         let Self { exports, dispatcher, context, .. } = self;
         let is_large = result.as_ref().is_ok_and(|reply| reply.payload.len() > LARGE_REPLY_BYTES);
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
+            let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let call = export.queue.finish(name.position)?;
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
                 Ok(reply) => admit_reply(context, export, &call, reply, !offers.is_empty()).map(|()| reply),
-                Err(error) => Err(convert_error(error.clone(), &call)),
+                Err(error) => Err(convert_error(error.clone(), &call, is_blocking)),
             };
             let reply = result.map_err(|error| send_error(context, export, name, &call, error)).ok();
             // The rights of the called reference extend to this node's objects.
@@ -139,14 +140,22 @@ fn send_error(context: &mut Context, export: &mut Export, name: CallName, call: 
 }
 
 #[cold]
-fn convert_error(error: RequestError, call: &IncomingCall) -> CallError {
+fn convert_error(error: RequestError, call: &IncomingCall, is_blocking: bool) -> CallError {
     use CallError::{NotExecuted, OutcomeUnknown};
-    match error {
+    let error = match error {
         RequestError::UnknownMethod => NotExecuted(RejectReason::UnknownMethod { method: call.method.to_string() }),
         RequestError::InvalidArguments(cause) => NotExecuted(RejectReason::InvalidArguments(truncate_text(cause))),
         RequestError::Refused(cause) => NotExecuted(RejectReason::Refused(truncate_text(cause))),
         RequestError::Overloaded { delay } => NotExecuted(RejectReason::Overloaded { delay }),
         RequestError::HandlerPanicked(cause) => OutcomeUnknown(UnknownReason::HandlerPanicked(truncate_text(cause))),
         RequestError::InvalidResult(cause) => OutcomeUnknown(UnknownReason::InvalidResult(truncate_text(cause))),
+    };
+    match error {
+        // Later calls and gifts may have run, on the assumption that this call had started.
+        NotExecuted(reason) if !is_blocking => {
+            let cause = format!("the concurrent method refused the call after it had started: {reason}");
+            OutcomeUnknown(UnknownReason::InvalidResult(truncate_text(cause)))
+        }
+        error => error,
     }
 }
