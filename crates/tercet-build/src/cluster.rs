@@ -1,9 +1,11 @@
 //! A cluster on this machine, with one process for each node.
 
 use std::{
+    convert::Infallible,
     num::NonZeroU16,
     path::{Path, PathBuf},
     process::Stdio,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +21,7 @@ use crate::{command::read_pid, role::URI_FILE};
 
 /// The file in a node's directory that holds the ID of its process.
 const PID_FILE: &str = "node.pid";
+const FAILED_START_DELAY: Duration = Duration::from_secs(1);
 
 /// The number of nodes of each role.
 #[derive(Args, Clone, Copy)]
@@ -61,15 +64,10 @@ impl Cluster {
         Ok(Self { schedulers: start_role("scheduler", size.scheduler_count, &peers.concat()).await?, shards, workers })
     }
 
-    /// Restarts each process that ends. It returns only if that fails.
-    pub async fn supervise_processes(&mut self) -> Result<()> {
-        let mut processes = Vec::from_iter(self.shards.iter_mut().chain(&mut self.workers).chain(&mut self.schedulers));
-        loop {
-            let (status, index, _) =
-                select_all(processes.iter_mut().map(|process| Box::pin(process.child.wait()))).await;
-            println!("restarting {:?} after {}", processes[index].directory, status?);
-            processes[index].restart().await?;
-        }
+    /// Restarts each process that ends, and repeats a start that fails. It never returns.
+    pub async fn supervise_processes(&mut self) -> Infallible {
+        let processes = self.shards.iter_mut().chain(&mut self.workers).chain(&mut self.schedulers);
+        select_all(processes.map(|process| Box::pin(process.keep_running()))).await.0
     }
 
     /// Stops every process gracefully.
@@ -112,7 +110,22 @@ impl Process {
         Ok(Self { child: spawn_node(&mut command, &directory).await?, command, directory })
     }
 
+    async fn keep_running(&mut self) -> Infallible {
+        loop {
+            if let Ok(status) = self.child.wait().await {
+                println!("restarting {:?} after {status}", self.directory);
+            }
+            while let Err(error) = self.restart().await {
+                tracing::warn!("{error:#}");
+                tokio::time::sleep(FAILED_START_DELAY).await;
+            }
+        }
+    }
+
     async fn stop(&mut self) -> Result<()> {
+        if self.child.try_wait()?.is_some() {
+            return Ok(());
+        }
         self.send_signal(Signal::TERM)?;
         let status = self.child.wait().await?;
         ensure!(status.success(), "the node in {:?} ended with {status}", self.directory);
@@ -125,6 +138,11 @@ async fn spawn_node(command: &mut Command, directory: &Path) -> Result<Child> {
     let mut child = command.spawn().context("cannot start a process")?;
     let mut output = BufReader::new(child.stdout.take().expect("standard output is a pipe")).lines();
     output.next_line().await?.with_context(|| format!("the node in {directory:?} failed to start"))?;
-    tokio::fs::write(directory.join(PID_FILE), format!("{}\n", child.id().unwrap_or_default())).await?;
+    // A shard on a full or read-only disk still serves its blobs.
+    if let Err(error) =
+        tokio::fs::write(directory.join(PID_FILE), format!("{}\n", child.id().unwrap_or_default())).await
+    {
+        tracing::warn!(?directory, %error, "cannot write {PID_FILE}");
+    }
     Ok(child)
 }

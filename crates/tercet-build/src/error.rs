@@ -13,6 +13,7 @@ const RETRY_PERIOD: Duration = Duration::from_secs(30);
 /// It is also repeated at least this often, since one attempt can outlast [`RETRY_PERIOD`].
 const MIN_RETRY_COUNT: u32 = 3;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
+const MAX_BUFFER_DELAY: Duration = Duration::from_secs(2);
 
 /// The result of a method.
 pub type Result<T, E = BuildError> = std::result::Result<T, E>;
@@ -38,20 +39,39 @@ pub enum BuildError {
     /// Another node is not healthy, or a stream from it broke.
     #[error("{0}")]
     Unavailable(String),
-    /// A file system operation failed.
+    /// A node's disk, descriptors or another of its resources failed.
     #[error("{0}")]
     Io(String),
+    /// A call was not made, because earlier calls fill the buffers. It fits once they have ended.
+    #[error("{0}")]
+    BufferFull(String),
+    /// The command produced an output of another type than the action declares.
+    #[error("{0}")]
+    OutputType(String),
 }
 
 impl BuildError {
     /// Returns whether the operation can succeed later or on another node.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Call(_) | Self::Unavailable(_))
+        matches!(self, Self::Call(_) | Self::Unavailable(_) | Self::Io(_) | Self::BufferFull(_))
+    }
+
+    /// Marks an error that another node has returned, so that it is not taken for a failure of this node's resources.
+    pub(crate) fn into_remote(self) -> Self {
+        match self {
+            Self::Io(message) => Self::Unavailable(message),
+            error => error,
+        }
     }
 }
 
 impl From<CallError> for BuildError {
     fn from(error: CallError) -> Self {
+        if let CallError::NotExecuted(RejectReason::Limit(cause)) = &error
+            && matches!(cause.limit, Limit::BufferedBytes | Limit::BufferedBytesPerPeer)
+        {
+            return Self::BufferFull(error.to_string());
+        }
         // A message that is too large, or cannot be encoded, fails in the same way on every attempt.
         let is_permanent = match &error {
             CallError::NotExecuted(RejectReason::Limit(error)) => error.limit == Limit::MessageBytes,
@@ -95,6 +115,11 @@ pub(crate) struct Backoff {
 impl Backoff {
     /// Waits until the next attempt is due, or returns `error` if there is none.
     pub async fn wait_after(&mut self, error: BuildError) -> Result<()> {
+        if let BuildError::BufferFull(_) = error {
+            // This is queueing, not a failure, so it has no limit.
+            tokio::time::sleep(rand::random_range(Duration::ZERO..MAX_BUFFER_DELAY)).await;
+            return Ok(());
+        }
         let elapsed = self.first_failure.get_or_insert_with(Instant::now).elapsed();
         if !error.is_transient() || (elapsed > RETRY_PERIOD && self.retry_count >= MIN_RETRY_COUNT) {
             return Err(error);
@@ -114,5 +139,20 @@ pub(crate) async fn retry_operation<T, F: Future<Output = Result<T>>>(mut attemp
             Ok(value) => return Ok(value),
             Err(error) => backoff.wait_after(error).await?,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet::LimitError;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn full_buffer_is_awaited_beyond_the_retry_period() {
+        let limit = LimitError { limit: Limit::BufferedBytesPerPeer, requested: 2, maximum: 1 };
+        let (error, start) = (CallError::NotExecuted(limit.into()), Instant::now());
+        let attempt = || async { if start.elapsed() < 10 * RETRY_PERIOD { Err(error.clone().into()) } else { Ok(()) } };
+        retry_operation(attempt).await.unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! What a client asks the cluster to run, and what it gets back.
 
 use std::{
+    collections::HashMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -47,10 +48,25 @@ pub struct JobResult {
     pub has_timed_out: bool,
     /// Everything at and below the job's output paths, each directory before its content.
     pub outputs: Vec<Entry>,
+    /// For each output path that is a link with an existing target, whether that target is a directory.
+    #[serde(default)]
+    pub is_directory_link: HashMap<JobPath, bool>,
     /// The command's standard output.
     pub stdout: Blob,
     /// The command's standard error.
     pub stderr: Blob,
+}
+
+impl JobResult {
+    /// Returns about how much memory the list of outputs takes.
+    pub(crate) fn estimate_heap_bytes(&self) -> usize {
+        let count_text_bytes = |Entry { path, kind }: &Entry| match kind {
+            EntryKind::Symlink { target } => path.0.len() + target.len(),
+            EntryKind::File { .. } | EntryKind::Directory => path.0.len(),
+        };
+        let entry_count = self.outputs.capacity() + self.is_directory_link.capacity();
+        entry_count * size_of::<Entry>() + self.outputs.iter().map(count_text_bytes).sum::<usize>()
+    }
 }
 
 /// Content and its location.
@@ -114,6 +130,14 @@ impl JobPath {
     pub fn join(&self, suffix: &str) -> Result<Self> {
         let separator = if self.0.is_empty() || suffix.is_empty() { "" } else { "/" };
         Self::new([&self.0, separator, suffix].concat())
+    }
+
+    /// Like [`Self::join`], but each `../` at the start of `suffix` removes a component.
+    pub fn resolve_relative(&self, suffix: &str) -> Result<Self> {
+        match (suffix.strip_prefix("../"), self.split_name()) {
+            (Some(suffix), Some((parent, _))) if !suffix.is_empty() => parent.resolve_relative(suffix),
+            _ => self.join(suffix),
+        }
     }
 
     /// Appends the single component `name`.

@@ -10,6 +10,7 @@ use std::{
     sync::Arc,
 };
 
+use rustix::io::Errno;
 use tercet::ByteStream;
 use tokio::io::AsyncReadExt;
 
@@ -74,16 +75,27 @@ impl JobDirectory {
                 (directory.hash_file(&directory.stdout_path())?, directory.hash_file(&directory.stderr_path())?);
             let has_timed_out = exit_code.is_none();
             let outputs = if has_timed_out { Vec::new() } else { directory.list_outputs()? };
-            Ok(JobResult { exit_code: exit_code.unwrap_or(SIGKILL_EXIT_CODE), has_timed_out, outputs, stdout, stderr })
+            let inspect_link = |path: &JobPath| {
+                let location = Some(directory.resolve_path(path)).filter(|location| location.is_symlink())?;
+                Some((path.clone(), location.metadata().ok()?.is_dir()))
+            };
+            let is_directory_link = directory.job.output_paths.iter().filter_map(inspect_link).collect();
+            Ok(JobResult {
+                exit_code: exit_code.unwrap_or(SIGKILL_EXIT_CODE),
+                has_timed_out,
+                outputs,
+                is_directory_link,
+                stdout,
+                stderr,
+            })
         })
         .await
     }
 
-    /// Creates every directory first, so that no other entry is created through a link.
+    /// Creates the inputs' directories first, so that no input is created through a link.
     fn create_inputs(&self) -> Result<()> {
         let Job { inputs, output_paths, working_directory, .. } = &*self.job;
-        let paths = inputs.iter().map(|input| &input.path).chain(output_paths);
-        let parents = paths.filter_map(|path| Some(path.split_name()?.0));
+        let parents = inputs.iter().filter_map(|input| Some(input.path.split_name()?.0));
         let directories = inputs.iter().filter(|input| input.kind == EntryKind::Directory).map(|input| &input.path);
         for path in parents.chain(directories.chain([working_directory]).cloned()).collect::<HashSet<_>>() {
             self.create_entry(&path, fs::create_dir_all)?;
@@ -107,7 +119,10 @@ impl JobDirectory {
         inputs.iter().try_for_each(|Entry { path, kind }| match kind {
             EntryKind::Symlink { target } => self.check_link(path, target),
             _ => Ok(()),
-        })
+        })?;
+        // These can be behind links, which are now known to stay inside.
+        let mut output_parents = output_paths.iter().filter_map(JobPath::split_name);
+        output_parents.try_for_each(|(parent, _)| self.create_entry(&parent, fs::create_dir_all))
     }
 
     fn check_link(&self, path: &JobPath, target: &str) -> Result<()> {
@@ -115,13 +130,7 @@ impl JobDirectory {
     }
 
     fn create_entry<T>(&self, path: &JobPath, create: impl FnOnce(PathBuf) -> io::Result<T>) -> Result<T> {
-        use io::ErrorKind::{AlreadyExists, InvalidFilename, InvalidInput};
-        create(self.resolve_path(path)).map_err(|error| match error.kind() {
-            AlreadyExists | InvalidFilename | InvalidInput => {
-                BuildError::InvalidArgument(format!("cannot create {path:?}: {error}"))
-            }
-            _ => error.into(),
-        })
+        create(self.resolve_path(path)).map_err(|error| classify_error(error, &format!("cannot create {path:?}")))
     }
 
     fn list_outputs(&self) -> Result<Vec<Entry>> {
@@ -130,27 +139,31 @@ impl JobDirectory {
         while let Some(path) = paths.pop() {
             let reject_output = |reason| BuildError::InvalidArgument(format!("the output {path:?} {reason}"));
             let decode_name = |name: OsString| name.into_string().map_err(|_| reject_output("is not UTF-8"));
+            let classify_error = |error: io::Error| match error.kind() {
+                io::ErrorKind::PermissionDenied => reject_output("is not readable"),
+                _ => classify_error(error, &format!("cannot read the output {path:?}")),
+            };
             let location = self.resolve_path(&path);
             let metadata = match location.symlink_metadata() {
                 Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
                     continue;
                 }
-                metadata => metadata?,
+                metadata => metadata.map_err(classify_error)?,
             };
             if let Some((parent, _)) = path.split_name()
-                && !self.resolve_path(&parent).canonicalize()?.starts_with(&root)
+                && !self.resolve_path(&parent).canonicalize().map_err(classify_error)?.starts_with(&root)
             {
                 return Err(reject_output("is behind a link that leaves the job's directory"));
             }
             let kind = if metadata.is_file() {
                 let is_executable = metadata.permissions().mode() & 0o100 != 0;
-                EntryKind::File { blob: self.hash_file(&location)?, is_executable }
+                EntryKind::File { blob: self.hash_file(&location).map_err(classify_error)?, is_executable }
             } else if metadata.is_symlink() {
                 let target = decode_name(location.read_link()?.into())?;
                 self.check_link(&path, &target)?;
                 EntryKind::Symlink { target }
             } else if metadata.is_dir() {
-                for child in location.read_dir()? {
+                for child in location.read_dir().map_err(classify_error)? {
                     paths.push(path.join_name(&decode_name(child?.file_name())?)?);
                 }
                 EntryKind::Directory
@@ -175,6 +188,17 @@ impl Drop for JobDirectory {
                 tracing::warn!(?path, %error, "cannot remove the directory of a job");
             }
         });
+    }
+}
+
+/// Separates the errors that a job's own files cause on every worker from the failures of this one.
+fn classify_error(error: io::Error, context: &str) -> BuildError {
+    use io::ErrorKind::{AlreadyExists, InvalidFilename, InvalidInput, NotADirectory};
+    let message = format!("{context}: {error}");
+    match error.kind() {
+        AlreadyExists | InvalidFilename | InvalidInput | NotADirectory => BuildError::InvalidArgument(message),
+        _ if Errno::from_io_error(&error) == Some(Errno::LOOP) => BuildError::InvalidArgument(message),
+        _ => BuildError::Io(message),
     }
 }
 

@@ -15,6 +15,7 @@ mod client;
 pub mod cluster;
 mod command;
 mod digest;
+mod disk;
 mod error;
 #[cfg(feature = "gateway")]
 pub mod gateway;
@@ -23,6 +24,7 @@ mod job;
 mod job_directory;
 mod member;
 mod placement;
+mod record;
 pub mod role;
 pub mod scheduler;
 pub mod shard;
@@ -38,6 +40,7 @@ pub use error::{BuildError, Result};
 pub use history::Gift;
 pub use job::{Blob, Entry, EntryKind, Job, JobId, JobPath, JobResult};
 pub use placement::Key;
+pub use record::{Record, RecordCopy};
 
 /// The number of blobs that one job or request transfers at once.
 const CONCURRENT_TRANSFERS: usize = 16;

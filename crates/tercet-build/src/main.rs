@@ -69,7 +69,7 @@ async fn run_cluster(options: ClusterOptions) -> Result<()> {
 
     tokio::select! {
         result = service => result?,
-        result = cluster.supervise_processes() => result?,
+        never = cluster.supervise_processes() => match never {},
     }
     cluster.stop().await
 }

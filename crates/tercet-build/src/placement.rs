@@ -1,32 +1,27 @@
-//! Which shards to ask for a blob or record.
+//! Which node gets a new blob, record or job.
 //!
-//! Each has a home shard, chosen by its digest. A misplaced one is on another shard, because it was stored before its
-//! home joined or while that was down. Nothing is moved: each client keeps an index of the misplaced ones.
+//! A blob or record has a home shard, chosen by its digest. It is on another shard if it was stored before its home
+//! joined, or while that was down or full. Nothing is moved.
 
 use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Weak,
-    time::Duration,
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
 };
 
-use futures_util::TryStreamExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tercet::{NodeId, ReplicaSet};
+use tercet::{NodeId, Remote, Replica, ReplicaSet};
 
-use crate::{
-    BuildError, Digest, Result,
-    member::{abandon_if_suspect, get_member},
-    shard::ShardRef,
-};
+use crate::{Digest, Result, member::get_member};
 
-/// A shard whose misplaced keys do not fit is asked in every search.
-pub const MAX_MISPLACED_KEYS: usize = 1 << 20;
-const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A node is avoided for this long after its disk or another local resource has failed.
+const FAILURE_PERIOD: Duration = Duration::from_secs(30);
+/// A new shard is avoided for this long, so that every gateway lists it before it stores anything.
+pub const SHARD_JOIN_DELAY: Duration = Duration::from_secs(2);
+const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The name of a file on a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Key {
     /// A blob.
     Blob(Digest),
@@ -40,69 +35,79 @@ impl Key {
         let (Self::Blob(digest) | Self::Record(digest)) = self;
         tercet::choose_id_by_key(shard_ids.iter().copied(), &digest.hash)
     }
+
+    /// Returns `shard_ids` in the order in which each would become the home if those before it left.
+    pub(crate) fn rank_shards(self, mut shard_ids: Vec<NodeId>) -> impl Iterator<Item = NodeId> {
+        std::iter::from_fn(move || self.find_home(&shard_ids).inspect(|home_id| shard_ids.retain(|id| id != home_id)))
+    }
 }
 
-/// The misplaced keys of a cluster, for one list of shards.
-#[derive(Default)]
-pub struct PlacementIndex {
-    shard_ids: Vec<NodeId>,
-    /// The shards that may have misplaced keys which `misplaced_keys` lacks.
-    unindexed_ids: BTreeSet<NodeId>,
-    misplaced_keys: HashMap<Key, NodeId>,
+/// Chooses among the healthy members of a set, and avoids those that have just failed or joined unless no other is left.
+#[derive(Clone)]
+pub struct MemberChooser<R> {
+    pub members: ReplicaSet<R>,
+    /// For every node that has ever been a member, the time until which it is avoided.
+    avoidance_ends: Arc<Mutex<HashMap<NodeId, Instant>>>,
 }
 
-impl PlacementIndex {
-    /// Returns, for each of `shard_ids` that may store some of `digests`, those digests.
-    pub fn group_blobs(&self, shard_ids: &[NodeId], digests: &[Digest]) -> HashMap<NodeId, Vec<Digest>> {
-        let mut groups = HashMap::<_, Vec<_>>::new();
-        for &digest in digests {
-            for shard_id in self.list_candidates(shard_ids, Key::Blob(digest)) {
-                groups.entry(shard_id).or_default().push(digest);
+impl<R: Remote> MemberChooser<R> {
+    /// Creates a chooser that avoids each later member for `join_delay`.
+    pub fn new(members: ReplicaSet<R>, join_delay: Duration) -> Self {
+        let avoidance_ends = members.list_ids().into_iter().map(|id| (id, Instant::now()));
+        let avoidance_ends = Arc::new(Mutex::new(avoidance_ends.collect()));
+        tokio::spawn(record_joins(Arc::downgrade(&avoidance_ends), members.clone(), join_delay));
+        Self { members, avoidance_ends }
+    }
+
+    /// Avoids `id` for [`FAILURE_PERIOD`].
+    pub fn record_failure(&self, id: NodeId) {
+        self.avoidance_ends.lock().insert(id, Instant::now() + FAILURE_PERIOD);
+    }
+
+    /// Returns whether `id` was a member, and no longer is.
+    pub fn has_left(&self, id: NodeId) -> bool {
+        self.members.get_handle(id).is_none() && self.avoidance_ends.lock().contains_key(&id)
+    }
+
+    /// Returns the member `id` if it is healthy and not avoided.
+    pub fn get_preferred_member(&self, id: NodeId) -> Option<R> {
+        let is_preferred = self.avoidance_ends.lock().get(&id).is_some_and(|end| *end <= Instant::now());
+        get_member(&self.members, id).ok().filter(|_| is_preferred)
+    }
+
+    /// Returns the member that should store the blob `digest`.
+    pub async fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
+        let mut ids = Key::Blob(digest).rank_shards(self.members.list_ids());
+        match ids.find_map(|id| Some((id, self.get_preferred_member(id)?))) {
+            Some(choice) => Ok(choice),
+            None => Ok(self.members.choose_by_load().await.map(|replica| (replica.id, replica.reference))?),
+        }
+    }
+
+    /// Returns a member with a low load. It also avoids `avoided_ids`.
+    pub async fn choose_by_load(&self, avoided_ids: &[NodeId]) -> Result<Replica<R>> {
+        let is_preferred = |id| !avoided_ids.contains(&id) && self.get_preferred_member(id).is_some();
+        // Each rejected choice counts as load, so another member soon has less.
+        let mut rejected_replicas = Vec::new();
+        loop {
+            let replica = self.members.choose_by_load().await?;
+            if is_preferred(replica.id) || !self.members.list_ids().into_iter().any(is_preferred) {
+                return Ok(replica);
             }
-        }
-        groups
-    }
-
-    /// Returns those of `shard_ids` that may store `key`.
-    pub fn list_candidates(&self, shard_ids: &[NodeId], key: Key) -> BTreeSet<NodeId> {
-        if shard_ids != self.shard_ids {
-            return shard_ids.iter().copied().collect();
-        }
-        let other_ids = self.unindexed_ids.iter().chain(self.misplaced_keys.get(&key));
-        other_ids.copied().chain(key.find_home(shard_ids)).collect()
-    }
-
-    /// Adds the keys that `shard_id` has listed, if they fit.
-    fn add_shard(&mut self, shard_id: NodeId, keys: Vec<Key>) {
-        if self.misplaced_keys.len() + keys.len() < MAX_MISPLACED_KEYS {
-            self.misplaced_keys.extend(keys.into_iter().map(|key| (key, shard_id)));
-            self.unindexed_ids.remove(&shard_id);
+            rejected_replicas.push(replica);
         }
     }
 }
 
-/// Builds `index` anew whenever the list of `shards` changes, until it is dropped.
-pub async fn maintain_index(index: Weak<Mutex<PlacementIndex>>, shards: ReplicaSet<ShardRef>) {
-    let mut pending_ids = Vec::new();
-    while let Some(index) = index.upgrade() {
-        let shard_ids = shards.list_ids();
-        if shard_ids != index.lock().shard_ids {
-            pending_ids.clone_from(&shard_ids);
-            let (shard_ids, unindexed_ids) = (shard_ids.clone(), shard_ids.iter().copied().collect());
-            *index.lock() = PlacementIndex { shard_ids, unindexed_ids, misplaced_keys: HashMap::new() };
-        }
-        for shard_id in std::mem::take(&mut pending_ids) {
-            match download_misplaced_keys(&shards, shard_id, &shard_ids).await {
-                Ok(keys) => index.lock().add_shard(shard_id, keys),
-                Err(_) => pending_ids.push(shard_id),
-            }
+async fn record_joins<R: Remote>(
+    avoidance_ends: Weak<Mutex<HashMap<NodeId, Instant>>>,
+    members: ReplicaSet<R>,
+    join_delay: Duration,
+) {
+    while let Some(avoidance_ends) = avoidance_ends.upgrade() {
+        for id in members.list_ids() {
+            avoidance_ends.lock().entry(id).or_insert_with(|| Instant::now() + join_delay);
         }
         tokio::time::sleep(UPDATE_INTERVAL).await;
     }
-}
-
-async fn download_misplaced_keys(shards: &ReplicaSet<ShardRef>, id: NodeId, shard_ids: &[NodeId]) -> Result<Vec<Key>> {
-    let shard = get_member(shards, id)?;
-    let keys = abandon_if_suspect(&shard, shard.list_misplaced_keys(shard_ids.to_vec())).await?;
-    keys.try_collect().await.map_err(|error| BuildError::Unavailable(error.to_string()))
 }

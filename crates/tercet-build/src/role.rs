@@ -1,6 +1,7 @@
 //! The process of one node: its options, its files and its life cycle.
 
 use std::{
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io,
     net::{Ipv4Addr, SocketAddr},
@@ -12,12 +13,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, ReplicaSet, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
+    disk::check_disk,
     history::{record_shard, start_history},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
@@ -36,6 +38,8 @@ const MAX_PORT_ATTEMPTS: usize = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval at which URI files are read again, and a shard tests its disk.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a process does.
 #[derive(Subcommand)]
@@ -151,10 +155,10 @@ impl NodeOptions {
         if self.exit_with_parent {
             set_parent_process_death_signal(Some(Signal::KILL))?;
         }
-        let _lock = lock_directory(directory).with_context(|| format!("cannot create and lock {directory:?}"))?;
+        let _lock = lock_directory(directory).await.with_context(|| format!("cannot create and lock {directory:?}"))?;
         let (termination, node) = (watch_termination()?, self.start_node().await?);
-        node.publish("build", &host_object(&node)?)?.save(directory.join(URI_FILE))?;
-        node.publish_administration("administration")?.save(directory.join(ADMINISTRATION_URI_FILE))?;
+        update_uri_file(&node.publish("build", &host_object(&node)?)?, &directory.join(URI_FILE))?;
+        update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
         println!("serving {:?}", directory.join(URI_FILE));
         termination.await;
         // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
@@ -200,8 +204,25 @@ impl NodeOptions {
     }
 }
 
+/// Writes `uri` to `path` unless it is there, so that a node restarts on a full or read-only disk.
+fn update_uri_file(uri: &Uri, path: &Path) -> Result<()> {
+    if Uri::load(path).ok().as_ref() != Some(uri) {
+        uri.save(path)?;
+    }
+    Ok(())
+}
+
 /// Reads the URI in each of `paths`, or for a directory, in each of its `*.uri` files. It fails if there is none.
 pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
+    expand_directories(paths)?.iter().map(|path| load_uri(path)).collect()
+}
+
+fn load_uri(path: &Path) -> Result<Uri> {
+    Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))
+}
+
+/// Returns `paths`, with each directory replaced by its `*.uri` files.
+fn expand_directories(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let (directories, mut files): (Vec<_>, Vec<_>) = paths.iter().cloned().partition(|path| path.is_dir());
     for directory in directories {
         for entry in directory.read_dir().with_context(|| format!("cannot list {directory:?}"))? {
@@ -209,26 +230,45 @@ pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
         }
     }
     anyhow::ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
-    files.iter().map(|path| Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))).collect()
+    Ok(files)
 }
 
-/// Returns a set that follows the URIs in `paths`. It keeps its members while those cannot be read.
+/// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
 pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
-    let members = ReplicaSet::new(node, load_uris(&paths)?);
-    members.follow_uris(stream::repeat(paths).filter_map(|paths| async move {
+    let files = expand_directories(&paths)?.into_iter();
+    let uris: HashMap<_, _> = files.map(|file| Ok((file.clone(), load_uri(&file)?))).collect::<Result<_>>()?;
+    let members = ReplicaSet::new(node, uris.values().cloned());
+    members.follow_uris(stream::unfold((paths, uris), |(paths, mut uris)| async move {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let uris = tokio::task::spawn_blocking(move || load_uris(&paths)).await.ok()?;
-        uris.inspect_err(|error| tracing::warn!("cannot update the members: {error:#}")).ok()
+        let reload = tokio::task::spawn_blocking(move || {
+            if let Err(error) = reload_uris(&paths, &mut uris) {
+                tracing::warn!("cannot update the members: {error:#}");
+            }
+            (uris.values().cloned().collect(), (paths, uris))
+        });
+        reload.await.ok()
     }));
     Ok(members)
+}
+
+/// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.
+fn reload_uris(paths: &[PathBuf], uris: &mut HashMap<PathBuf, Uri>) -> Result<()> {
+    let (files, mut result) = (HashSet::<_>::from_iter(expand_directories(paths)?), Ok(()));
+    // A directory that has disappeared is taken for a file.
+    uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
+    for file in files {
+        match load_uri(&file) {
+            Ok(uri) => _ = uris.insert(file, uri),
+            Err(error) => result = Err(error),
+        }
+    }
+    result
 }
 
 /// Fails the health check of `node` while a file cannot be written in `directory`.
 async fn monitor_disk(node: Node, directory: PathBuf) {
     loop {
-        let directory = directory.clone();
-        let write_probe = || Ok(io::Write::write_all(&mut tempfile::tempfile_in(directory)?, &[1; 4096])?);
-        let error = crate::run_blocking(write_probe).await.err();
+        let error = check_disk(directory.clone(), 0).await.err();
         node.set_unavailable(error.map(|error| format!("cannot store blobs: {error}")));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -245,9 +285,14 @@ pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-fn lock_directory(directory: &Path) -> Result<File> {
+async fn lock_directory(directory: &Path) -> Result<File> {
     fs::create_dir_all(directory)?;
-    let file = File::open(directory)?;
-    file.try_lock().context("another process uses it")?;
+    let (file, start) = (File::open(directory)?, tokio::time::Instant::now());
+    while let Err(error) = file.try_lock() {
+        if start.elapsed() > LOCK_TIMEOUT {
+            return Err(error).context("another process uses it");
+        }
+        tokio::time::sleep(LOCK_TIMEOUT / 100).await;
+    }
     Ok(file)
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::future::try_join_all;
@@ -15,6 +16,7 @@ use crate::{
     error::retry_operation,
     history::GiftRevoker,
     member::{abandon_if_suspect, wait_for_member},
+    placement::{MemberChooser, SHARD_JOIN_DELAY},
     shard::{OutputRef, ShardRef},
     worker::{Assignment, WorkerRef},
 };
@@ -35,6 +37,8 @@ pub trait Giver {
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>, BuildError>;
     /// Returns a writable reference for the job's result and remaining outputs, on any healthy shard.
     async fn give_output(&self) -> Result<Gift<OutputRef>, BuildError>;
+    /// Returns whether the job has been cancelled or reassigned.
+    async fn is_revoked(&self) -> Result<bool, BuildError>;
 }
 
 /// A job that has ended.
@@ -48,24 +52,37 @@ pub struct Execution {
 
 /// A scheduler that chooses, of two random healthy workers, the one to which it has assigned fewer running jobs.
 pub struct LeastLoadScheduler {
-    shards: ReplicaSet<ShardRef>,
-    workers: ReplicaSet<WorkerRef>,
+    shards: MemberChooser<ShardRef>,
+    workers: MemberChooser<WorkerRef>,
 }
 
 impl LeastLoadScheduler {
     /// Creates a scheduler for these shards and workers, which need not be running yet.
     pub fn new(shards: ReplicaSet<ShardRef>, workers: ReplicaSet<WorkerRef>) -> Self {
-        Self { shards, workers }
+        Self {
+            shards: MemberChooser::new(shards, SHARD_JOIN_DELAY),
+            workers: MemberChooser::new(workers, Duration::ZERO),
+        }
     }
 
     async fn assign_job(&self, context: &Context, job_id: JobId, job: &Job) -> Result<JobResult> {
+        if context.is_cancelled() {
+            return Err(BuildError::Cancelled);
+        }
         let input_shard_ids: BTreeSet<_> = job.inputs.iter().filter_map(|input| input.blob()?.shard).collect();
-        let replica = self.workers.choose_by_load().await?;
+        let replica = self.workers.choose_by_load(&[]).await?;
         let (worker_id, worker) = (replica.id, replica.reference.clone());
         tracing::debug!(job_id, %worker_id, inputs = job.inputs.len(), input_shards = input_shard_ids.len());
 
-        let revokers = Mutex::new(Some(Vec::new()));
-        let attempt = Arc::new(Attempt { shards: self.shards.clone(), job_id, worker_id, input_shard_ids, revokers });
+        let (revokers, output_shard_ids) = (Mutex::new(Some(Vec::new())), Mutex::default());
+        let attempt = Arc::new(Attempt {
+            shards: self.shards.clone(),
+            job_id,
+            worker_id,
+            input_shard_ids,
+            output_shard_ids,
+            revokers,
+        });
         let inputs = try_join_all(attempt.input_shard_ids.iter().map(|&id| attempt.give_input(id))).await?;
         let assignment = Assignment {
             job: job.clone(),
@@ -78,6 +95,11 @@ impl LeastLoadScheduler {
         if result.is_err() {
             // The worker may still be running. It stops when it learns of the revocation.
             attempt.revoke_gifts();
+        }
+        if let Err(BuildError::Io(cause)) = &result {
+            // A worker that fails at once has the least load, and would attract every job.
+            tracing::warn!(%worker_id, cause, "avoiding a worker");
+            self.workers.record_failure(worker_id);
         }
         if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
     }
@@ -96,10 +118,12 @@ impl Scheduler for LeastLoadScheduler {
 
 /// One job on one worker.
 struct Attempt {
-    shards: ReplicaSet<ShardRef>,
+    shards: MemberChooser<ShardRef>,
     job_id: JobId,
     worker_id: NodeId,
     input_shard_ids: BTreeSet<NodeId>,
+    /// The shards of the outputs given so far. The worker asks for another only after a failure.
+    output_shard_ids: Mutex<Vec<NodeId>>,
     /// `None` once the gifts are revoked.
     revokers: Mutex<Option<Vec<GiftRevoker>>>,
 }
@@ -123,15 +147,15 @@ impl Giver for Attempt {
         if !self.input_shard_ids.contains(&shard_id) {
             return Err(BuildError::InvalidArgument(format!("shard {shard_id} stores no input of the job")));
         }
-        let shard = wait_for_member(&self.shards, shard_id).await?;
+        let shard = wait_for_member(&self.shards.members, shard_id).await?;
         self.create_gift(&shard, Grant::new().methods(["get"]), shard_id)
     }
 
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>> {
         let mut homes = HashMap::new();
         for digest in digests {
-            let shard = self.shards.choose_by_key(&digest.hash).await?;
-            homes.entry(shard.id).or_insert((shard.reference, Vec::new())).1.push(digest);
+            let (shard_id, shard) = self.shards.choose_by_digest(digest).await?;
+            homes.entry(shard_id).or_insert((shard, Vec::new())).1.push(digest);
         }
         let give_home =
             |(id, (shard, digests))| Ok((self.create_gift(&shard, Grant::new().methods(["put"]), id)?, digests));
@@ -139,8 +163,14 @@ impl Giver for Attempt {
     }
 
     async fn give_output(&self) -> Result<Gift<OutputRef>> {
-        let shard = self.shards.choose_by_load().await?;
+        let avoided_ids = self.output_shard_ids.lock().clone();
+        let shard = self.shards.choose_by_load(&avoided_ids).await?;
+        self.output_shard_ids.lock().push(shard.id);
         // The reference is passed on before the shard has created its object.
         self.create_gift(&shard.reference.open_output(self.job_id).pipeline(), Grant::new(), shard.id)
+    }
+
+    async fn is_revoked(&self) -> Result<bool> {
+        Ok(self.revokers.lock().is_none())
     }
 }

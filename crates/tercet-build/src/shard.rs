@@ -1,16 +1,25 @@
 //! The shard: the host of the references that are handed off.
 
-use std::{io, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    path::Path,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 
-use lru::LruCache;
 use parking_lot::Mutex;
-use tercet::{ByteStream, Bytes, Context, MessageStream, NodeId, Remote};
-use tokio::sync::SetOnce;
+use tercet::{ByteStream, Context, Remote};
+use tokio::sync::{Semaphore, SetOnce};
 
-use crate::{Blob, BuildError, Digest, JobId, JobResult, Key, Result, store::Store};
+use crate::{Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, store::Store};
 
-/// The number of recent jobs whose results a shard keeps in memory.
-const MAX_RESULTS: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
+const RESULT_RETENTION: Duration = Duration::from_secs(60);
+/// A result that does not fit is not kept. If a client still needs it, the job runs again.
+const MAX_RETAINED_BYTES: usize = 32 << 20;
+/// A worker without a scheduler counts as running its job for this long after its last call of `has_waiter`.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of `get` is this, plus the time to verify the blob at [`MIN_VERIFIED_BYTES_PER_SECOND`].
 const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;
@@ -24,20 +33,18 @@ pub trait Shard {
     async fn get(&self, digest: Digest, #[serde(default)] offset: u64) -> Result<ByteStream, BuildError>;
     /// Stores `data` durably, if it matches `digest`.
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
-    /// Returns the record of `key`.
-    async fn get_record(&self, key: Digest) -> Result<Option<Bytes>, BuildError>;
-    /// Replaces the record of `key` durably.
-    async fn put_record(&self, key: Digest, record: Bytes) -> Result<(), BuildError>;
-    /// Lists the keys here whose home among `shard_ids` is another shard.
-    async fn list_misplaced_keys(
-        &self,
-        context: Context,
-        shard_ids: Vec<NodeId>,
-    ) -> Result<MessageStream<Key>, BuildError>;
+    /// Fails unless this shard can store a blob of `size` bytes now.
+    async fn check_space(&self, size: u64) -> Result<(), BuildError>;
+    /// Returns this shard's copy of the record of `key`.
+    async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
+    /// Stores `record` durably, unless this shard has a later version.
+    async fn write_record(&self, key: Digest, record: Record) -> Result<(), BuildError>;
     /// Creates the object through which a worker stores the outputs of a job.
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
     /// Waits until a worker has committed the result of a job here. It serves a client whose scheduler has died.
     async fn wait_for_result(&self, context: Context, job_id: JobId) -> Result<JobResult, BuildError>;
+    /// Returns whether a worker that has lost its scheduler still runs a job, or has committed its result.
+    async fn has_worker(&self, job_id: JobId) -> Result<bool, BuildError>;
 }
 
 /// A worker's write access to a shard, for one job.
@@ -47,28 +54,52 @@ pub trait Output {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
     /// Publishes the job's result.
     async fn commit(&self, result: JobResult);
+    /// Returns whether a client waits for the job's result at this shard.
+    async fn has_waiter(&self) -> Result<bool, BuildError>;
 }
 
 /// Calls [`Shard::get`] with a timeout that allows for the size of `digest`.
 pub(crate) async fn open_blob(shard: &ShardRef, digest: Digest, offset: u64) -> Result<ByteStream> {
     let timeout = MIN_GET_TIMEOUT + Duration::from_secs(digest.size / MIN_VERIFIED_BYTES_PER_SECOND);
-    shard.with_timeout(timeout).get(digest, offset).await?
+    shard.with_timeout(timeout).get(digest, offset).await?.map_err(BuildError::into_remote)
 }
 
 /// A shard that keeps its data in a directory.
 pub struct DiskShard {
     store: Store,
-    results: Mutex<LruCache<JobId, Arc<SetOnce<JobResult>>>>,
+    jobs: Mutex<HashMap<JobId, Weak<JobState>>>,
+    /// Has one permit for each byte of [`MAX_RETAINED_BYTES`].
+    retention_budget: Arc<Semaphore>,
+}
+
+/// Connects the workers of a job with its clients.
+#[derive(Default)]
+struct JobState {
+    result: SetOnce<JobResult>,
+    /// Each waiting client holds a clone.
+    waiters: Arc<()>,
+    last_worker_call: Mutex<Option<Instant>>,
 }
 
 impl DiskShard {
     /// Opens or creates the shard in `directory`.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        Ok(Self { store: Store::open(directory)?, results: Mutex::new(LruCache::new(MAX_RESULTS)) })
+        let retention_budget = Arc::new(Semaphore::new(MAX_RETAINED_BYTES));
+        Ok(Self { store: Store::open(directory)?, jobs: Mutex::default(), retention_budget })
     }
 
-    fn open_result(&self, job_id: JobId) -> Arc<SetOnce<JobResult>> {
-        self.results.lock().get_or_insert(job_id, Arc::default).clone()
+    fn open_job(&self, job_id: JobId) -> Arc<JobState> {
+        let mut jobs = self.jobs.lock();
+        jobs.get(&job_id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if jobs.len() == jobs.capacity() {
+                jobs.retain(|_, job| job.strong_count() > 0);
+                let job_count = jobs.len();
+                jobs.reserve(job_count);
+            }
+            let job = Arc::default();
+            jobs.insert(job_id, Arc::downgrade(&job));
+            job
+        })
     }
 }
 
@@ -85,37 +116,44 @@ impl Shard for DiskShard {
         store_blob(&self.store, &context, digest, data).await
     }
 
-    async fn get_record(&self, key: Digest) -> Result<Option<Bytes>> {
+    async fn check_space(&self, size: u64) -> Result<()> {
+        self.store.check_space(size).await
+    }
+
+    async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         self.store.read_record(key).await
     }
 
-    async fn put_record(&self, key: Digest, record: Bytes) -> Result<()> {
+    async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
         self.store.write_record(key, record).await
     }
 
-    async fn list_misplaced_keys(&self, context: Context, shard_ids: Vec<NodeId>) -> Result<MessageStream<Key>> {
-        let id = context.node().id();
-        let keys = self.store.list_keys(move |key| key.find_home(&shard_ids) != Some(id)).await?;
-        Ok(MessageStream::from_stream(futures_util::stream::iter(keys.into_iter().map(Ok))))
-    }
-
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
-        OutputRef::new(context.node(), JobOutput { store: self.store.clone(), result: self.open_result(job_id) })
+        let (store, retention_budget) = (self.store.clone(), self.retention_budget.clone());
+        OutputRef::new(context.node(), JobOutput { store, job: self.open_job(job_id), retention_budget })
     }
 
     async fn wait_for_result(&self, context: Context, job_id: JobId) -> Result<JobResult> {
-        let result = self.open_result(job_id);
+        let job = self.open_job(job_id);
+        let _waiter = job.waiters.clone();
         tokio::select! {
-            result = result.wait() => Ok(result.clone()),
+            result = job.result.wait() => Ok(result.clone()),
             () = context.cancelled() => Err(BuildError::Cancelled),
         }
+    }
+
+    async fn has_worker(&self, job_id: JobId) -> Result<bool> {
+        let job = self.open_job(job_id);
+        let last_worker_call = *job.last_worker_call.lock();
+        Ok(job.result.initialized() || last_worker_call.is_some_and(|time| time.elapsed() < WORKER_TIMEOUT))
     }
 }
 
 /// It lives until the last reference to it is released.
 struct JobOutput {
     store: Store,
-    result: Arc<SetOnce<JobResult>>,
+    job: Arc<JobState>,
+    retention_budget: Arc<Semaphore>,
 }
 
 impl Output for JobOutput {
@@ -124,8 +162,22 @@ impl Output for JobOutput {
     }
 
     async fn commit(&self, result: JobResult) {
+        let size = (size_of::<JobState>() + result.estimate_heap_bytes()).try_into().unwrap_or(u32::MAX);
         // If two attempts finish, either result is valid.
-        _ = self.result.set(result);
+        if self.job.result.set(result).is_ok()
+            && let Ok(permit) = self.retention_budget.clone().try_acquire_many_owned(size)
+        {
+            let job = self.job.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(RESULT_RETENTION).await;
+                drop((job, permit));
+            });
+        }
+    }
+
+    async fn has_waiter(&self) -> Result<bool> {
+        *self.job.last_worker_call.lock() = Some(Instant::now());
+        Ok(Arc::strong_count(&self.job.waiters) > 1)
     }
 }
 

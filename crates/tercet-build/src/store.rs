@@ -1,6 +1,7 @@
 //! A directory of blobs, each named by its digest, and of small records, each named by a key.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
@@ -9,10 +10,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
-use tercet::{ByteStream, Bytes};
+use tercet::ByteStream;
 
-use crate::{BuildError, Digest, HashFunction, Key, Result, placement::MAX_MISPLACED_KEYS, run_blocking};
+use crate::{BuildError, Digest, HashFunction, Record, RecordCopy, Result, disk::check_disk, run_blocking};
 
 /// The prefix of the name of a file that is still being written.
 const UPLOAD_PREFIX: &str = "upload-";
@@ -25,6 +27,8 @@ pub struct Store {
     directory: Arc<Path>,
     /// The files whose directory entries are not yet durable. Its lock also orders renames with removals.
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
+    /// The blob files that could not be read, or are corrupt and could not be removed. An upload replaces them.
+    damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
 }
 
 impl Store {
@@ -34,90 +38,119 @@ impl Store {
         for entry in fs::read_dir(directory)? {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(UPLOAD_PREFIX) {
-                fs::remove_file(entry.path())?;
+                // A read-only disk still serves its blobs.
+                _ = fs::remove_file(entry.path());
             }
         }
-        // Any of these can be new. One that this process cannot open is not.
+        // Any of these can be new. One that this process cannot open is not, nor is one on a read-only file system.
         for ancestor in directory.canonicalize()?.ancestors().flat_map(File::open) {
-            ancestor.sync_all()?;
+            match ancestor.sync_all() {
+                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::ROFS)) => {}
+                result => result?,
+            }
         }
-        Ok(Self { directory: directory.into(), unsynced_paths: Arc::default() })
+        Ok(Self { directory: directory.into(), unsynced_paths: Arc::default(), damaged_paths: Arc::default() })
+    }
+
+    /// Fails unless the disk can take `size` more bytes.
+    pub async fn check_space(&self, size: u64) -> Result<()> {
+        check_disk(self.directory.to_path_buf(), size).await
     }
 
     /// Returns those of `digests` that are stored durably.
-    pub async fn find_blobs(&self, mut digests: Vec<Digest>) -> Result<Vec<Digest>> {
+    pub async fn find_blobs(&self, digests: Vec<Digest>) -> Result<Vec<Digest>> {
         let store = self.clone();
         run_blocking(move || {
-            digests.retain(|&digest| store.locate_file(digest).metadata().is_ok_and(|file| file.len() == digest.size));
-            if digests.iter().any(|&digest| store.unsynced_paths.lock().contains(&store.locate_file(digest))) {
+            let mut found_digests = Vec::new();
+            for digest in digests {
+                if store.inspect_blob(digest)?.is_some()
+                    && !store.damaged_paths.lock().contains(&store.locate_file(digest))
+                {
+                    found_digests.push(digest);
+                }
+            }
+            if found_digests.iter().any(|&digest| store.unsynced_paths.lock().contains(&store.locate_file(digest))) {
                 store.sync_directory()?;
             }
-            Ok(digests)
-        })
-        .await
-    }
-
-    /// Returns up to [`MAX_MISPLACED_KEYS`] of the stored keys for which `is_selected` is true.
-    pub async fn list_keys(&self, is_selected: impl Fn(&Key) -> bool + Send + 'static) -> Result<Vec<Key>> {
-        let directory = self.directory.clone();
-        run_blocking(move || {
-            let keys = directory
-                .read_dir()?
-                .filter_map(|entry| entry.map(|entry| parse_key(&entry).filter(&is_selected)).transpose());
-            Ok(keys.take(MAX_MISPLACED_KEYS).collect::<io::Result<_>>()?)
+            Ok(found_digests)
         })
         .await
     }
 
     /// Verifies the whole blob `digest`, and returns its content from `offset` on.
     ///
-    /// A corrupt blob is removed and reported as missing, so that the client uploads or builds it again.
+    /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
         let (store, path) = (self.clone(), self.locate_file(digest));
-        run_blocking(move || match File::open(&path) {
-            Ok(mut file) if file.metadata()?.len() == digest.size => {
-                if Digest::hash_reader(digest.function, &file)? != digest {
-                    store.remove_corrupt_file(&path, &file)?;
-                    return Err(BuildError::Missing(vec![digest]));
+        run_blocking(move || {
+            let Some(inode) = store.inspect_blob(digest)? else { return Err(BuildError::Missing(vec![digest])) };
+            match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
+                Ok((actual_digest, mut file)) if actual_digest == digest => {
+                    store.damaged_paths.lock().remove(&path);
+                    file.seek(SeekFrom::Start(offset))?;
+                    return Ok(ByteStream::from_file(file));
                 }
-                file.seek(SeekFrom::Start(offset))?;
-                Ok(ByteStream::from_file(file))
+                Ok(_) => store.discard_blob(path, inode, None),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if is_file_unreadable(&error) => store.discard_blob(path, inode, Some(error)),
+                Err(error) => return Err(error.into()),
             }
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-            _ => Err(BuildError::Missing(vec![digest])),
+            Err(BuildError::Missing(vec![digest]))
         })
         .await
     }
 
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
     pub async fn write_blob(&self, digest: Digest, data: ByteStream) -> Result<()> {
-        match self.write_file(self.locate_file(digest), digest.verify_stream(data)).await {
+        match self.write_file(self.locate_file(digest), digest.verify_stream(data), |_| Ok(true)).await {
             Err(BuildError::Corrupt(message)) => Err(BuildError::InvalidArgument(message)),
             result => result,
         }
     }
 
     /// Returns the record of `key`.
-    pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
-        match tokio::fs::read(self.locate_record(key)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            record => Ok(Some(record?.into())),
+    pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
+        let path = self.locate_record(key);
+        run_blocking(move || Ok(load_record(key, &path)?)).await
+    }
+
+    /// Stores `record` under `key`, unless a later version is there.
+    pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
+        let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
+        let is_replaceable =
+            move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
+        let result = self.write_file(path.clone(), record.encode_file(key).into(), is_replaceable).await;
+        if result.is_err() {
+            // A full disk can still remove the copy that is now out of date.
+            let remove_old_copy = move || {
+                let _lock = store.unsynced_paths.lock();
+                if load_record(key, &path)?.as_record().is_none_or(|stored| stored.version < version) {
+                    fs::remove_file(path)?;
+                }
+                Ok(())
+            };
+            _ = run_blocking(remove_old_copy).await;
         }
+        result
     }
 
-    /// Replaces the record of `key`.
-    pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
-        self.write_file(self.locate_record(key), record.into()).await
-    }
-
-    async fn write_file(&self, path: PathBuf, data: ByteStream) -> Result<()> {
+    /// Makes `data` the durable content of `path`, unless `is_replaceable` is false for the file that is there.
+    async fn write_file(
+        &self,
+        path: PathBuf,
+        data: ByteStream,
+        is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
+    ) -> Result<()> {
         let (store, directory) = (self.clone(), self.directory.clone());
         let upload = run_blocking(|| Ok(NamedTempFile::with_prefix_in(UPLOAD_PREFIX, directory)?)).await?;
         data.write_to_file(upload.as_file().try_clone()?).await?;
         run_blocking(move || {
             upload.as_file().sync_all()?;
             let mut unsynced_paths = store.unsynced_paths.lock();
-            upload.persist(&path).map_err(io::Error::from)?;
+            if is_replaceable(&path)? {
+                upload.persist(&path).map_err(io::Error::from)?;
+                store.damaged_paths.lock().remove(&path);
+            }
             unsynced_paths.push(path.clone());
             drop(unsynced_paths);
             store.sync_directory()?;
@@ -127,14 +160,24 @@ impl Store {
         .await
     }
 
-    /// Removes `path`, unless an upload has replaced `file` there.
-    fn remove_corrupt_file(&self, path: &Path, file: &File) -> io::Result<()> {
-        let (inode, _lock) = (file.metadata()?.ino(), self.unsynced_paths.lock());
-        if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
-            tracing::warn!(?path, "removing a blob that does not match its digest");
-            fs::remove_file(path)?;
+    /// Returns the inode of the blob `digest`, if a file has its name and size.
+    fn inspect_blob(&self, digest: Digest) -> io::Result<Option<u64>> {
+        match self.locate_file(digest).metadata() {
+            Ok(metadata) => Ok((metadata.len() == digest.size).then(|| metadata.ino())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => Ok(None),
+            Err(error) => Err(error),
         }
-        Ok(())
+    }
+
+    /// Stops reporting `path`, unless an upload has replaced `inode` there. After a `read_error`, the file is kept.
+    fn discard_blob(&self, path: PathBuf, inode: u64, read_error: Option<io::Error>) {
+        let _lock = self.unsynced_paths.lock();
+        if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
+            tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
+            if read_error.is_some() || fs::remove_file(&path).is_err() {
+                self.damaged_paths.lock().insert(path);
+            }
+        }
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -154,16 +197,21 @@ impl Store {
     }
 }
 
-/// Returns the key of a blob's or record's file, or `None` for any other file.
-fn parse_key(entry: &fs::DirEntry) -> Option<Key> {
-    let name = entry.file_name().into_string().ok()?;
-    let (function, name) =
-        name.strip_prefix(SHA256_PREFIX).map_or((HashFunction::Blake3, &*name), |name| (HashFunction::Sha256, name));
-    let parts = Vec::from_iter(name.split('.'));
-    let hash = hex::FromHex::from_hex(parts[0]).ok()?;
-    match parts[1..] {
-        [] => Some(Key::Blob(Digest { function, hash, size: entry.metadata().ok()?.len() })),
-        [size, RECORD_EXTENSION] => Some(Key::Record(Digest { function, hash, size: size.parse().ok()? })),
-        _ => None,
+fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {
+    match fs::read(path) {
+        Ok(file) => Ok(RecordCopy::decode_file(key, file.into())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
+        Err(error) if is_file_unreadable(&error) => Ok(RecordCopy::Damaged),
+        Err(error) => Err(error),
     }
+}
+
+/// Returns whether the disk or the file system reports damaged data.
+fn is_media_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
+
+/// Returns whether `error` from reading a file is the file's fault, unlike a lack of descriptors or memory.
+fn is_file_unreadable(error: &io::Error) -> bool {
+    is_media_error(error) || matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::IsADirectory)
 }

@@ -6,16 +6,19 @@ use std::{
     num::NonZeroU16,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, NodeId, ReferenceError, Remote};
+use tercet::{ByteStream, NodeId, ReferenceError, ReferenceState, Remote};
 use tokio::sync::Semaphore;
 
 use crate::{
     Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
     command::run_command,
+    disk::check_disk,
     error::Backoff,
     job_directory::{JobDirectory, remove_tree},
     member::abandon_if_suspect,
@@ -23,6 +26,14 @@ use crate::{
     scheduler::GiverRef,
     shard::{OutputRef, ShardRef, open_blob},
 };
+
+/// The interval at which a worker asks whether a job is still needed.
+const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A job ends after this many checks in a row without a scheduler or client. That lets a client notice the failure.
+const MAX_UNCONFIRMED_CHECKS: u32 = 8;
+/// A disk with less free space counts as full.
+const MIN_FREE_BYTES: u64 = 1 << 20;
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs jobs.
 #[tercet::interface(concurrent)]
@@ -60,32 +71,75 @@ impl CommandWorker {
         fs::create_dir_all(directory)?;
         Ok(Self { directory: directory.canonicalize()?, slots: Semaphore::new(slot_count.get().into()) })
     }
+
+    async fn produce_outputs(
+        &self,
+        job: Arc<Job>,
+        inputs: Vec<(NodeId, ShardRef)>,
+        giver: &GiverRef,
+    ) -> Result<(JobResult, Arc<JobDirectory>)> {
+        let _slot = self.slots.acquire().await;
+        let check_space = || check_disk(self.directory.clone(), MIN_FREE_BYTES);
+        check_space().await?;
+        let directory = JobDirectory::create(&self.directory, job.clone()).await?;
+        try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
+        // What a command does on a full disk is not the job's result, even if its exit code is 0.
+        let monitor_space = async {
+            loop {
+                tokio::time::sleep(DISK_CHECK_INTERVAL).await;
+                check_space().await?;
+            }
+        };
+        let exit_code = tokio::select! {
+            outcome = run_command(&job, &directory) => outcome?,
+            failure = monitor_space => return failure,
+        };
+        check_space().await?;
+        Ok((directory.describe_result(exit_code).await?, directory))
+    }
 }
 
 impl Worker for CommandWorker {
     async fn run(&self, Assignment { job, inputs, output, giver }: Assignment) -> Result<JobResult> {
         let inputs = Vec::from_iter(inputs.into_iter().map(|(shard_id, gift)| (shard_id, gift.accept())));
-        let (job, mut output) = (Arc::new(job), output.accept());
-        let produce_outputs = async {
-            let _slot = self.slots.acquire().await;
-            let directory = JobDirectory::create(&self.directory, job.clone()).await?;
-            try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, &giver))).await?;
-            let exit_code = run_command(&job, &directory).await?;
-            Ok::<_, BuildError>((directory.describe_result(exit_code).await?, directory))
+        let first_output = output.accept();
+        let output = Mutex::new(first_output.clone());
+        let run_job = async {
+            let (mut result, directory) = self.produce_outputs(Arc::new(job), inputs, &giver).await?;
+            let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
+            while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
+                backoff.wait_after(error).await?;
+                current_output = giver.give_output().await??.accept();
+                *output.lock() = current_output.clone();
+            }
+            Ok(result)
         };
         // The end of the scheduler's call is no reason to stop: the client can get the result from the shard.
-        let (mut result, directory) = tokio::select! {
-            outputs = produce_outputs => outputs?,
-            ReferenceError::Revoked = output.closed() => return Err(BuildError::Cancelled),
-        };
-
-        let mut backoff = Backoff::default();
-        while let Err(error) = upload_outputs(&mut result, &directory, &output, &giver).await {
-            backoff.wait_after(error).await?;
-            output = giver.give_output().await??.accept();
+        tokio::select! {
+            result = run_job => result,
+            ReferenceError::Revoked = first_output.closed() => Err(BuildError::Cancelled),
+            error = wait_for_abandonment(&giver, &output) => Err(error),
         }
-        Ok(result)
     }
+}
+
+/// Returns once nobody needs the job. A revocation does not arrive if a shard, the scheduler or the network has failed.
+async fn wait_for_abandonment(giver: &GiverRef, output: &Mutex<OutputRef>) -> BuildError {
+    let mut unconfirmed_count = 0;
+    while unconfirmed_count < MAX_UNCONFIRMED_CHECKS {
+        tokio::time::sleep(JOB_CHECK_INTERVAL).await;
+        let is_needed = match abandon_if_suspect(giver, giver.is_revoked()).await {
+            Ok(true) => return BuildError::Cancelled,
+            Ok(false) => true,
+            Err(_) if giver.state() == ReferenceState::Healthy => true,
+            Err(_) => {
+                let output = output.lock().clone();
+                matches!(abandon_if_suspect(&output, output.has_waiter()).await, Ok(true))
+            }
+        };
+        unconfirmed_count = if is_needed { 0 } else { unconfirmed_count + 1 };
+    }
+    BuildError::Unavailable("the worker has lost the job's scheduler, and no client waits at its shard".into())
 }
 
 /// Downloads the inputs that one shard stores.
@@ -106,8 +160,12 @@ async fn download_inputs(
             Ok::<_, BuildError>((!is_complete).then_some(input))
         };
         inputs = run_transfers(inputs.into_iter().map(&try_download)).await?.into_iter().flatten().collect();
-        let Some(error) = first_error.into_inner() else { return Ok(()) };
-        backoff.wait_after(error).await?;
+        match first_error.into_inner() {
+            None => return Ok(()),
+            // Another worker's disk may have room.
+            Some(error @ BuildError::Io(_)) => return Err(error),
+            Some(error) => backoff.wait_after(error).await?,
+        }
         shard = giver.give_input(shard_id).await??.accept();
     }
 }
@@ -157,7 +215,7 @@ async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, 
     {
         stored_blob
     } else {
-        output.put(blob.digest, open_file().await?).await??
+        output.put(blob.digest, open_file().await?).await?.map_err(BuildError::into_remote)?
     };
     Ok(())
 }

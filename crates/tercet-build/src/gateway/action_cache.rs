@@ -1,6 +1,7 @@
 //! The `ActionCache` service: an `ActionResult` is a shard's record under the action's digest.
 
 use prost::Message;
+use tercet::Bytes;
 use tonic::{Request, Response, Status};
 
 use super::{
@@ -8,15 +9,16 @@ use super::{
     api::{self, action_cache_server::ActionCache},
     convert::{parse_digest, parse_function},
     download_message,
+    tree::download_directories,
 };
-use crate::{Client, Digest, HashFunction, Result};
+use crate::{BuildError, Client, Digest, HashFunction, Result};
 
 #[tonic::async_trait]
 impl ActionCache for Gateway {
     async fn get_action_result(&self, request: Request<api::GetActionResultRequest>) -> Reply<api::ActionResult> {
         let api::GetActionResultRequest { action_digest, digest_function, .. } = request.into_inner();
         let action = parse_digest(parse_function(digest_function)?, action_digest.as_ref())?;
-        let result = find_cached_result(&self.client, action).await;
+        let result = verify_result(&self.client, action, self.client.read_record(action).await?).await?;
         result.map(Response::new).ok_or_else(|| Status::not_found(format!("action {action} has no cached result")))
     }
 
@@ -29,23 +31,43 @@ impl ActionCache for Gateway {
     }
 }
 
-/// Returns the result of `action`, if it and all its blobs are available. Any failure is a cache miss.
-pub async fn find_cached_result(client: &Client, action: Digest) -> Option<api::ActionResult> {
-    let result = api::ActionResult::decode(client.read_record(action).await.ok()??).ok()?;
-    confirm_outputs(client, action.function, &result).await.ok()?;
-    Some(result)
+/// Returns the result in the `record` of `action`, unless that is malformed or one of its blobs is missing.
+pub async fn verify_result(
+    client: &Client,
+    action: Digest,
+    record: Option<Bytes>,
+) -> Result<Option<api::ActionResult>> {
+    // The records of releases 0.1.0 and 0.2.0 have no checksum, but no unknown field either.
+    let decode_result = |record: Bytes| {
+        api::ActionResult::decode(&record[..]).ok().filter(|result| result.encoded_len() == record.len())
+    };
+    let Some(result) = record.and_then(decode_result) else { return Ok(None) };
+    match confirm_outputs(client, action.function, &result).await {
+        Err(error) if error.is_transient() => Err(error),
+        confirmation => Ok(confirmation.ok().map(|()| result)),
+    }
 }
 
 async fn confirm_outputs(client: &Client, function: HashFunction, result: &api::ActionResult) -> Result<()> {
-    let mut directories = Vec::new();
-    for output in &result.output_directories {
-        let tree: api::Tree = download_message(client, parse_digest(function, output.tree_digest.as_ref())?).await?;
-        directories.extend(tree.root.into_iter().chain(tree.children));
+    let (mut directories, mut digests) = (Vec::new(), Vec::new());
+    for api::OutputDirectory { tree_digest, root_directory_digest, .. } in &result.output_directories {
+        if tree_digest.is_some() || root_directory_digest.is_none() {
+            let digest = parse_digest(function, tree_digest.as_ref())?;
+            let tree: api::Tree = download_message(client, digest).await?;
+            digests.push(digest);
+            directories.extend(tree.root.into_iter().chain(tree.children));
+        }
+        if let Some(root) = root_directory_digest {
+            for (digest, directory) in download_directories(client, parse_digest(function, Some(root))?).await? {
+                digests.push(digest);
+                directories.push(directory.ok_or_else(|| BuildError::Missing(vec![digest]))?);
+            }
+        }
     }
     let nested_files = directories.iter().flat_map(|directory| &directory.files).map(|file| &file.digest);
     let files = result.output_files.iter().map(|file| &file.digest).chain(nested_files);
-    let trees = result.output_directories.iter().map(|output| &output.tree_digest);
-    let digests = files.chain(trees).chain([&result.stdout_digest, &result.stderr_digest]).flatten();
-    let digests: Vec<_> = digests.map(|digest| parse_digest(function, Some(digest))).collect::<Result<_>>()?;
+    for digest in files.chain([&result.stdout_digest, &result.stderr_digest]).flatten() {
+        digests.push(parse_digest(function, Some(digest))?);
+    }
     client.confirm_blobs(&digests).await.map(drop)
 }

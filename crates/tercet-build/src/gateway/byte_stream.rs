@@ -55,7 +55,7 @@ impl byte_stream_server::ByteStream for Gateway {
         request: Request<api::QueryWriteStatusRequest>,
     ) -> Reply<api::QueryWriteStatusResponse> {
         let digest = parse_resource_name(&request.get_ref().resource_name)?;
-        let complete = self.client.confirm_blobs(&[digest]).await.is_ok();
+        let complete = self.client.find_blobs(&[digest]).await?.contains_key(&digest);
         let committed_size = if complete { digest.size.cast_signed() } else { 0 };
         Ok(Response::new(api::QueryWriteStatusResponse { committed_size, complete }))
     }

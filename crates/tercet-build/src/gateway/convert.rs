@@ -57,8 +57,10 @@ impl From<BuildError> for Status {
             BuildError::Missing(_) => Code::NotFound,
             BuildError::Corrupt(_) => Code::DataLoss,
             BuildError::Cancelled => Code::Cancelled,
-            BuildError::Call(_) | BuildError::Unavailable(_) => Code::Unavailable,
-            BuildError::Io(_) => Code::Internal,
+            BuildError::OutputType(_) => Code::FailedPrecondition,
+            BuildError::Call(_) | BuildError::Unavailable(_) | BuildError::Io(_) | BuildError::BufferFull(_) => {
+                Code::Unavailable
+            }
         };
         Self::new(code, error.to_string())
     }

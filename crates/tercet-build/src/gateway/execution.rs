@@ -17,7 +17,7 @@ use tonic::{Code, Request, Response, Status};
 
 use super::{
     Reply, ReplyStream,
-    action_cache::find_cached_result,
+    action_cache::verify_result,
     api::{self, command::OutputDirectoryFormat, execution_server::Execution, execution_stage::Value as Stage},
     convert::{
         encode_execution_error, format_resource_name, pack_message, parse_digest, parse_function, parse_resource_name,
@@ -97,17 +97,27 @@ fn stream_operation(name: String, response: Shared<ResponseFuture>) -> Response<
 }
 
 async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_lookup: bool) -> api::ExecuteResponse {
-    if !skip_cache_lookup && let result @ Some(_) = find_cached_result(&client, action).await {
-        return api::ExecuteResponse { result, cached_result: true, ..Default::default() };
-    }
     let describe_error =
         |error| api::ExecuteResponse { status: Some(encode_execution_error(error)), ..Default::default() };
-    run_action(&client, action).await.unwrap_or_else(describe_error)
+    run_action(&client, action, skip_cache_lookup).await.unwrap_or_else(describe_error)
 }
 
-async fn run_action(client: &Client, action_digest: Digest) -> Result<api::ExecuteResponse> {
+/// The cache is optional, except with `skip_cache_lookup`: the response then confirms that the old result is replaced.
+async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: bool) -> Result<api::ExecuteResponse> {
+    // The lookup precedes the command, so that a slow execution does not replace the result of a later one.
+    let mut lookup = None;
+    if !skip_cache_lookup && !client.has_shard_outage() {
+        lookup = client.look_up_record(action_digest).await.ok();
+        let record = lookup.as_mut().and_then(|lookup| lookup.content.take());
+        if let Ok(result @ Some(_)) = verify_result(client, action_digest, record).await {
+            return Ok(api::ExecuteResponse { result, cached_result: true, ..Default::default() });
+        }
+    }
     let function = action_digest.function;
     let action: api::Action = download_message(client, action_digest).await?;
+    if skip_cache_lookup && !action.do_not_cache {
+        lookup = Some(client.look_up_record(action_digest).await?);
+    }
     let (command, inputs) = tokio::try_join!(
         download_message::<api::Command>(client, parse_digest(function, action.command_digest.as_ref())?),
         list_inputs(client, parse_digest(function, action.input_root_digest.as_ref())?),
@@ -119,7 +129,7 @@ async fn run_action(client: &Client, action_digest: Digest) -> Result<api::Execu
         environment: command.environment_variables.iter().cloned().map(|entry| (entry.name, entry.value)).collect(),
         output_paths: list_output_paths(&command)
             .iter()
-            .map(|path| working_directory.join(path))
+            .map(|path| working_directory.resolve_relative(path))
             .collect::<Result<_>>()?,
         working_directory,
         inputs,
@@ -135,8 +145,12 @@ async fn run_action(client: &Client, action_digest: Digest) -> Result<api::Execu
     let result = convert_result(client, &command, &job, result).await?;
     if result.exit_code == 0
         && !action.do_not_cache
-        && let Err(error) = client.write_record(action_digest, result.encode_to_vec().into()).await
+        && let Some(lookup) = lookup
+        && let Err(error) = client.replace_record(&lookup, result.encode_to_vec().into()).await
     {
+        if skip_cache_lookup {
+            return Err(error);
+        }
         tracing::debug!(%error, "cannot cache the result of {action_digest}");
     }
     Ok(api::ExecuteResponse { result: Some(result), status, ..Default::default() })
@@ -155,7 +169,12 @@ async fn convert_result(
         ..Default::default()
     };
     let outputs = OutputIndex::new(job.hash_function, &job_result.outputs);
-    for (path, job_path) in list_output_paths(command).into_iter().zip(&job.output_paths) {
+    for (index, (path, job_path)) in list_output_paths(command).into_iter().zip(&job.output_paths).enumerate() {
+        let is_directory = match outputs.get(job_path) {
+            Some(EntryKind::Symlink { .. }) => job_result.is_directory_link.get(job_path).copied(),
+            kind => kind.map(|kind| *kind == EntryKind::Directory),
+        };
+        check_output_type(command, index, &path, is_directory)?;
         match outputs.get(job_path).cloned() {
             Some(EntryKind::File { blob, is_executable }) => {
                 let digest = Some(blob.digest.into());
@@ -190,6 +209,18 @@ fn list_output_paths(command: &api::Command) -> Vec<String> {
         true => [&command.output_files[..], &command.output_directories].concat(),
         false => command.output_paths.clone(),
     }
+}
+
+/// Checks the output at `index` of [`list_output_paths`]. `is_directory` is `None` if it is absent or a dangling link.
+#[expect(deprecated, reason = "version 2.0 of the API has separate fields for files and directories")]
+fn check_output_type(command: &api::Command, index: usize, path: &str, is_directory: Option<bool>) -> Result<()> {
+    let is_declared_file = index < command.output_files.len();
+    if command.output_paths.is_empty() && is_directory == Some(is_declared_file) {
+        let (field, kind) =
+            if is_declared_file { ("output_files", "directory") } else { ("output_directories", "file") };
+        return Err(BuildError::OutputType(format!("{path:?} of {field} is a {kind}")));
+    }
+    Ok(())
 }
 
 #[expect(deprecated, reason = "version 2.0 of the API has separate fields for files and directories")]

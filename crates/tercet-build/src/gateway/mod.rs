@@ -47,8 +47,8 @@ pub async fn serve_gateway(listener: TcpListener, client: Client) -> Result<(), 
     Server::builder()
         .add_service(CapabilitiesServer::new(gateway.clone()))
         .add_service(ContentAddressableStorageServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(ByteStreamServer::new(gateway.clone()))
-        .add_service(ActionCacheServer::new(gateway.clone()))
+        .add_service(ByteStreamServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(ActionCacheServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ExecutionServer::new(execution::Executor::new(gateway.client)))
         .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
         .await

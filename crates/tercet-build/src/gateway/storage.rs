@@ -1,7 +1,5 @@
 //! The `ContentAddressableStorage` service: small blobs in batches.
 
-use std::collections::HashSet;
-
 use futures_util::{StreamExt, stream};
 use tonic::{Request, Response, Status, Streaming};
 
@@ -9,7 +7,7 @@ use super::{
     Gateway, MAX_BATCH_BYTES, Reply, ReplyStream,
     api::{self, content_addressable_storage_server::ContentAddressableStorage},
     convert::{encode_status, parse_digest, parse_function},
-    download_message,
+    tree::download_directories,
 };
 use crate::{BuildError, Result, run_transfers};
 
@@ -29,7 +27,7 @@ impl ContentAddressableStorage for Gateway {
         let function = parse_function(digest_function)?;
         let digests: Vec<_> =
             blob_digests.iter().map(|digest| parse_digest(function, Some(digest))).collect::<Result<_>>()?;
-        let blobs = self.client.find_blobs(&digests).await;
+        let blobs = self.client.find_blobs(&digests).await?;
         let missing_digests = digests.into_iter().filter(|digest| !blobs.contains_key(digest));
         Ok(Response::new(api::FindMissingBlobsResponse {
             missing_blob_digests: missing_digests.map(Into::into).collect(),
@@ -83,20 +81,8 @@ impl ContentAddressableStorage for Gateway {
     async fn get_tree(&self, request: Request<api::GetTreeRequest>) -> Reply<Self::GetTreeStream> {
         let api::GetTreeRequest { root_digest, page_size, page_token, digest_function, .. } = request.into_inner();
         let root = parse_digest(parse_function(digest_function)?, root_digest.as_ref())?;
-        let mut directories: Vec<api::Directory> = vec![download_message(&self.client, root).await?];
-        let (mut visited_digests, mut index) = (HashSet::new(), 0);
-        while let Some(children) = directories.get(index).map(|directory| directory.directories.clone()) {
-            for child in children {
-                let digest = parse_digest(root.function, child.digest.as_ref())?;
-                if visited_digests.insert(digest) {
-                    match download_message(&self.client, digest).await {
-                        Err(BuildError::Missing(_)) => {}
-                        directory => directories.push(directory?),
-                    }
-                }
-            }
-            index += 1;
-        }
+        let directories = download_directories(&self.client, root).await?;
+        let directories = Vec::from_iter(directories.into_iter().filter_map(|(_, directory)| directory));
 
         let first_index = if page_token.is_empty() { Ok(0) } else { page_token.parse() };
         let first_index = first_index.map_err(|_| Status::invalid_argument("page_token is invalid"))?;

@@ -1,6 +1,6 @@
 //! Converts between the API's Merkle trees and a job's flat lists of entries.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use prost::Message;
 
@@ -9,6 +9,25 @@ use crate::{BuildError, Client, Digest, Entry, EntryKind, HashFunction, JobPath,
 
 /// A few small blobs can describe an exponentially large tree.
 const MAX_INPUT_COUNT: usize = 50_000;
+
+/// Returns the distinct directories of the tree `root` in breadth-first order, with `None` for a missing descendant.
+pub async fn download_directories(client: &Client, root: Digest) -> Result<Vec<(Digest, Option<api::Directory>)>> {
+    let mut directories: Vec<(_, Option<api::Directory>)> = vec![(root, Some(download_message(client, root).await?))];
+    let (mut visited_digests, mut index) = (HashSet::new(), 0);
+    while let Some((_, directory)) = directories.get(index) {
+        for child in directory.as_ref().map(|directory| directory.directories.clone()).unwrap_or_default() {
+            let digest = parse_digest(root.function, child.digest.as_ref())?;
+            if visited_digests.insert(digest) {
+                match download_message(client, digest).await {
+                    Err(BuildError::Missing(_)) => directories.push((digest, None)),
+                    directory => directories.push((digest, Some(directory?))),
+                }
+            }
+        }
+        index += 1;
+    }
+    Ok(directories)
+}
 
 /// Lists the files, links and empty directories below the directory `root`.
 pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
@@ -23,6 +42,7 @@ pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
             if input_count > MAX_INPUT_COUNT {
                 return Err(BuildError::InvalidArgument(format!("the action has over {MAX_INPUT_COUNT} inputs")));
             }
+            check_node_properties(&parent, &directory)?;
             if child_count == 0 {
                 entries.push(Entry { path: parent.clone(), kind: EntryKind::Directory });
             }
@@ -43,6 +63,18 @@ pub async fn list_inputs(client: &Client, root: Digest) -> Result<Vec<Entry>> {
         entries.push(Entry { path, kind: EntryKind::File { blob, is_executable } });
     }
     Ok(entries)
+}
+
+/// Refuses a mode, a modification time or another property of `directory` or its entries, since no worker applies them.
+fn check_node_properties(path: &JobPath, directory: &api::Directory) -> Result<()> {
+    let files = directory.files.iter().map(|file| &file.node_properties);
+    let links = directory.symlinks.iter().map(|link| &link.node_properties);
+    match files.chain(links).chain([&directory.node_properties]).flatten().any(|node| *node != Default::default()) {
+        true => {
+            Err(BuildError::InvalidArgument(format!("the node_properties of inputs in {path:?} are not supported")))
+        }
+        false => Ok(()),
+    }
 }
 
 /// The outputs of a job, indexed by path.

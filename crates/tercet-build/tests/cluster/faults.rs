@@ -1,5 +1,11 @@
+use std::time::Duration;
+
 use rustix::process::Signal;
-use tercet_build::{Client, scheduler::Execution};
+use tercet_build::{
+    Client,
+    cluster::{Cluster, Process},
+    scheduler::Execution,
+};
 
 use crate::fixture::*;
 
@@ -71,4 +77,41 @@ async fn command_of_a_killed_worker_ends() {
         blocked.unblock();
     });
     execution.unwrap();
+}
+
+/// Cancels a job after a restart of the process that `choose_process` selects, and waits until its command has ended.
+async fn cancel_after_restart(choose_process: fn(&mut Cluster) -> &mut Process) {
+    let (Fixture { client, cluster, .. }, blocked) = (&mut Fixture::start().await, BlockedJob::new());
+    let inject_fault = async {
+        blocked.wait_for_start().await;
+        restart_process(choose_process(cluster), Signal::KILL).await;
+        // The worker learns of the restart only from its next call.
+        client.execute_job(&create_job("echo other", Vec::new(), &[])).await.unwrap();
+    };
+    tokio::select! {
+        execution = client.execute_job(&blocked.job) => panic!("the job ended: {execution:?}"),
+        () = inject_fault => {}
+    }
+    wait_until(|| blocked.list_starts().iter().all(|(process, _)| !process.join("cwd").exists())).await;
+}
+
+#[tokio::test]
+async fn cancellation_kills_the_command_after_a_restart_of_its_shard_or_scheduler() {
+    tokio::join!(
+        cancel_after_restart(|cluster| &mut cluster.shards[0]),
+        cancel_after_restart(|cluster| &mut cluster.schedulers[0]),
+    );
+}
+
+#[tokio::test]
+async fn long_job_outlives_the_resubmissions_of_its_client() {
+    let run_without_scheduler = async |signal| {
+        let Fixture { client, cluster, .. } = &Fixture::start().await;
+        let stop_scheduler = async |_: &str| {
+            cluster.schedulers[0].send_signal(signal).unwrap();
+            tokio::time::sleep(Duration::from_secs(50)).await;
+        };
+        assert_eq!(run_with_fault(client, stop_scheduler).await, (None, 1));
+    };
+    tokio::join!(run_without_scheduler(Signal::KILL), run_without_scheduler(Signal::STOP));
 }

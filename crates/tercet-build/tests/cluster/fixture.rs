@@ -1,5 +1,6 @@
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -22,11 +23,19 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start() -> Self {
-        Self::start_in(tempfile::tempdir().unwrap()).await
+        Self::start_shards(1).await
+    }
+
+    pub async fn start_shards(shard_count: u16) -> Self {
+        Self::start_shards_in(shard_count, tempfile::tempdir().unwrap()).await
     }
 
     pub async fn start_in(directory: TempDir) -> Self {
-        let [shard_count, worker_count, scheduler_count] = [1, 2, 1].map(|count| count.try_into().unwrap());
+        Self::start_shards_in(1, directory).await
+    }
+
+    async fn start_shards_in(shard_count: u16, directory: TempDir) -> Self {
+        let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
         let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
         Self { client: connect_client(&cluster).await, cluster, directory }
@@ -40,8 +49,13 @@ pub fn create_command(role: &str) -> tokio::process::Command {
 }
 
 pub async fn connect_client(cluster: &Cluster) -> Client {
+    connect_to_shards(cluster, 0..cluster.shards.len()).await
+}
+
+/// Returns a client whose list has only the shards at `indices`.
+pub async fn connect_to_shards(cluster: &Cluster, indices: Range<usize>) -> Client {
     let [shards, schedulers] =
-        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
+        [&cluster.shards[indices], &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
     Client::connect(&Node::builder().start().await.unwrap(), &shards, &schedulers).await.unwrap()
 }
 

@@ -1,19 +1,25 @@
 //! The cases that Bazel does not produce. `check-bazel.sh` covers those that it does.
 
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
 use bazel_remote_apis::{
     build::bazel::remote::execution::v2::{
-        self as api, content_addressable_storage_client::ContentAddressableStorageClient as StorageClient,
+        self as api, action_cache_client::ActionCacheClient,
+        content_addressable_storage_client::ContentAddressableStorageClient as StorageClient,
         execution_client::ExecutionClient,
     },
     google::{
         bytestream::{ReadRequest, WriteRequest, byte_stream_client::ByteStreamClient},
-        longrunning::operation,
+        longrunning::{Operation, operation},
     },
 };
 use futures_util::{TryStreamExt, stream};
 use prost::Message;
 use tercet_build::{Digest, HashFunction, gateway::serve_gateway};
-use tonic::{Code, transport::Channel};
+use tonic::{Code, Streaming, transport::Channel};
 
 use crate::fixture::*;
 
@@ -24,11 +30,8 @@ struct GatewayFixture {
 
 impl GatewayFixture {
     async fn start() -> Self {
-        let (fixture, listener) = (Fixture::start().await, tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let channel =
-            Channel::from_shared(format!("http://{}", listener.local_addr().unwrap())).unwrap().connect_lazy();
-        tokio::spawn(serve_gateway(listener, connect_client(&fixture.cluster).await));
-        Self { fixture, channel }
+        let fixture = Fixture::start().await;
+        Self { channel: start_gateway(&fixture).await, fixture }
     }
 
     async fn upload_message(&self, message: impl Message) -> Option<api::Digest> {
@@ -41,25 +44,67 @@ impl GatewayFixture {
     }
 
     async fn execute_script(&self, script: &str, input_name: &str, output_path: &str) -> api::ExecuteResponse {
-        let arguments = vec!["/bin/sh".into(), "-c".into(), script.into()];
-        let command = api::Command { arguments, output_paths: vec![output_path.into()], ..Default::default() };
+        let command = api::Command { output_paths: vec![output_path.into()], ..create_shell_command(script) };
         let files = vec![api::FileNode {
             name: input_name.into(),
             digest: Some(hash_text("input").into()),
             ..Default::default()
         }];
-        let action = api::Action {
-            command_digest: self.upload_message(command).await,
-            input_root_digest: self.upload_message(api::Directory { files, ..Default::default() }).await,
-            ..Default::default()
-        };
-        let request = api::ExecuteRequest { action_digest: self.upload_message(action).await, ..Default::default() };
-        let operations = ExecutionClient::new(self.channel.clone()).execute(request).await.unwrap().into_inner();
-        match operations.try_collect::<Vec<_>>().await.unwrap().pop().unwrap().result {
-            Some(operation::Result::Response(response)) => Message::decode(&response.value[..]).unwrap(),
-            result => panic!("expected a response, got {result:?}"),
-        }
+        self.execute_command(command, api::Directory { files, ..Default::default() }).await
     }
+
+    async fn execute_command(&self, command: api::Command, root: api::Directory) -> api::ExecuteResponse {
+        read_response(self.start_action(self.upload_action(command, root).await, false).await).await
+    }
+
+    async fn upload_action(&self, command: api::Command, root: api::Directory) -> Option<api::Digest> {
+        let (command_digest, input_root_digest) = (self.upload_message(command).await, self.upload_message(root).await);
+        self.upload_message(api::Action { command_digest, input_root_digest, ..Default::default() }).await
+    }
+
+    async fn start_action(&self, action_digest: Option<api::Digest>, skip_cache_lookup: bool) -> Streaming<Operation> {
+        let request = api::ExecuteRequest { action_digest, skip_cache_lookup, ..Default::default() };
+        ExecutionClient::new(self.channel.clone()).execute(request).await.unwrap().into_inner()
+    }
+
+    async fn get_action_result(&self, action_digest: Option<api::Digest>) -> Result<api::ActionResult, Code> {
+        let request = api::GetActionResultRequest { action_digest, ..Default::default() };
+        let response = ActionCacheClient::new(self.channel.clone()).get_action_result(request).await;
+        response.map(tonic::Response::into_inner).map_err(|status| status.code())
+    }
+
+    async fn update_action_result(&self, action_digest: Option<api::Digest>, result: api::ActionResult) {
+        let request =
+            api::UpdateActionResultRequest { action_digest, action_result: Some(result), ..Default::default() };
+        let mut client = ActionCacheClient::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        client.update_action_result(request).await.unwrap();
+    }
+
+    fn locate_shard(&self) -> PathBuf {
+        self.fixture.directory.path().join("shard-0")
+    }
+}
+
+async fn start_gateway(fixture: &Fixture) -> Channel {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let channel = Channel::from_shared(format!("http://{}", listener.local_addr().unwrap())).unwrap().connect_lazy();
+    tokio::spawn(serve_gateway(listener, connect_client(&fixture.cluster).await));
+    channel
+}
+
+fn create_shell_command(script: &str) -> api::Command {
+    api::Command { arguments: vec!["/bin/sh".into(), "-c".into(), script.into()], ..Default::default() }
+}
+
+async fn read_response(operations: Streaming<Operation>) -> api::ExecuteResponse {
+    match operations.try_collect::<Vec<_>>().await.unwrap().pop().unwrap().result {
+        Some(operation::Result::Response(response)) => Message::decode(&response.value[..]).unwrap(),
+        result => panic!("expected a response, got {result:?}"),
+    }
+}
+
+fn get_code(response: api::ExecuteResponse) -> Code {
+    response.status.unwrap_or_default().code.into()
 }
 
 #[tokio::test]
@@ -76,7 +121,7 @@ async fn action_asks_for_missing_inputs_and_is_cached_while_its_outputs_exist() 
     let output = first.result.unwrap().output_files.remove(0).digest.unwrap();
     assert_eq!(output, hash_text("output").into());
 
-    std::fs::remove_file(gateway.fixture.directory.path().join(format!("shard-0/sha256-{}", output.hash))).unwrap();
+    fs::remove_file(gateway.locate_shard().join(format!("sha256-{}", output.hash))).unwrap();
     assert!(!execute_action().await.cached_result);
 }
 
@@ -141,4 +186,122 @@ async fn tree_is_listed_in_pages_and_batches_have_a_status_for_each_blob() {
     let batch = client.batch_read_blobs(api::BatchReadBlobsRequest { digests, ..Default::default() }).await.unwrap();
     let codes = batch.into_inner().responses.into_iter().map(|response| Code::from(response.status.unwrap().code));
     assert_eq!(Vec::from_iter(codes), [Code::NotFound, Code::Ok, Code::Ok, Code::Ok]);
+}
+
+/// The fixtures are files that each release wrote for a Bazel action whose executable output is the release's number.
+#[tokio::test]
+async fn results_of_earlier_releases_are_found_and_can_be_replaced() {
+    let gateway = GatewayFixture::start().await;
+    for release in ["0.1.0", "0.2.0"] {
+        let mut action = None;
+        for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).read_dir().unwrap() {
+            let (path, name) = entry.map(|entry| (entry.path(), entry.file_name().into_string().unwrap())).unwrap();
+            fs::copy(path, gateway.locate_shard().join(&name)).unwrap();
+            if let [_, hash, size, "record"] = Vec::from_iter(name.split(['-', '.']))[..] {
+                action = Some(api::Digest { hash: hash.into(), size_bytes: size.parse().unwrap() });
+            }
+        }
+        let output = gateway.get_action_result(action.clone()).await.unwrap().output_files.remove(0);
+        assert_eq!((output.digest, output.is_executable), (Some(hash_text(release).into()), true));
+        assert_eq!(gateway.fixture.client.download_bytes(hash_text(release)).await.unwrap(), release);
+
+        let replacement = api::ActionResult { stdout_raw: b"new".into(), ..Default::default() };
+        gateway.update_action_result(action.clone(), replacement.clone()).await;
+        assert_eq!(gateway.get_action_result(action).await, Ok(replacement));
+    }
+}
+
+#[tokio::test]
+async fn slow_execution_does_not_replace_a_later_result() {
+    let (gateway, blocked) = (GatewayFixture::start().await, BlockedJob::new());
+    let command = api::Command { arguments: blocked.job.arguments.clone(), ..Default::default() };
+    let action = gateway.upload_action(command, Default::default()).await;
+    let later_result = api::ActionResult { stdout_raw: b"later".into(), ..Default::default() };
+    let (response, ()) = tokio::join!(read_response(gateway.start_action(action.clone(), false).await), async {
+        blocked.wait_for_start().await;
+        gateway.update_action_result(action.clone(), later_result.clone()).await;
+        blocked.unblock();
+    });
+    assert_eq!((get_code(response), gateway.get_action_result(action).await), (Code::Ok, Ok(later_result)));
+}
+
+#[tokio::test]
+async fn another_gateway_resumes_an_operation() {
+    let (gateway, blocked) = (GatewayFixture::start().await, BlockedJob::new());
+    let command = api::Command { arguments: blocked.job.arguments.clone(), ..Default::default() };
+    let action = gateway.upload_action(command, Default::default()).await;
+    let name = gateway.start_action(action, true).await.message().await.unwrap().unwrap().name;
+    blocked.unblock();
+    let mut client = ExecutionClient::new(start_gateway(&gateway.fixture).await);
+    let operations = client.wait_execution(api::WaitExecutionRequest { name }).await.unwrap().into_inner();
+    assert_eq!(read_response(operations).await.result.unwrap().stdout_digest, Some(hash_text("done").into()));
+}
+
+#[tokio::test]
+async fn node_properties_of_inputs_are_invalid() {
+    let gateway = GatewayFixture::start().await;
+    let node_properties = Some(api::NodeProperties { mtime: Some(Default::default()), ..Default::default() });
+    let (name, digest) = ("in".to_owned(), Some(hash_text("").into()));
+    let file =
+        api::FileNode { name: name.clone(), digest, node_properties: node_properties.clone(), is_executable: false };
+    let link = api::SymlinkNode { name, target: "target".into(), node_properties: node_properties.clone() };
+    for root in [
+        api::Directory { files: vec![file], ..Default::default() },
+        api::Directory { symlinks: vec![link], ..Default::default() },
+        api::Directory { node_properties, ..Default::default() },
+    ] {
+        assert_eq!(get_code(gateway.execute_command(create_shell_command("true"), root).await), Code::InvalidArgument);
+    }
+}
+
+#[tokio::test]
+#[expect(deprecated, reason = "version 2.0 of the API has separate fields for files and directories")]
+async fn output_must_have_its_declared_type() {
+    let gateway = GatewayFixture::start().await;
+    for (script, expected) in [
+        ("touch file; mkdir directory", Code::Ok),
+        ("touch a; ln -s a file; ln -s . directory", Code::Ok),
+        ("mkdir file", Code::FailedPrecondition),
+        ("touch directory", Code::FailedPrecondition),
+        ("ln -s . file", Code::FailedPrecondition),
+        ("touch file; ln -s file directory", Code::FailedPrecondition),
+    ] {
+        let (output_files, output_directories) = (vec!["file".into()], vec!["directory".into()]);
+        let command = api::Command { output_files, output_directories, ..create_shell_command(script) };
+        assert_eq!(get_code(gateway.execute_command(command, Default::default()).await), expected, "{script}");
+    }
+}
+
+#[tokio::test]
+async fn output_can_be_above_the_working_directory() {
+    let gateway = GatewayFixture::start().await;
+    let (working_directory, output_paths) = ("source".into(), vec!["../out".into()]);
+    let command = api::Command { working_directory, output_paths, ..create_shell_command("printf a > ../out") };
+    let output = gateway.execute_command(command, Default::default()).await.result.unwrap().output_files.remove(0);
+    assert_eq!((&output.path[..], output.digest), ("../out", Some(hash_text("a").into())));
+}
+
+#[tokio::test]
+async fn result_with_a_root_directory_is_found_while_its_directories_exist() {
+    let (gateway, action) = (GatewayFixture::start().await, Some(api::Digest::from(hash_text("action"))));
+    let mut command = api::Command { output_paths: vec!["out".into()], ..create_shell_command("mkdir -p out/a/b") };
+    command.set_output_directory_format(api::command::OutputDirectoryFormat::DirectoryOnly);
+    let mut result = gateway.execute_command(command, Default::default()).await.result.unwrap();
+    result.output_directories[0].tree_digest = None;
+    gateway.update_action_result(action.clone(), result.clone()).await;
+    assert_eq!(gateway.get_action_result(action.clone()).await, Ok(result.clone()));
+
+    let root = result.output_directories.remove(0).root_directory_digest.unwrap();
+    fs::remove_file(gateway.locate_shard().join(format!("sha256-{}", root.hash))).unwrap();
+    assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
+}
+
+#[tokio::test]
+async fn requests_can_exceed_the_default_limit_of_grpc() {
+    let (gateway, text) = (GatewayFixture::start().await, "x".repeat(5 << 20));
+    let result = api::ActionResult { stdout_raw: text.clone().into(), ..Default::default() };
+    gateway.update_action_result(Some(hash_text("action").into()), result).await;
+    let resource_name = format!("uploads/id/blobs/{}", hash_text(&text));
+    let request = WriteRequest { resource_name, write_offset: 0, finish_write: true, data: text.into() };
+    ByteStreamClient::new(gateway.channel.clone()).write(stream::iter([request])).await.unwrap();
 }

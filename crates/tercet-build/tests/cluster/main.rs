@@ -6,6 +6,8 @@ mod fixture;
 mod gateway;
 mod inputs;
 mod jobs;
+mod outages;
 mod placement;
 mod processes;
+mod records;
 mod storage;

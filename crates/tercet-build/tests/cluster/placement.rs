@@ -1,7 +1,6 @@
 use std::{
     fs,
     sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
 };
 
 use tercet::{CallInfo, Interceptor, Node, NodeId};
@@ -18,13 +17,13 @@ struct SearchCounter(AtomicUsize);
 
 impl Interceptor for &'static SearchCounter {
     fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
-        self.0.fetch_add(usize::from(info.method() != "list_misplaced_keys"), Ordering::Relaxed);
+        self.0.fetch_add(usize::from(info.method() == "find"), Ordering::Relaxed);
         Ok(())
     }
 }
 
 #[tokio::test]
-async fn search_asks_only_the_home_and_finds_misplaced_files() {
+async fn search_asks_only_the_home_of_a_stored_blob_and_finds_misplaced_files() {
     let (directory, texts) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..20).map(|index| index.to_string())));
     let shard_directory = directory.path().join("shard-0");
     fs::create_dir(&shard_directory).unwrap();
@@ -42,17 +41,14 @@ async fn search_asks_only_the_home_and_finds_misplaced_files() {
     let node = Node::builder().interceptor(counter).start().await.unwrap();
     let client = Client::connect(&node, &shards, &schedulers).await.unwrap();
 
-    let wait_for_index = async {
-        while {
-            counter.0.store(0, Ordering::Relaxed);
-            assert!(client.find_blobs(&[hash_text("absent")]).await.is_empty());
-            assert_eq!(client.read_record(hash_text("absent")).await.unwrap(), None);
-            counter.0.load(Ordering::Relaxed) != 2
-        } {}
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_for_index).await.unwrap();
+    connect_client(&cluster).await.upload_bytes(hash_text("stored"), "stored".into()).await.unwrap();
+    for (text, expected_counts) in [("stored", (1, 1)), ("absent", (0, 8))] {
+        let blobs = client.find_blobs(&[hash_text(text)]).await.unwrap();
+        assert_eq!((blobs.len(), counter.0.swap(0, Ordering::Relaxed)), expected_counts);
+    }
+    assert_eq!(client.read_record(hash_text("absent")).await.unwrap(), None);
     for digest in texts.iter().map(|text| hash_text(text)) {
-        assert_eq!(client.find_blobs(&[digest]).await.len(), 1);
+        assert_eq!(client.find_blobs(&[digest]).await.unwrap().len(), 1);
         assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "record");
     }
 

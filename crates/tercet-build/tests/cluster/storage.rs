@@ -37,8 +37,8 @@ async fn only_confirmed_blobs_and_records_exist_after_a_kill() {
     assert!(tokio::join!(client.upload_stream(unfinished, data), write_without_shutdown).0.is_err());
 
     restart_process(&mut cluster.shards[0], Signal::KILL).await;
-    assert_eq!(Vec::from_iter(client.find_blobs(&digests).await.into_keys()), [complete]);
-    assert!(client.find_blobs(&[Digest { size: 1, ..complete }]).await.is_empty());
+    assert_eq!(Vec::from_iter(client.find_blobs(&digests).await.unwrap().into_keys()), [complete]);
+    assert!(client.find_blobs(&[Digest { size: 1, ..complete }]).await.unwrap().is_empty());
     assert_eq!(client.download_bytes(complete).await.unwrap(), "complete");
     assert_eq!(client.read_record(complete).await.unwrap().unwrap(), "record");
 }
@@ -53,7 +53,7 @@ async fn damaged_and_lost_inputs_are_reported() {
     fs::write(&path, "CONTENT").unwrap();
     assert!(matches!(client.execute_job(&job).await, Err(BuildError::Missing(digests)) if digests == [digest]));
     for offset in [0, 2] {
-        assert!(client.find_blobs(&[digest]).await.is_empty());
+        assert!(client.find_blobs(&[digest]).await.unwrap().is_empty());
         upload_input(client, "input", "content").await;
         fs::write(&path, "CONTENT").unwrap();
         assert!(matches!(client.download_stream(digest, offset).await, Err(BuildError::Missing(_))));
@@ -62,7 +62,7 @@ async fn damaged_and_lost_inputs_are_reported() {
     assert_eq!(client.execute_job(&job).await.unwrap().result.stdout.digest, digest);
     fs::remove_file(&path).unwrap();
     assert!(matches!(client.execute_job(&job).await, Err(BuildError::Missing(digests)) if digests == [digest]));
-    assert!(client.find_blobs(&[digest]).await.is_empty());
+    assert!(client.find_blobs(&[digest]).await.unwrap().is_empty());
 }
 
 #[tokio::test]

@@ -1,0 +1,114 @@
+//! Submits jobs, and follows them across failures of their schedulers.
+
+use std::time::Duration;
+
+use futures_util::future::{join_all, select_all};
+use tercet::Remote;
+
+use super::Client;
+use crate::{
+    BuildError, EntryKind, Job, JobId, JobResult, Result,
+    error::Backoff,
+    member::{abandon_if_suspect, get_member},
+    scheduler::Execution,
+};
+
+/// Limits the queueing and all attempts of a job. Failed nodes are noticed without it.
+const EXECUTION_TIMEOUT: Duration = Duration::from_hours(24);
+/// The delay between attempts that continue for as long as a job runs.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Runs `job`. Dropping the future cancels it.
+    pub async fn execute_job(&self, job: &Job) -> Result<Execution> {
+        let job_id = rand::random();
+        let execution = match self.submit_job(job_id, job).await {
+            // A worker does not need its scheduler to finish, so the first submission races with a new one.
+            Err(error) if error.is_transient() => tokio::select! {
+                biased;
+                result = self.wait_for_result(job_id) => Execution { result, attempt_count: None },
+                execution = self.resubmit_job(job_id, job.clone(), error) => execution?,
+            },
+            execution => execution?,
+        };
+        let JobResult { outputs, stdout, stderr, .. } = &execution.result;
+        outputs
+            .iter()
+            .filter_map(|output| output.blob())
+            .chain([*stdout, *stderr])
+            .for_each(|blob| self.cache_location(blob));
+        Ok(execution)
+    }
+
+    async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
+        let mut backoff = Backoff::default();
+        loop {
+            let scheduler = self.schedulers.choose_by_load().await?;
+            let call = scheduler.reference.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone());
+            match abandon_if_suspect(&scheduler.reference, call.cancel_on_drop()).await {
+                Err(error @ BuildError::BufferFull(_)) => backoff.wait_after(error).await?,
+                // The worker has asked only one shard.
+                Err(error @ BuildError::Missing(_)) => return Err(BuildError::Unavailable(error.to_string())),
+                result => return result,
+            }
+        }
+    }
+
+    /// Submits `job` again after `error`. It does not give up while a worker still runs an earlier submission.
+    async fn resubmit_job(&self, job_id: JobId, mut job: Job, mut error: BuildError) -> Result<Execution> {
+        let mut backoff = Backoff::default();
+        loop {
+            let prepare_attempt = async {
+                backoff.wait_after(error).await?;
+                self.relocate_inputs(&mut job).await
+            };
+            match prepare_attempt.await {
+                Err(error) if error.is_transient() && self.is_job_running(job_id).await => {
+                    tokio::time::sleep(RETRY_INTERVAL).await
+                }
+                result => result?,
+            }
+            error = match self.submit_job(job_id, &job).await {
+                Ok(execution) => return Ok(execution),
+                Err(error) => error,
+            };
+        }
+    }
+
+    async fn relocate_inputs(&self, job: &mut Job) -> Result<()> {
+        let blobs = Vec::from_iter(job.inputs.iter_mut().filter_map(|input| match &mut input.kind {
+            EntryKind::File { blob, .. } => Some(blob),
+            EntryKind::Symlink { .. } | EntryKind::Directory => None,
+        }));
+        let current_blobs = self.confirm_blobs(&Vec::from_iter(blobs.iter().map(|blob| blob.digest))).await?;
+        blobs.into_iter().zip(current_blobs).for_each(|(blob, current_blob)| *blob = current_blob);
+        Ok(())
+    }
+
+    /// Waits at every shard. That also tells a worker without a scheduler that its job is still needed.
+    async fn wait_for_result(&self, job_id: JobId) -> JobResult {
+        let call_shard = async |id| {
+            let shard = get_member(&self.shards.members, id)?.with_timeout(EXECUTION_TIMEOUT);
+            shard.wait_for_result(job_id).cancel_on_drop().await?
+        };
+        let wait_on_shard = async |id| loop {
+            match call_shard(id).await {
+                Ok(result) => return result,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        };
+        match Vec::from_iter(self.shards.members.list_ids().into_iter().map(|id| Box::pin(wait_on_shard(id)))) {
+            waits if waits.is_empty() => std::future::pending().await,
+            waits => select_all(waits).await.0,
+        }
+    }
+
+    async fn is_job_running(&self, job_id: JobId) -> bool {
+        let ask_shard = async |id| {
+            let shard = get_member(&self.shards.members, id)?;
+            abandon_if_suspect(&shard, shard.has_worker(job_id)).await
+        };
+        let answers = join_all(self.shards.members.list_ids().into_iter().map(&ask_shard)).await;
+        answers.into_iter().any(|answer| matches!(answer, Ok(true)))
+    }
+}

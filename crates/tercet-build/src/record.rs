@@ -1,0 +1,89 @@
+//! A record, and the format of its file.
+//!
+//! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, and the content. Releases 0.1.0
+//! and 0.2.0 stored only the content.
+
+use serde::{Deserialize, Serialize};
+use tercet::Bytes;
+
+use crate::Digest;
+
+/// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
+const MAGIC: &[u8; 16] = b"\0tercet record 1";
+
+/// A value that a later one can replace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Orders the records of one key. It is 0 for a record of release 0.1.0 or 0.2.0.
+    pub version: u64,
+    /// The value.
+    pub content: Bytes,
+}
+
+/// What one shard has for a key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordCopy {
+    /// No file.
+    Absent,
+    /// A file that cannot be read or verified. Its version is unknown.
+    Damaged,
+    /// A file with this record.
+    Intact(Record),
+}
+
+impl Record {
+    /// Returns the content of the file of `key`.
+    pub(crate) fn encode_file(&self, key: Digest) -> Bytes {
+        let body = [&self.version.to_le_bytes()[..], &self.content].concat();
+        [&MAGIC[..], &compute_checksum(key, &body), &body].concat().into()
+    }
+}
+
+impl RecordCopy {
+    /// Parses the content of the file of `key`.
+    pub(crate) fn decode_file(key: Digest, file: Bytes) -> Self {
+        let parse_record = || {
+            let (checksum, body) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+            let (version, content) = body.split_first_chunk().filter(|_| *checksum == compute_checksum(key, body))?;
+            Some(Record { version: u64::from_le_bytes(*version), content: file.slice_ref(content) })
+        };
+        // Either part of the magic number identifies the format if the other is damaged.
+        match file.split_first() {
+            Some((1.., rest)) if !rest.starts_with(&MAGIC[1..]) => Self::Intact(Record { version: 0, content: file }),
+            _ => parse_record().map_or(Self::Damaged, Self::Intact),
+        }
+    }
+
+    /// Returns the record of an intact copy.
+    pub(crate) fn as_record(&self) -> Option<&Record> {
+        match self {
+            Self::Intact(record) => Some(record),
+            Self::Absent | Self::Damaged => None,
+        }
+    }
+}
+
+fn compute_checksum(key: Digest, body: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(&key.hash).update(body).finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HashFunction;
+
+    #[test]
+    fn every_truncation_and_flipped_bit_is_detected() {
+        let [key, other_key] = [b"a", b"b"].map(|name| Digest::hash_bytes(HashFunction::Sha256, name));
+        let record = Record { version: 7, content: "content".into() };
+        let file = record.encode_file(key);
+        assert_eq!(RecordCopy::decode_file(key, file.clone()), RecordCopy::Intact(record));
+        assert_eq!(RecordCopy::decode_file(other_key, file.clone()), RecordCopy::Damaged);
+        for bit in 0..file.len() * 8 {
+            let mut flipped_file = file.to_vec();
+            flipped_file[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(RecordCopy::decode_file(key, flipped_file.into()), RecordCopy::Damaged, "{bit}");
+            assert_eq!(RecordCopy::decode_file(key, file.slice(..bit / 8)), RecordCopy::Damaged, "{bit}");
+        }
+    }
+}

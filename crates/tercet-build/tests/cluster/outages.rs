@@ -1,0 +1,172 @@
+//! An error is not absence, and one node's failure costs only that node.
+
+use std::{fs, path::Path, process::Stdio, time::Duration};
+
+use futures_util::future::join_all;
+use rustix::process::{Pid, Signal, kill_process};
+use tercet::{Bytes, Node, ReplicaSet};
+use tercet_build::{
+    BuildError, Client,
+    cluster::list_uri_files,
+    role::{load_uris, watch_members},
+    shard::ShardRef,
+};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn requests_wait_for_a_shard_that_restarts() {
+    let Fixture { client, cluster, .. } = &mut Fixture::start_shards(2).await;
+    let texts = Vec::from_iter((0..20).map(|index| index.to_string()));
+    let digests = Vec::from_iter(texts.iter().map(|text| hash_text(text)));
+    // Half of these are not on their home shard.
+    let writer = connect_to_shards(cluster, 0..1).await;
+    for (text, &digest) in texts.iter().zip(&digests) {
+        writer.upload_bytes(digest, text.clone().into()).await.unwrap();
+        writer.write_record(digest, "record".into()).await.unwrap();
+    }
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let restart_shard = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        cluster.shards[0].restart().await.unwrap();
+    };
+    let (blobs, contents, records, write, ()) = tokio::join!(
+        client.confirm_blobs(&digests),
+        join_all(digests.iter().map(|&digest| client.download_bytes(digest))),
+        join_all(digests.iter().map(|&digest| client.read_record(digest))),
+        client.write_record(hash_text("key"), "record".into()),
+        restart_shard,
+    );
+    assert_eq!((blobs.unwrap().len(), write.unwrap()), (20, ()));
+    assert_eq!(Vec::from_iter(contents.into_iter().map(Result::unwrap)), texts);
+    assert!(records.into_iter().all(|record| record.unwrap().unwrap() == "record"));
+}
+
+#[tokio::test]
+async fn shard_that_cannot_inspect_its_files_does_not_report_them_as_missing() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    let digest = upload_input(client, "input", "content").await.blob().unwrap().digest;
+    let node = Node::builder().start().await.unwrap();
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
+    replace_with_file(&directory.path().join("shard-0"));
+    assert!(matches!(shard.find(vec![digest]).await.unwrap(), Err(BuildError::Io(_))));
+}
+
+#[tokio::test]
+async fn unreadable_blob_is_missing_until_it_is_uploaded_again() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    // Reading a directory fails also for root. Its size becomes that of the blob.
+    let (path, shard_directory) = (directory.path().join("unreadable"), directory.path().join("shard-0"));
+    fs::create_dir_all(path.join("entry")).unwrap();
+    let text = "x".repeat(path.metadata().unwrap().len() as usize);
+    let digest = hash_text(&text);
+    let blob_path = shard_directory.join(format!("sha256-{}", hex::encode(digest.hash)));
+    fs::rename(path, &blob_path).unwrap();
+
+    assert!(matches!(client.download_bytes(digest).await, Err(BuildError::Missing(_))));
+    assert!(matches!(client.confirm_blobs(&[digest]).await, Err(BuildError::Missing(_))));
+    fs::remove_dir_all(blob_path).unwrap();
+    client.upload_bytes(digest, text.into()).await.unwrap();
+    client.confirm_blobs(&[digest]).await.unwrap();
+}
+
+#[tokio::test]
+async fn job_uses_another_copy_of_a_corrupt_input() {
+    let Fixture { client, cluster, directory } = &Fixture::start_shards(2).await;
+    let input = upload_input(&connect_to_shards(cluster, 0..1).await, "input", "content").await;
+    upload_input(&connect_to_shards(cluster, 1..2).await, "input", "content").await;
+    let digest = hash_text("content");
+    fs::write(directory.path().join(format!("shard-0/sha256-{}", hex::encode(digest.hash))), "CONTENT").unwrap();
+    let execution = client.execute_job(&create_job("cat input", vec![input], &[])).await.unwrap();
+    assert_eq!(execution.result.stdout.digest, digest);
+}
+
+#[tokio::test]
+async fn blob_of_a_shard_that_has_left_is_missing() {
+    let (Fixture { cluster, .. }, node) = (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
+    let uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
+    let shards = ReplicaSet::new(&node, [uris[0].clone()]);
+    let schedulers = watch_members(&node, list_uri_files(&cluster.schedulers)).unwrap();
+    let client = Client::from_members(shards.clone(), schedulers).await;
+    upload_input(&client, "input", "content").await;
+    shards.follow_uris(futures_util::stream::iter([vec![uris[1].clone()]]));
+    wait_until(|| shards.list_ids() == [uris[1].node_id()]).await;
+    assert!(matches!(client.locate_blobs(&[hash_text("content")]).await, Err(BuildError::Missing(_))));
+}
+
+#[tokio::test]
+async fn jobs_and_streams_avoid_a_worker_and_a_shard_whose_disks_fail() {
+    let Fixture { client, directory, .. } = &Fixture::start_shards(2).await;
+    replace_with_file(&directory.path().join("worker-0/tercet-jobs"));
+    fs::remove_dir_all(directory.path().join("shard-0")).unwrap();
+    for text in (0..20).map(|index| index.to_string()) {
+        client.upload_stream(hash_text(&text), Bytes::from(text.clone()).into()).await.unwrap();
+        let execution = client.execute_job(&create_job(&format!("echo {text}"), Vec::new(), &[])).await.unwrap();
+        assert_eq!(client.download_bytes(execution.result.stdout.digest).await.unwrap(), text + "\n");
+    }
+}
+
+#[tokio::test]
+async fn exit_code_on_a_failed_disk_is_not_the_result() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    // The first attempt makes its worker's disk refuse new files, and leaves its own directory intact.
+    let script = format!(
+        "mkdir {:?} || exit 0; jobs=$(cd ../..; pwd); mv $jobs $jobs.old; ln -s /proc $jobs; exit 1",
+        directory.path().join("first")
+    );
+    let execution = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap();
+    assert_eq!((execution.result.exit_code, execution.attempt_count), (0, Some(2)));
+}
+
+#[tokio::test]
+async fn restart_does_not_write_the_uri_files() {
+    use std::os::unix::fs::MetadataExt;
+    let Fixture { cluster, directory, .. } = &mut Fixture::start().await;
+    let read_inodes = || {
+        ["node.uri", "administration.uri"]
+            .map(|name| directory.path().join("shard-0").join(name).metadata().unwrap().ino())
+    };
+    let inodes = read_inodes();
+    restart_process(&mut cluster.shards[0], Signal::KILL).await;
+    assert_eq!(read_inodes(), inodes);
+}
+
+#[tokio::test]
+async fn cluster_repeats_a_restart_that_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command("cluster");
+    command.arg(directory.path()).args(["--shards=1", "--workers=1", "--schedulers=1"]).env("RUST_LOG", "error");
+    command.args(cfg!(feature = "gateway").then_some("--listen=127.0.0.1:0"));
+    let mut cluster = command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut output = BufReader::new(cluster.stdout.take().unwrap()).lines();
+    let mut errors = BufReader::new(cluster.stderr.take().unwrap()).lines();
+    output.next_line().await.unwrap().unwrap();
+
+    let (key_path, pid_path) = (directory.path().join("worker-0/node.key"), directory.path().join("worker-0/node.pid"));
+    let (key, pid) = (fs::read(&key_path).unwrap(), fs::read_to_string(&pid_path).unwrap());
+    fs::write(&key_path, "not a key").unwrap();
+    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    while !errors.next_line().await.unwrap().unwrap().contains("cannot load") {}
+    fs::write(&key_path, key).unwrap();
+    wait_until(|| fs::read_to_string(&pid_path).unwrap() != pid).await;
+    assert!(cluster.try_wait().unwrap().is_none());
+}
+
+#[tokio::test]
+async fn unreadable_uri_file_keeps_its_member_and_lets_others_join() {
+    let (Fixture { cluster, directory, .. }, node) = (&Fixture::start().await, Node::builder().start().await.unwrap());
+    let (uri_directory, uri_files) = (directory.path().join("uris"), list_uri_files(&cluster.workers));
+    fs::create_dir(&uri_directory).unwrap();
+    fs::copy(&uri_files[0], uri_directory.join("first.uri")).unwrap();
+    let members = watch_members::<tercet::Reference>(&node, vec![uri_directory.clone()]).unwrap();
+    fs::write(uri_directory.join("first.uri"), "not a URI").unwrap();
+    fs::copy(&uri_files[1], uri_directory.join("second.uri")).unwrap();
+    wait_until(|| members.list_ids().len() == 2).await;
+}
+
+/// Makes every operation below `directory` fail, also for root.
+fn replace_with_file(directory: &Path) {
+    fs::remove_dir_all(directory).unwrap();
+    fs::write(directory, "").unwrap();
+}

@@ -1,0 +1,69 @@
+//! A confirmed record is never replaced by an older or a damaged one.
+
+use std::{fs, path::PathBuf};
+
+use tercet_build::Digest;
+
+use crate::fixture::*;
+
+fn list_keys() -> impl Iterator<Item = Digest> {
+    (0..20).map(|index| hash_text(&index.to_string()))
+}
+
+fn locate_record(fixture: &Fixture, shard_index: usize, key: Digest) -> PathBuf {
+    let name = format!("shard-{shard_index}/sha256-{}.{}.record", hex::encode(key.hash), key.size);
+    fixture.directory.path().join(name)
+}
+
+#[tokio::test]
+async fn replaced_record_does_not_return_when_shards_join_leave_or_return() {
+    let Fixture { client, cluster, .. } = &Fixture::start_shards(6).await;
+    for (content, shards) in [("first", 0..1), ("second", 1..3), ("third", 2..5)] {
+        let writer = connect_to_shards(cluster, shards).await;
+        for key in list_keys() {
+            writer.write_record(key, content.into()).await.unwrap();
+            assert_eq!(client.read_record(key).await.unwrap().unwrap(), content);
+        }
+    }
+    let reader = connect_to_shards(cluster, 0..3).await;
+    for key in list_keys() {
+        assert_eq!(reader.read_record(key).await.unwrap().unwrap(), "third");
+    }
+}
+
+#[tokio::test]
+async fn replaced_record_does_not_return_when_shards_are_restored_from_copies() {
+    let fixture = Fixture::start_shards(5).await;
+    for key in list_keys() {
+        fixture.client.write_record(key, "old".into()).await.unwrap();
+        let paths = Vec::from_iter((0..4).map(|index| locate_record(&fixture, index, key)));
+        let copies = Vec::from_iter(paths.iter().map(fs::read));
+        fixture.client.write_record(key, "new".into()).await.unwrap();
+        for (path, copy) in paths.iter().zip(copies) {
+            _ = copy.map_or_else(|_| fs::remove_file(path), |copy| fs::write(path, copy));
+        }
+        assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "new");
+    }
+}
+
+#[tokio::test]
+async fn damaged_record_is_a_miss_until_it_is_replaced() {
+    let (fixture, key) = (Fixture::start().await, hash_text("key"));
+    let path = locate_record(&fixture, 0, key);
+    for damage_file in [Vec::clear, |file: &mut Vec<u8>| *file.last_mut().unwrap() ^= 1] {
+        fixture.client.write_record(key, "record".into()).await.unwrap();
+        assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "record");
+        let mut file = fs::read(&path).unwrap();
+        damage_file(&mut file);
+        fs::write(&path, file).unwrap();
+        assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
+async fn conflicting_records_without_versions_are_a_miss() {
+    let (fixture, key) = (Fixture::start_shards(2).await, hash_text("key"));
+    fs::write(locate_record(&fixture, 0, key), "one").unwrap();
+    fs::write(locate_record(&fixture, 1, key), "other").unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
+}
