@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::check::check_summaries;
 use crate::error::access_file;
@@ -17,7 +19,8 @@ use crate::seal::{Seal, SealEntry};
 use crate::summary::{COMPACT_BLOCK_SIZE, FULL_BLOCK_SIZE, Summarizer, Summary, Supplement};
 use crate::{Error, History, Options, Report};
 
-const COMPACT_FORMAT: &str = "tercet compact history 3";
+const COMPACT_FORMAT: &str = "tercet compact history 4";
+const FORMAT_WITHOUT_BOUNDS: &str = "tercet compact history 3";
 const FORMAT_WITHOUT_SUPPLEMENTS: &str = "tercet compact history 2";
 
 /// Marks the logs in `directory` as complete: their processes have ended, and the machine has stayed up.
@@ -58,34 +61,68 @@ pub fn compact_directory(directory: &Path, output_file: &Path, options: &Options
         let mut encoder = GzEncoder::new(File::create(output_file)?, Compression::default());
         encoder.write_all(COMPACT_FORMAT.as_bytes())?;
         let supplements: Vec<_> = summaries.iter().map(Summary::create_supplement).collect();
-        encoder.write_all(&postcard::to_vec(&(summaries, supplements)).map_err(io::Error::other)?)?;
+        encoder.write_all(
+            &postcard::to_vec(&(list_bounds(options), (summaries, supplements))).map_err(io::Error::other)?,
+        )?;
         encoder.finish()?.sync_all()
     })
 }
 
-/// Checks the files that [`compact_directory`] wrote on all machines of a run.
+/// Checks the files that [`compact_directory`] wrote on all machines of a run. It is an error if a time bound of `options`
+/// is neither the default nor that with which a file was written.
 pub fn check_compacted(paths: &[PathBuf], options: &Options) -> Result<Report, Error> {
     let machines: Vec<_> =
-        paths.par_iter().map(|path| access_file(path, || read_compacted(path))).collect::<Result<_, _>>()?;
+        paths.par_iter().map(|path| access_file(path, || read_compacted(path, options))).collect::<Result<_, _>>()?;
+    let mut paths_by_node = FxHashMap::default();
+    for (path, summaries) in paths.iter().zip(&machines) {
+        // A log without a header has no events, and earlier releases gave it the default name.
+        for Summary { node, .. } in summaries.iter().filter(|summary| summary.report.counts.events > 0) {
+            if let Some(other_path) = paths_by_node.insert(node, path) {
+                let cause = io::Error::other(format!("the history of {node} is also in {other_path:?}"));
+                return Err(Error::File { path: path.clone(), cause });
+            }
+        }
+    }
     Ok(check_summaries(&machines.into_iter().flatten().collect::<Vec<_>>(), options))
 }
 
-fn read_compacted(path: &Path) -> io::Result<Vec<Summary>> {
-    let mut bytes = Vec::new();
-    GzDecoder::new(File::open(path)?).read_to_end(&mut bytes)?;
-    decode_summaries(&bytes)
-        .filter(|summaries| summaries.iter().all(|summary| summary.block_size == COMPACT_BLOCK_SIZE))
-        .ok_or_else(|| io::Error::other(format!("expected a file in the format {COMPACT_FORMAT:?}")))
+/// The options that take effect while a log is summarized, in the order of [`BOUND_NAMES`].
+type Bounds = [Option<Duration>; 3];
+const BOUND_NAMES: [&str; 3] = ["handoff_timeout", "slack", "max_gift_delay"];
+
+fn list_bounds(options: &Options) -> Bounds {
+    [Some(options.handoff_timeout), Some(options.slack), options.max_gift_delay]
 }
 
-fn decode_summaries(bytes: &[u8]) -> Option<Vec<Summary>> {
-    if let Some(content) = bytes.strip_prefix(FORMAT_WITHOUT_SUPPLEMENTS.as_bytes()) {
-        return postcard::from_bytes(content).ok();
+fn read_compacted(path: &Path, options: &Options) -> io::Result<Vec<Summary>> {
+    let mut bytes = Vec::new();
+    GzDecoder::new(File::open(path)?).read_to_end(&mut bytes)?;
+    let (stored_bounds, summaries) = decode_summaries(&bytes)
+        .filter(|(_, summaries)| summaries.iter().all(|summary| summary.block_size == COMPACT_BLOCK_SIZE))
+        .ok_or_else(|| io::Error::other(format!("expected a file in the format {COMPACT_FORMAT:?}")))?;
+    let (bounds, default_bounds) = (list_bounds(options), list_bounds(&Options::default()));
+    for (index, stored) in stored_bounds.into_iter().flatten().enumerate() {
+        if let Some(bound) = bounds[index].filter(|_| ![stored, default_bounds[index]].contains(&bounds[index])) {
+            let name = BOUND_NAMES[index];
+            return Err(io::Error::other(format!(
+                "it was not compacted with {name} = {bound:?}; give that to `compact` too"
+            )));
+        }
     }
-    let content = bytes.strip_prefix(COMPACT_FORMAT.as_bytes())?;
+    Ok(summaries)
+}
+
+fn decode_summaries(bytes: &[u8]) -> Option<(Option<Bounds>, Vec<Summary>)> {
+    if let Some(content) = bytes.strip_prefix(FORMAT_WITHOUT_SUPPLEMENTS.as_bytes()) {
+        return Some((None, postcard::from_bytes(content).ok()?));
+    }
+    let (bounds, content) = match bytes.strip_prefix(COMPACT_FORMAT.as_bytes()) {
+        Some(content) => postcard::take_from_bytes(content).map(|(bounds, rest)| (Some(bounds), rest)).ok()?,
+        None => (None, bytes.strip_prefix(FORMAT_WITHOUT_BOUNDS.as_bytes())?),
+    };
     let (mut summaries, supplements): (Vec<Summary>, Vec<Supplement>) = postcard::from_bytes(content).ok()?;
     summaries.iter_mut().zip(supplements).for_each(|(summary, supplement)| summary.apply_supplement(supplement));
-    Some(summaries)
+    Some((bounds, summaries))
 }
 
 fn open_directory(directory: &Path) -> Result<(Vec<PathBuf>, Seal), Error> {

@@ -27,6 +27,8 @@ pub(super) struct Lineage {
     pub revocation: Option<(u64, GiftId)>,
     /// The lowest epoch of a call that a giver in the chain made after its revocation.
     pub revocation_epoch: Option<u32>,
+    /// The history of a giver in the chain is truncated, and so may lack a revocation.
+    pub has_truncated_giver: bool,
     pub defect: Option<Defect>,
 }
 
@@ -120,6 +122,7 @@ impl Lineage {
             self.defect.get_or_insert(Defect::ForbiddenGift(gift.id));
         }
         self.narrow_grant(gift.grant.unwrap_or_default());
+        self.has_truncated_giver |= parent.holder.truncated;
         if let Some(revocation) = gift.revocation {
             let marker = parent.execution.and_then(|execution| execution.find_call_from(revocation.next_position));
             self.revocation_epoch = find_minimum(self.revocation_epoch, marker.map(|call| call.epoch));
@@ -131,6 +134,7 @@ impl Lineage {
     /// Applies the limits of the reference through which the same host returned this one.
     fn inherit_limits(&mut self, callee: &Self) {
         self.narrow_grant(callee.grant);
+        self.has_truncated_giver |= callee.has_truncated_giver;
         self.expiry_us = find_minimum(self.expiry_us, callee.expiry_us);
         self.revocation = find_minimum(self.revocation, callee.revocation);
         // Epochs of different objects are not comparable.

@@ -118,7 +118,10 @@ fn check_retention(
     let is_acquired = matches!(held.origin, Origin::Acquired(_));
     let must_break = lineage.missing_predecessor.is_some()
         || lineage.missing_calls.iter_calls().any(|call| call.details.first_dependent.is_some());
-    let may_end_early = must_break || lineage.revocation.is_some() || lineage.grant.lifetime_ms.is_some();
+    let may_end_early = must_break
+        || lineage.revocation.is_some()
+        || lineage.has_truncated_giver
+        || lineage.grant.lifetime_ms.is_some();
     if may_end_early || !(is_acquired || held.working_since_us.is_some()) {
         return;
     }

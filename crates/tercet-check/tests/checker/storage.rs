@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{env, fs};
 
 use rand::rngs::SmallRng;
@@ -128,4 +129,24 @@ fn damaged_compact_file_is_an_error() {
     fs::write(&path, bytes).unwrap();
     let error = tercet_check::check_compacted(&[path], &Options::default()).unwrap_err();
     assert!(error.to_string().contains("machine.compact"), "{error}");
+}
+
+#[test]
+fn merge_refuses_a_repeated_file_and_a_bound_that_it_cannot_check() {
+    let directory = store_histories(&generate_histories(&Workload::default(), 3));
+    let path = directory.path().join("machine.compact");
+    let compacted = Options { slack: Duration::from_secs(4), ..Options::default() };
+    tercet_check::compact_directory(directory.path(), &path, &compacted).unwrap();
+    let merge_copies = |count, options| tercet_check::check_compacted(&vec![path.clone(); count], &options);
+    for options in [Options::default(), compacted] {
+        assert_eq!(merge_copies(1, options).unwrap().verdict, Verdict::Pass);
+    }
+    for (count, options, expected) in [
+        (2, Options::default(), "also in"),
+        (1, Options { max_gift_delay: Some(Duration::from_secs(5)), ..Options::default() }, "max_gift_delay"),
+        (1, Options { handoff_timeout: Duration::from_millis(100), ..Options::default() }, "handoff_timeout"),
+    ] {
+        let error = merge_copies(count, options).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
 }

@@ -410,6 +410,17 @@ fn object_must_outlive_its_calls_and_references() {
 }
 
 #[test]
+fn lost_revocation_may_explain_a_drop() {
+    let options = Options { fault_free: true, shared_clock: true, ..Options::default() };
+    let given = Scenario::new().with_options(options).complete_handoff(GIVER, RECIPIENT);
+    let dropped = given.add_event(HOST, Event::Drop { object: OBJECT }).advance_seconds(1);
+    let mut released = dropped.add_event(RECIPIENT, Event::Release { reference: get_reference(RECIPIENT) });
+    assert_eq!(get_kinds(&released.get_report()), [DropWhileHeld].into());
+    released.histories[GIVER].truncated = true;
+    assert_eq!(released.get_report().verdict, Verdict::Inconclusive);
+}
+
+#[test]
 fn grant_must_hold_along_a_chain() {
     let create_chain = |methods, lifetime_ms, onward_gifts| {
         let narrowed =
@@ -498,13 +509,15 @@ fn gift_order_is_checked_along_a_chain_of_100_000_gifts() {
     assert_eq!(get_kinds(&scenario.run_call(RECIPIENT, 0).get_report()), [GiftOrder, RunWithoutSend].into());
 }
 
-/// Release 0.1.0 compacted this scenario: a gift runs behind a call whose outcome was unknown.
+/// Releases 0.1.0 and 0.2.0 compacted this scenario: a gift runs behind a call whose outcome was unknown.
 #[test]
 fn compact_file_of_the_previous_format_is_still_checked() {
     let given = Scenario::new().send_call(GIVER).complete_handoff(GIVER, RECIPIENT).complete_call(RECIPIENT);
     let scenario =
         (0..4).fold(given.end_call(GIVER, 0, Outcome::Unknown), |scenario, node| scenario.add_event(node, Event::Exit));
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/checker/format-2.compact");
-    let report = tercet_check::check_compacted(&[path.into()], &Options::default()).unwrap();
-    assert_eq!((get_kinds(&report), report.counts), ([GiftOrder].into(), scenario.get_report().counts));
+    for version in [2, 3] {
+        let path = format!("{}/tests/checker/format-{version}.compact", env!("CARGO_MANIFEST_DIR"));
+        let report = tercet_check::check_compacted(&[path.into()], &Options::default()).unwrap();
+        assert_eq!((get_kinds(&report), report.counts), ([GiftOrder].into(), scenario.get_report().counts));
+    }
 }
