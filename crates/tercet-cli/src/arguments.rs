@@ -12,7 +12,7 @@ use crate::transfer::Transfers;
 /// Parses a JSON object, opens its files and obtains its references.
 pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &mut Transfers) -> Result<Value> {
     let Some(source) = source else { return Ok(Value::Map(Vec::new())) };
-    let mut arguments = serde_json::from_str(&read_argument(source)?)
+    let mut arguments = json::parse_value(&read_argument(source)?)
         .context(r#"the arguments are not a JSON object such as '{"job_id": 7}'"#)?;
     if !matches!(&arguments, Value::Map(entries) if !json::is_tagged(entries)) {
         bail!(r#"the arguments must be a JSON object by parameter name, such as '{{"job_id": 7}}'"#);
@@ -20,7 +20,7 @@ pub async fn build_arguments(source: Option<&String>, node: &Node, transfers: &m
     let mut references = Vec::new();
     expand_tags(&mut arguments, &mut |value, tag, source| {
         match tag {
-            json::FILE => *value = transfers.open_upload(&source)?.into(),
+            json::FILE => *value = transfers.open_upload(source)?.into(),
             json::MESSAGES => *value = Value::from_fields([(tag, transfers.open_messages(source)?.into())]),
             _ => references.push((value, Target::parse(&read_argument(&source)?).context(json::REFERENCE)?)),
         }

@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{CallError, NodeId, Reference, Value};
-use tokio::signal::unix::{SignalKind, signal};
+use tercet::{NodeId, Reference, Value};
 
 use crate::arguments::{build_arguments, check_argument_names};
 use crate::client::{Client, ClientOptions};
+use crate::destination::open_destinations;
 use crate::exit::Failure;
+use crate::interrupt::Interrupts;
 use crate::result::{export_result, is_application_error};
-use crate::terminal::{Format, escape_controls, print_line};
-use crate::transfer::{Destination, Transfers};
+use crate::terminal::{Format, print_error_line, print_line};
+use crate::transfer::Transfers;
 
 const HELP: &str = r#"Values that JSON lacks:
   {"$file": "PATH"}         A stream of a file's bytes; - is standard input
@@ -51,22 +52,18 @@ pub struct Options {
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
-    let mut transfers = Transfers::default();
-    let open_destination = |path: &PathBuf| Destination::open(path).with_context(|| format!("cannot create {path:?}"));
-    let destinations = options.output.iter().map(open_destination).collect::<Result<Vec<_>>>()?;
-    let standard_output_count = destinations.iter().filter(|destination| destination.is_standard_output()).count();
-    anyhow::ensure!(standard_output_count <= 1, "only one --output can be standard output");
-
+    let (mut transfers, mut interrupts) = (Transfers::default(), Interrupts::listen(format)?);
     let prepare = async {
+        let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
         let target = client.connect().await?;
         if !options.unchecked {
             check_argument_names(&target, &options.method, &arguments).await?;
         }
-        Ok((target, arguments, next_arguments))
+        Ok((destinations, target, arguments, next_arguments))
     };
-    let (target, arguments, next_arguments) = run_until_interrupted(prepare, Failure::NotExecuted).await?;
+    let (destinations, target, arguments, next_arguments) = interrupts.run_step(prepare, Failure::NotExecuted).await?;
 
     let call = async {
         match options.then.first() {
@@ -76,17 +73,19 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
     };
-    let mut result = run_until_interrupted(call, Failure::OutcomeUnknown).await?;
+    let mut result = interrupts.run_step(call, Failure::OutcomeUnknown).await?;
 
     let deliver = async {
         let delivery = export_result(&mut result, destinations, options.recipient, &transfers).await?;
         let uploads = transfers.wait_for_uploads().await;
         print_result(&result, format, delivery.uses_standard_output)?;
-        uploads.map(|()| delivery.has_final_error)
+        // The method's own error explains more than an upload that it has left.
+        let (upload_result, has_error) = (uploads?, delivery.has_final_error || is_application_error(&result));
+        if has_error { Ok(true) } else { upload_result.map(|()| false) }
     };
     let deliver = async { deliver.await.context(Failure::IncompleteResult) };
-    let has_final_error = run_until_interrupted(deliver, Failure::IncompleteResult).await?;
-    if has_final_error || is_application_error(&result) { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
+    let has_error = interrupts.run_step(deliver, Failure::IncompleteResult).await?;
+    if has_error { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
 }
 
 /// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
@@ -102,22 +101,8 @@ async fn call_pipelined(
     if is_application_error(&first_result) {
         return Ok(first_result);
     }
-    match second_call.await {
-        // Repeating the command would repeat the first call, so its exit status must not say "not executed".
-        Err(error @ CallError::NotExecuted(_)) => Err(error).context("--then").context(Failure::IncompleteResult),
-        result => result.context("--then"),
-    }
-}
-
-/// Ends `step` with `failure` on SIGINT or SIGTERM. Dropping it cancels its calls and removes its temporary files.
-async fn run_until_interrupted<T>(step: impl Future<Output = Result<T>>, failure: Failure) -> Result<T> {
-    let mut termination = signal(SignalKind::terminate())?;
-    tokio::select! {
-        biased;
-        _ = termination.recv() => Err(anyhow!("terminated").context(failure)),
-        Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("interrupted").context(failure)),
-        result = step => result,
-    }
+    // The first method has run, which the statuses of the second call's own errors would hide.
+    second_call.await.context("--then").context(Failure::IncompleteResult)
 }
 
 fn print_result(result: &Value, format: Format, uses_standard_error: bool) -> Result<()> {
@@ -125,9 +110,5 @@ fn print_result(result: &Value, format: Format, uses_standard_error: bool) -> Re
         Format::Text => serde_json::to_string_pretty(result)?,
         Format::Json => serde_json::to_string(result)?,
     };
-    if uses_standard_error {
-        eprintln!("{}", escape_controls(&text));
-        return Ok(());
-    }
-    print_line(&text)
+    if uses_standard_error { print_error_line(&text) } else { print_line(&text) }
 }

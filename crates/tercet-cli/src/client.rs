@@ -34,7 +34,8 @@ pub struct ClientOptions {
 
 pub struct Client {
     pub node: Node,
-    timeout: Duration,
+    /// Any other timeout is the node's `call_timeout`, since only that restarts with the progress of a large payload.
+    has_no_timeout: bool,
     metadata: Vec<(String, String)>,
     /// Only `top` has more than one.
     pub targets: Vec<Target>,
@@ -52,9 +53,8 @@ impl Client {
 
     /// Returns a clone whose calls have the command's timeout and metadata.
     pub fn apply_call_options(&self, reference: &Reference) -> Reference {
-        self.metadata
-            .iter()
-            .fold(reference.with_timeout(self.timeout), |reference, (key, value)| reference.with_metadata(key, value))
+        let reference = if self.has_no_timeout { reference.with_timeout(Duration::MAX) } else { reference.clone() };
+        self.metadata.iter().fold(reference, |reference, (key, value)| reference.with_metadata(key, value))
     }
 }
 
@@ -78,14 +78,15 @@ impl ClientOptions {
         }
         let key = self.key.as_deref().map_or_else(|| Ok(NodeKey::generate()), load_key)?;
         let mut config = load_config(self.config.as_deref())?;
-        let timeout = self.timeout.unwrap_or(config.call_timeout);
+        let has_no_timeout = self.timeout == Some(Duration::MAX);
+        config.call_timeout = self.timeout.filter(|_| !has_no_timeout).unwrap_or(config.call_timeout);
         config.handoff_timeout = self.connect_timeout.unwrap_or(config.handoff_timeout);
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let result = runtime.block_on(async {
             let client = Client {
                 node: Node::builder().key(key).config(config).start().await?,
-                timeout,
+                has_no_timeout,
                 metadata: self.metadata.clone(),
                 targets,
             };

@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 use std::{fmt, io};
 
+use regex_lite::Regex;
 use serde::Serialize;
 use serde_json::json;
 use tercet::{CallError, ReferenceError};
 
-use crate::terminal::{Format, escape_controls};
+use crate::terminal::{Format, print_error_line};
 
 pub const HELP: &str = "\
 Exit status:
@@ -30,15 +31,15 @@ pub enum Failure {
     IncompleteResult,
 }
 
-impl From<Failure> for ExitCode {
-    fn from(failure: Failure) -> Self {
-        Self::from(match failure {
-            Failure::ApplicationError | Failure::NotServing => 1,
-            Failure::InvalidInput => 2,
-            Failure::NotExecuted => 3,
-            Failure::OutcomeUnknown => 4,
-            Failure::IncompleteResult => 5,
-        })
+impl Failure {
+    pub fn get_exit_status(self) -> u8 {
+        match self {
+            Self::ApplicationError | Self::NotServing => 1,
+            Self::InvalidInput => 2,
+            Self::NotExecuted => 3,
+            Self::OutcomeUnknown => 4,
+            Self::IncompleteResult => 5,
+        }
     }
 }
 
@@ -67,14 +68,21 @@ pub fn report_error(error: &anyhow::Error, format: Format) -> ExitCode {
         Format::Text => format!("error: {}", format_error(error)),
         Format::Json => json!({ "error": failure, "message": format_error(error) }).to_string(),
     };
-    eprintln!("{}", escape_controls(message.trim_end()));
-    failure.into()
+    _ = print_error_line(message.trim_end());
+    failure.get_exit_status().into()
 }
 
 /// Joins the causes of `error`, except those that the message before them already includes.
 pub fn format_error(error: &anyhow::Error) -> String {
     let causes = error.chain().skip(1).map(ToString::to_string);
-    causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
+    let join_cause = |text: String, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") };
+    redact_secrets(&causes.fold(error.to_string(), join_cause))
+}
+
+/// An error can quote a misplaced argument, such as a URI in place of a file's name.
+pub fn redact_secrets(text: &str) -> String {
+    let pattern = Regex::new(r"(tercet(?:\d+://|-key\d+:))[a-z2-7]{16,}").expect("the pattern is valid");
+    pattern.replace_all(text, "${1}REDACTED").into_owned()
 }
 
 fn classify_error(error: &anyhow::Error) -> Failure {

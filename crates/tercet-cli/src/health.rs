@@ -19,6 +19,6 @@ pub struct Options {
 pub async fn check_health(client: &Client, format: Format) -> Result<()> {
     let administration: tercet::AdministrationRef = client.connect().await?.cast();
     let health = check_administration_result(administration.health().await)?;
-    format.print(&health, || health.to_string())?;
-    if health == Health::Serving { Ok(()) } else { Err(anyhow!(Failure::NotServing)) }
+    let print_result = format.print(&health, || health.to_string());
+    if health == Health::Serving { print_result } else { Err(anyhow!(Failure::NotServing)) }
 }

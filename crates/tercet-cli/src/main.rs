@@ -4,8 +4,10 @@ mod arguments;
 mod call;
 mod client;
 mod describe;
+mod destination;
 mod exit;
 mod health;
+mod interrupt;
 mod json;
 mod messages;
 mod offline;
@@ -18,7 +20,7 @@ mod transfer;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::terminal::Format;
@@ -52,9 +54,22 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let options = Options::parse();
+    let options = match Options::try_parse() {
+        Ok(options) => options,
+        Err(error) => return report_usage_error(&error),
+    };
     let format = if options.json { Format::Json } else { Format::Text };
     run_command(options.command, format).map_or_else(|error| exit::report_error(&error, format), |()| ExitCode::SUCCESS)
+}
+
+fn report_usage_error(error: &clap::Error) -> ExitCode {
+    let text = error.to_string();
+    let is_json = std::env::args_os().any(|argument| argument == "--json");
+    if !error.use_stderr() || (!is_json && exit::redact_secrets(&text) == text) {
+        error.exit();
+    }
+    let error = anyhow!("{}", text.trim_start_matches("error: ").trim_end());
+    exit::report_error(&error, if is_json { Format::Json } else { Format::Text })
 }
 
 fn run_command(command: Command, format: Format) -> Result<()> {

@@ -90,6 +90,11 @@ pub struct UriOptions {
 }
 
 pub fn print_uri(options: UriOptions, format: Format) -> Result<()> {
+    for address in &options.addresses {
+        if matches!(address, Address::Ip(address) if address.ip().is_unspecified() || address.port() == 0) {
+            bail!("no peer can dial {address}; expected an address that the host advertises");
+        }
+    }
     let uri = Uri::new(&load_key(&options.key)?, &options.name, options.addresses);
     format.print(&json!({ "uri": uri }), || uri.expose())
 }

@@ -5,9 +5,11 @@ use data_encoding::BASE64;
 use futures_util::future::try_join_all;
 use tercet::{NodeId, Reference, Remote, Value};
 
+use crate::destination::Destination;
 use crate::json;
 use crate::messages::write_lines;
-use crate::transfer::{Destination, STANDARD_STREAM, Transfers};
+use crate::terminal::STANDARD_STREAM;
+use crate::transfer::Transfers;
 
 /// What happened to the streams of a result.
 pub struct Delivery {
@@ -28,11 +30,11 @@ pub async fn export_result(
     let mut attachments = Vec::new();
     add_tags(result, &mut attachments);
     if destinations.is_empty() && attachments.iter().any(|value| is_message_stream(value)) {
-        destinations.push(Destination::open(STANDARD_STREAM.as_ref())?);
+        destinations.push(Destination::open(STANDARD_STREAM.as_ref()).await?);
     }
     let stream_count = attachments.iter().filter(|value| !matches!(value, Value::Reference(_))).count();
     ensure!(stream_count <= destinations.len(), "pass --output FILE for each stream in the result");
-    let uses_standard_output = destinations.iter().any(Destination::is_standard_output);
+    let uses_standard_output = destinations.iter().any(|destination| destination.is_standard_output);
     let mut destinations = destinations.into_iter();
     // Streams are read concurrently, because a sender may not finish one before another makes progress.
     let exports = attachments.into_iter().map(|value| {

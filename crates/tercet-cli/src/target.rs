@@ -6,6 +6,8 @@ use std::{env, fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use tercet::{Address, Certificate, Node, NodeId, Reference, ReferenceError, Remote, SessionError, Uri};
 
+use crate::terminal::claim_standard_input;
+
 /// A way to obtain a reference.
 pub enum Target {
     Uri(Uri),
@@ -59,7 +61,7 @@ impl Target {
 /// Returns the text of `@FILE`, of standard input for `@-`, of the variable `env:NAME`, or else `argument` itself.
 pub fn read_argument(argument: &str) -> Result<String> {
     let text = if argument == "@-" {
-        io::read_to_string(io::stdin()).context("cannot read standard input")?
+        io::read_to_string(claim_standard_input()?).context("cannot read standard input")?
     } else if let Some(path) = argument.strip_prefix('@') {
         fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?
     } else if let Some(name) = argument.strip_prefix("env:") {

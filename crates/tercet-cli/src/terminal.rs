@@ -1,10 +1,14 @@
-//! Standard output.
+//! The standard streams.
 
 use std::fmt::Write as _;
 use std::io::{self, Write as _};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
+
+/// The path that stands for standard input or output.
+pub const STANDARD_STREAM: &str = "-";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -24,6 +28,17 @@ impl Format {
 
 pub fn print_line(text: &str) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", escape_controls(text))?)
+}
+
+pub fn print_error_line(text: &str) -> Result<()> {
+    Ok(writeln!(io::stderr(), "{}", escape_controls(text))?)
+}
+
+/// Fails the second time, since a second reader would find no input.
+pub fn claim_standard_input() -> Result<io::Stdin> {
+    static IS_CLAIMED: AtomicBool = AtomicBool::new(false);
+    ensure!(!IS_CLAIMED.swap(true, Ordering::Relaxed), "only one @-, $file or $messages can be standard input");
+    Ok(io::stdin())
 }
 
 /// Escapes the characters with which a peer's text could control the terminal. JSON stays valid and equivalent.

@@ -1,76 +1,80 @@
 //! Streams from and to files, with progress bars.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
+use futures_util::future::join_all;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use tempfile::TempPath;
-use tercet::ByteStream;
-use tokio::sync::watch;
+use tercet::{ByteStream, StreamError};
+use tokio::sync::oneshot;
 
-/// The path that stands for standard input or output.
-pub const STANDARD_STREAM: &str = "-";
+use crate::destination::Destination;
+use crate::terminal::{STANDARD_STREAM, claim_standard_input};
 
 /// The uploads and downloads of one command.
 #[derive(Default)]
 pub struct Transfers {
     /// Drawn only if standard error is a terminal.
     progress_bars: MultiProgress,
-    /// Each upload holds a receiver.
-    uploads: watch::Sender<()>,
-    uses_standard_input: bool,
-    /// The first line of a `$messages` file that was invalid.
-    message_error: Arc<OnceLock<String>>,
+    /// The path of each upload, and how its stream ends.
+    uploads: Vec<(String, oneshot::Receiver<StreamError>)>,
+    /// The first failed read of an upload, or invalid line of a `$messages` file.
+    input_error: Arc<OnceLock<String>>,
 }
 
 impl Transfers {
-    pub fn open_upload(&mut self, path: &str) -> Result<ByteStream> {
+    pub fn open_upload(&mut self, path: String) -> Result<ByteStream> {
+        let bytes = self.open_input(&path)?;
+        Ok(self.add_upload(path, bytes))
+    }
+
+    /// Returns the frames of the messages in a file of JSON Lines.
+    pub fn open_messages(&mut self, path: String) -> Result<ByteStream> {
+        let frames = crate::messages::encode_lines(self.open_input(&path)?, path.clone());
+        Ok(self.add_upload(path, frames))
+    }
+
+    /// Waits until the host has stopped reading each upload, since a method can return before that. Returns the first
+    /// failure of a transfer. The outer error is that of an input.
+    pub async fn wait_for_uploads(self) -> Result<Result<()>> {
+        let ends = join_all(self.uploads.into_iter().map(async |(path, end)| match end.await {
+            Ok(StreamError::Stopped) => Ok(()),
+            end => Err(
+                end.map_or(anyhow!("it was not sent"), Into::into).context(format!("the upload of {path:?} failed")),
+            ),
+        }));
+        let result = ends.await.into_iter().collect();
+        self.input_error.get().map_or(Ok(result), |error| Err(anyhow!("{error}")))
+    }
+
+    /// Returns the number of bytes written.
+    pub async fn download_stream(&self, stream: ByteStream, destination: Destination) -> Result<u64> {
+        let progress_bar = self.add_progress_bar(&destination.name, None);
+        destination.write_stream(show_progress(stream, progress_bar)).await
+    }
+
+    fn open_input(&self, path: &str) -> Result<ByteStream> {
         let file = if path == STANDARD_STREAM {
-            ensure!(!self.uses_standard_input, "only one $file or $messages can be standard input");
-            self.uses_standard_input = true;
-            io::stdin().as_fd().try_clone_to_owned()?.into()
+            claim_standard_input()?.as_fd().try_clone_to_owned()?.into()
         } else {
             File::open(path).with_context(|| format!("cannot open $file {path:?}"))?
         };
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "$file {path:?} is a directory");
-
         let progress_bar = self.add_progress_bar(path, metadata.is_file().then_some(metadata.len()));
-        let upload = self.uploads.subscribe();
-        let chunks = ByteStream::from_reader(tokio::fs::File::from_std(file)).inspect_ok(move |chunk| {
-            let _held_until_dropped = &upload;
-            progress_bar.inc(chunk.len() as u64);
-        });
-        Ok(ByteStream::from_stream(chunks))
+        Ok(show_progress(ByteStream::from_file(file), progress_bar))
     }
 
-    /// Returns the frames of the messages in a file of JSON Lines.
-    pub fn open_messages(&mut self, path: String) -> Result<ByteStream> {
-        Ok(crate::messages::encode_lines(self.open_upload(&path)?, path, self.message_error.clone()))
-    }
-
-    /// Waits until each upload has been sent or stopped. A method can return before it has read its streams.
-    pub async fn wait_for_uploads(&self) -> Result<()> {
-        self.uploads.closed().await;
-        self.message_error.get().map_or(Ok(()), |error| Err(anyhow::anyhow!("{error}")))
-    }
-
-    /// Returns the number of bytes written.
-    pub async fn download_stream(&self, mut stream: ByteStream, mut destination: Destination) -> Result<u64> {
-        let progress_bar = self.add_progress_bar(&destination.name, None);
-        let write_error = format!("cannot write {:?}", destination.name);
-        while let Some(chunk) = stream.chunk().await? {
-            destination.file.write_all(&chunk).with_context(|| write_error.clone())?;
-            progress_bar.inc(chunk.len() as u64);
-        }
-        destination.commit().context(write_error)?;
-        Ok(progress_bar.position())
+    fn add_upload(&mut self, path: String, source: ByteStream) -> ByteStream {
+        let (input_error, context) = (self.input_error.clone(), format!("cannot upload {path:?}"));
+        let record_error = move |error: &io::Error| _ = input_error.set(format!("{context}: {error}"));
+        let (stream, end) = ByteStream::from_stream(source.inspect_err(record_error)).observe_end();
+        self.uploads.push((path, end));
+        stream
     }
 
     fn add_progress_bar(&self, name: &str, length: Option<u64>) -> ProgressBar {
@@ -83,39 +87,6 @@ impl Transfers {
     }
 }
 
-/// An `--output` file. A regular file is replaced atomically, and only by a complete stream.
-pub struct Destination {
-    pub name: String,
-    pub file: File,
-    /// The temporary and the final path of a regular file.
-    rename: Option<(TempPath, PathBuf)>,
-}
-
-impl Destination {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let name = path.display().to_string();
-        if name == STANDARD_STREAM {
-            return Ok(Self { name, file: io::stdout().as_fd().try_clone_to_owned()?.into(), rename: None });
-        }
-        let (path, permissions) = match fs::metadata(path) {
-            Ok(metadata) if metadata.is_file() => (path.canonicalize()?, metadata.permissions()),
-            Ok(_) => return Ok(Self { name, file: File::create(path)?, rename: None }),
-            Err(_) => (std::path::absolute(path)?, Permissions::from_mode(0o666)),
-        };
-        let directory = path.parent().unwrap_or(&path).canonicalize()?;
-        let (file, temporary_path) =
-            tempfile::Builder::new().prefix(".tercet-").permissions(permissions).tempfile_in(directory)?.into_parts();
-        Ok(Self { name, file, rename: Some((temporary_path, path)) })
-    }
-
-    pub fn is_standard_output(&self) -> bool {
-        self.name == STANDARD_STREAM
-    }
-
-    pub fn commit(self) -> io::Result<()> {
-        let Some((temporary_path, path)) = self.rename else { return Ok(()) };
-        self.file.sync_all()?;
-        temporary_path.persist(&path)?;
-        File::open(path.parent().unwrap_or(&path))?.sync_all()
-    }
+fn show_progress(stream: ByteStream, progress_bar: ProgressBar) -> ByteStream {
+    ByteStream::from_stream(stream.inspect_ok(move |chunk| progress_bar.inc(chunk.len() as u64)))
 }

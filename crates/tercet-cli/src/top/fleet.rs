@@ -59,7 +59,9 @@ impl<'a> Fleet<'a> {
     ) -> Self {
         let mut readings = BTreeMap::<_, Readings>::new();
         for source in sources {
-            readings.entry(source.target.get_host().0).or_default().source = Some(source);
+            // Of several targets of one node, one that has answered counts.
+            let selected = &mut readings.entry(source.target.get_host().0).or_default().source;
+            *selected = selected.filter(|selected| selected.error.is_none()).or(Some(source));
         }
         let samples = Vec::from_iter(readings.values().filter_map(Readings::get_sample));
         for peer in samples.iter().flat_map(|sample| &sample.peers) {

@@ -1,5 +1,11 @@
 //! Values, references and exit statuses of `tercet call`.
 
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -44,6 +50,8 @@ fn call_a_returned_reference() {
     assert_eq!(fork_then(r#"{"total": 40}"#, "add").expect_json(), 42);
     assert!(fork_then(r#"{"total": 0}"#, "add").expect_failure(1, "returned Err").stdout.contains("total is 0"));
     fork_then(r#"{"total": 40}"#, "subtract").expect_failure(5, "no method \"subtract\"");
+    let command = ["fork", r#"{"total": 40}"#, "--then", "block", "--timeout", "2s"];
+    fixture.call_service(&command).expect_failure(5, "--then");
 }
 
 #[test]
@@ -78,6 +86,7 @@ fn make_no_call_for_invalid_input() {
         fixture.call_service(&["add", arguments]).expect_failure(2, message);
     }
     fixture.call_service(&["add", r#"{"amount": 1}"#, "--output", "absent/file"]).expect_failure(2, "absent/file");
+    fixture.call_service(&["add", r#"{"amount": 1}"#, "--output", "absent/"]).expect_failure(2, "absent/");
     fixture.run_command(&["call", "service.uri", "add"]).expect_failure(2, "write @service.uri");
     assert_eq!(fixture.get_total(), 0);
     assert_eq!(fixture.call_service(&["add", r#"{"amount": 1, "extra": 2}"#, "--unchecked"]).expect_json(), 1);
@@ -100,6 +109,29 @@ fn exit_with_4_after_a_timeout() {
 }
 
 #[test]
+fn outlast_the_timeout_while_a_large_argument_makes_progress() {
+    let (fixture, proxy) = (Fixture::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let uri: tercet::Uri = fixture.read_file("service.uri").parse().unwrap();
+    fixture.write_file("service.uri", uri.with_addresses([proxy.local_addr().unwrap().into()]).expose());
+    fixture.write_file("node.toml", "paths = 'tcp_only'");
+    // This needs over 6 s at the proxy's rate.
+    fixture.write_file("arguments.json", json!({ "value": "x".repeat(4_000_000) }).to_string());
+    let host_address = fixture.node.local_address().unwrap();
+    thread::spawn(move || -> io::Result<()> {
+        let (mut caller, mut buffer) = (proxy.accept()?.0, [0; 16_000]);
+        let mut host = TcpStream::connect(host_address)?;
+        let mut reverse_path = (host.try_clone()?, caller.try_clone()?);
+        thread::spawn(move || io::copy(&mut reverse_path.0, &mut reverse_path.1));
+        while let length @ 1.. = caller.read(&mut buffer)? {
+            host.write_all(&buffer[..length])?;
+            thread::sleep(Duration::from_millis(25));
+        }
+        Ok(())
+    });
+    fixture.call_service(&["echo", "@arguments.json", "--config", "node.toml", "--timeout", "4s"]).expect_text();
+}
+
+#[test]
 fn exit_with_4_and_remove_temporary_files_after_an_interrupt() {
     let fixture = Fixture::start();
     let file_count = fixture.count_files();
@@ -109,4 +141,50 @@ fn exit_with_4_and_remove_temporary_files_after_an_interrupt() {
     Output::wait_for(child).expect_failure(4, "interrupted");
     assert_eq!(fixture.count_files(), file_count);
     wait_until(|| fixture.node.statistics().incoming_call_count == 0);
+}
+
+#[test]
+fn send_an_integer_exactly_or_refuse_it() {
+    let fixture = Fixture::start();
+    let echo = |text: &str| fixture.call_service(&["echo", &format!(r#"{{"value": {text}}}"#), "--json"]);
+    let exact = format!(r#"["-1\"2\\",18446744073709551617,{{"3":1e300}},-0.5,{},{}]"#, i128::MIN, i128::MAX);
+    assert_eq!(echo(&exact).expect_text().trim().replace("e+", "e"), exact);
+    assert_eq!(echo("-0").expect_text(), "0\n");
+    echo(&u128::MAX.to_string()).expect_failure(2, "out of range");
+}
+
+#[test]
+fn keep_the_exit_status_if_standard_error_is_full() {
+    let fixture = Fixture::start();
+    for (arguments, expected) in [(&["subtract"][..], 3), (&["get_two_streams", "-o", "-", "-o", "b"], 5)] {
+        let mut command = fixture.create_command(&[&["call", "@service.uri"], arguments].concat());
+        command.stderr(File::create("/dev/full").unwrap());
+        assert_eq!(Output::wait_for(command.spawn().unwrap()).status, Some(expected));
+    }
+}
+
+#[test]
+fn report_a_usage_error_as_json() {
+    let output = Fixture::start().call_service(&["add", "--timeout", "5", "--json"]).expect_failure(2, "--timeout");
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&output.stderr).unwrap()["error"], "invalid_input");
+}
+
+#[test]
+fn repeat_no_secret_in_an_error() {
+    let fixture = Fixture::start();
+    let (uri, key) = (fixture.read_file("service.uri"), fixture.read_file("host.key"));
+    let secrets = [&uri["tercet1://".len()..][..20], &key.split_once(':').unwrap().1[..20]];
+    for arguments in [
+        &["ping", &format!("@{uri}")][..],
+        &["ping", &format!("env:{uri}")],
+        &["ping", "@service.uri", "--key", &key],
+        &["ping", "@service.uri", &uri],
+        &["config", "host.key"],
+        &["config", "service.uri"],
+        &[&uri],
+        &["call", "@service.uri", "add", &json!({ "amount": uri }).to_string()],
+    ] {
+        let Output { status, stderr, .. } = fixture.run_command(arguments);
+        assert!(matches!(status, Some(2 | 3)) && !secrets.iter().any(|secret| stderr.contains(secret)), "{stderr}");
+    }
 }

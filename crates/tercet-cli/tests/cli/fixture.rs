@@ -24,6 +24,9 @@ pub trait Service {
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
+    /// Keeps `data` without reading it.
+    async fn keep_stream(&self, data: ByteStream);
+    async fn drop_stream(&self, data: ByteStream);
     async fn get_two_streams(&self) -> (ByteStream, ByteStream);
     async fn get_failing_stream(&self) -> ByteStream;
     #[doc = "Never returns.\u{1b}[2J"]
@@ -68,6 +71,16 @@ impl Service for Server {
             }
         });
     }
+
+    async fn keep_stream(&self, data: ByteStream) {
+        self.add(1).await;
+        tokio::spawn(async move {
+            let _unread = data;
+            std::future::pending::<()>().await
+        });
+    }
+
+    async fn drop_stream(&self, _: ByteStream) {}
 
     async fn get_two_streams(&self) -> (ByteStream, ByteStream) {
         (b"first".to_vec().into(), b"second".to_vec().into())
@@ -128,10 +141,15 @@ impl Fixture {
         fs::read_dir(&self.directory).unwrap().count()
     }
 
-    pub fn spawn_command(&self, arguments: &[&str]) -> Child {
+    pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tercet"));
         command.args(arguments).current_dir(&self.directory).env("SERVICE_URI", self.read_file("service.uri"));
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    pub fn spawn_command(&self, arguments: &[&str]) -> Child {
+        self.create_command(arguments).spawn().unwrap()
     }
 
     pub fn run_command(&self, arguments: &[&str]) -> Output {

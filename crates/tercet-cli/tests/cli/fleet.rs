@@ -85,3 +85,9 @@ fn list_a_stopped_node_first_and_show_the_others() {
     fixture.run_command(&["top", "@service.uri", "@service.uri"]).expect_failure(2, "publish_administration");
     fixture.run_command(&["ping", "@shards.txt"]).expect_failure(2, "expected one target, got 10 lines");
 }
+
+#[test]
+fn show_a_node_of_which_only_one_target_fails() {
+    let fixture = Fixture::start();
+    assert_eq!(run_top(&fixture, &["@admin.uri", "@service.uri"])["nodes"][0]["error"], Value::Null);
+}

@@ -50,10 +50,20 @@ fn print_messages_as_lines_and_report_the_final_error() {
     let output = fixture.run_command(&["call", "@log.uri", "tail"]).expect_failure(1, r#""error": "Rotated""#);
     assert_eq!(output.stdout, expected);
 
+    fixture.write_file("log.jsonl", "original");
     let output = fixture.run_command(&["call", "@log.uri", "tail", "-o", "log.jsonl"]).expect_failure(1, "Err");
     let summary = json!({ "Ok": { "$messages": { "path": "log.jsonl", "count": 2, "error": "Rotated" } } });
     assert_eq!(serde_json::from_str::<serde_json::Value>(&output.stdout).unwrap(), summary);
-    assert_eq!(fixture.read_file("log.jsonl"), expected);
+    assert_eq!(fixture.read_file("log.jsonl"), "original");
+}
+
+#[test]
+fn copy_messages_between_files() {
+    let fixture = start_log();
+    fixture.write_file("input.jsonl", "\u{feff}1\r\n18446744073709551617\r\n");
+    let arguments = r#"{"messages": {"$messages": "input.jsonl"}}"#;
+    fixture.run_command(&["call", "@log.uri", "echo", arguments, "-o", "output.jsonl"]).expect_json();
+    assert_eq!(fixture.read_file("output.jsonl"), "1\n18446744073709551617\n");
 }
 
 #[test]

@@ -127,6 +127,9 @@ fn show_the_name_and_health_of_a_draining_node() {
         fixture.run_command(&["health", "@admin.uri"]).expect_failure(1, "not serving").stdout,
         "shutting down\n"
     );
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let mut command = fixture.create_command(&["health", "@admin.uri"]);
+    assert_eq!(command.stdout(closed_pipe).output().unwrap().status.code(), Some(1));
     let text = fixture.run_command(&["top", "@admin.uri"]).expect_text();
     assert!(text.starts_with("Node:     shard-3 (shutting down)\n"), "{text}");
     assert_eq!(fixture.run_command(&["call", "@admin.uri", "health"]).expect_json(), "shutting_down");

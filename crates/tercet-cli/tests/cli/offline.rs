@@ -23,6 +23,9 @@ fn compute_the_uri_that_the_host_publishes() {
     let address = fixture.node.addresses()[0].to_string();
     let uri = fixture.run_command(&["uri", "--key", "host.key", "service", &address]).expect_text();
     assert_eq!(uri.trim(), fixture.read_file("service.uri"));
+    for address in ["0.0.0.0:7400", "[::]:7400", "127.0.0.1:0"] {
+        fixture.run_command(&["uri", "--key", "host.key", "service", address]).expect_failure(2, address);
+    }
 }
 
 #[test]

@@ -1,8 +1,13 @@
 //! Streams of `tercet call`.
 
+use std::fs::{self, File, Permissions};
+use std::io::Read;
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::{Fixture, Output, wait_until};
 
 const FILE_ARGUMENT: &str = r#"{"data": {"$file": "input.txt"}}"#;
 
@@ -37,6 +42,11 @@ fn match_outputs_to_streams_in_order() {
     let fixture = Fixture::start();
     fixture.call_service(&["get_two_streams", "-o", "a", "-o", "b"]).expect_json();
     assert_eq!([fixture.read_file("a"), fixture.read_file("b")], ["first", "second"]);
+    fixture.call_service(&["get_two_streams", "-o", "/dev/null", "-o", "/dev/null"]).expect_json();
+    for name in ["a", "new"] {
+        let command = ["get_two_streams", "-o", name, "-o", &format!("./{name}")];
+        fixture.call_service(&command).expect_failure(2, "the same file");
+    }
     fixture.call_service(&["get_two_streams"]).expect_failure(5, "--output");
     fixture.call_service(&["add", r#"{"amount": 1}"#, "-o", "c"]).expect_failure(5, "no stream");
 }
@@ -48,4 +58,72 @@ fn keep_the_existing_file_if_a_download_fails() {
     let file_count = fixture.count_files();
     fixture.call_service(&["get_failing_stream", "--output", "output.txt"]).expect_failure(5, "disk failure");
     assert_eq!((fixture.read_file("output.txt").as_str(), fixture.count_files()), ("original", file_count));
+}
+
+#[test]
+fn exit_with_5_if_an_upload_fails_after_its_call() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", "text");
+    let child = fixture.spawn_command(&["call", "@service.uri", "keep_stream", FILE_ARGUMENT, "--timeout", "2s"]);
+    Output::wait_for(child).expect_failure(5, r#"the upload of "input.txt" failed"#);
+    // Reading this file at offset 0 gives EIO.
+    let unreadable = r#"{"data": {"$file": "/proc/self/mem"}}"#;
+    fixture.call_service(&["count_in_background", unreadable]).expect_failure(5, "/proc/self/mem");
+    fixture.write_file("input.txt", vec![b'x'; 5_000_000]);
+    fixture.call_service(&["drop_stream", FILE_ARGUMENT]).expect_json();
+}
+
+#[test]
+fn read_standard_input_only_once() {
+    let fixture = Fixture::start();
+    let command = ["call", "@service.uri", "keep_stream", "@-", "--timeout", "1s"];
+    fixture.run_with_input(&command, r#"{"data": {"$file": "-"}}"#).expect_failure(2, "standard input");
+    assert_eq!(fixture.get_total(), 0);
+}
+
+#[test]
+fn append_to_the_file_behind_a_descriptor() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", "later\n");
+    for output_path in ["/dev/stdout", "/dev/stderr", "/dev/fd/0"] {
+        fixture.write_file("log", "earlier\n");
+        let log = File::options().append(true).open(fixture.get_path("log")).unwrap();
+        let mut command =
+            fixture.create_command(&["call", "@service.uri", "echo_stream", FILE_ARGUMENT, "-o", output_path]);
+        match output_path {
+            "/dev/stdout" => command.stdout(log),
+            "/dev/stderr" => command.stderr(log),
+            _ => command.stdin(log),
+        };
+        Output::wait_for(command.spawn().unwrap()).expect_text();
+        assert_eq!(fixture.read_file("log"), "earlier\nlater\n", "{output_path}");
+    }
+}
+
+#[test]
+fn keep_the_mode_of_an_output_and_follow_its_link() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", "text");
+    symlink("target.txt", fixture.get_path("link")).unwrap();
+    let download = || fixture.call_service(&["echo_stream", FILE_ARGUMENT, "--output", "link"]).expect_json();
+    download();
+    assert_eq!(fixture.read_file("target.txt"), "text");
+    fs::set_permissions(fixture.get_path("target.txt"), Permissions::from_mode(0o666)).unwrap();
+    download();
+    assert_eq!(fs::metadata(fixture.get_path("target.txt")).unwrap().permissions().mode() & 0o777, 0o666);
+}
+
+#[test]
+fn exit_after_a_signal_while_a_pipe_is_full() {
+    let fixture = Fixture::start();
+    fixture.write_file("input.txt", vec![b'x'; 5_000_000]);
+    fixture.write_file("arguments.json", json!({ "value": "x".repeat(1_000_000) }).to_string());
+    for arguments in [&["echo_stream", FILE_ARGUMENT, "--output", "-"][..], &["echo", "@arguments.json"]] {
+        let mut child = fixture.spawn_command(&[&["call", "@service.uri"], arguments].concat());
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        let child = std::cell::RefCell::new(child);
+        wait_until(|| child.borrow_mut().try_wait().unwrap().is_some());
+        Output::wait_for(child.into_inner()).expect_failure(5, "terminated");
+    }
 }

@@ -8,18 +8,36 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use tercet_proto::StreamId;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::coop;
 
-use super::Source;
 use super::release::ChunkReleaser;
+use super::{ByteStream, Origin, Source};
 use crate::StreamError;
 use crate::driver::{Budget, QUANTUM_BYTES};
 use crate::shared::Shared;
 
+impl ByteStream {
+    /// For the `tercet` command. Returns the same bytes, and a receiver of how their stream ends once it has been sent:
+    /// with [`StreamError::Stopped`] if the peer has read all that it wants.
+    #[doc(hidden)]
+    pub fn observe_end(self) -> (Self, oneshot::Receiver<StreamError>) {
+        let (observer, receiver) = oneshot::channel();
+        (Self::new(Origin::Local(Source::Observed(Box::new((Source::Stream(Box::pin(self)), observer))))), receiver)
+    }
+}
+
 /// Takes ownership of the outgoing stream `id`, and sends the bytes of `source` on it.
 pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
+    let (source, observer) = match source {
+        Source::Observed(observed) => (observed.0, Some(observed.1)),
+        source => (source, None),
+    };
     let mut sender =
         Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
+    if let Some(observer) = observer {
+        return drop(shared.runtime.spawn(sender.run_observed(observer)));
+    }
     // Bytes that are in memory and fit the initial credit need no task.
     let can_poll_here = match sender.source {
         Source::Bytes(_) => true,
@@ -29,7 +47,7 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
     let (context, budget) =
         (&mut Context::from_waker(Waker::noop()), &mut shared.gates.sources.create_budget(usize::MAX));
     if !can_poll_here || sender.poll_send(context, budget).is_pending() {
-        shared.runtime.spawn(sender.run());
+        shared.runtime.spawn(async move { sender.run().await });
     }
 }
 
@@ -43,7 +61,17 @@ struct Sender {
 }
 
 impl Sender {
-    async fn run(mut self) {
+    async fn run_observed(mut self, observer: oneshot::Sender<StreamError>) {
+        self.run().await;
+        // A finished stream has no capacity, and fails once its receiver has stopped it.
+        let Self { shared, id, .. } = &self;
+        let end = poll_fn(|context| {
+            shared.poll_stream(*id, context.waker(), |endpoint| endpoint.stream(*id).poll_capacity())
+        });
+        _ = end.await.map_err(|error| observer.send(error));
+    }
+
+    async fn run(&mut self) {
         let shared = self.shared.clone();
         let mut budget = shared.gates.sources.create_budget(QUANTUM_BYTES / 2);
         while poll_fn(|context| self.poll_send(context, &mut budget)).await == Ok(ControlFlow::Continue(())) {

@@ -7,10 +7,12 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_core::Stream;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::sync::oneshot;
 use tokio::task::coop;
 
 use super::buffer::BufferAllocator;
 use super::file::FileReader;
+use crate::StreamError;
 
 pub(crate) enum Source {
     /// Empty at the end of any source.
@@ -21,6 +23,8 @@ pub(crate) enum Source {
     },
     File(Box<FileReader>),
     Stream(Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send>>),
+    /// The sender takes it apart, and reports how the stream has ended.
+    Observed(Box<(Source, oneshot::Sender<StreamError>)>),
     /// Keeps a failed source from reporting end-of-file on the next read.
     Failed(io::ErrorKind),
 }
@@ -78,6 +82,7 @@ impl Source {
                     chunk => break chunk.unwrap_or_default(),
                 }
             },
+            Self::Observed(observed) => return observed.0.poll_bytes(context, max_length),
             Self::Failed(kind) => return Poll::Ready(Err(io::Error::other(format!("an earlier read failed: {kind}")))),
         }))
     }
