@@ -1,6 +1,5 @@
 //! Outgoing calls.
 
-use std::future::poll_fn;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 
@@ -9,13 +8,15 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple};
-use tercet::{Remote, Value};
+use tercet::{CallError, Remote, UnknownReason, Value};
 
 use crate::error::{Error, parse_timeout};
-use crate::fork::Slot;
+use crate::exit::run_python_code;
 use crate::operation::Operation;
+use crate::poll_slot::PollSlot;
+use crate::received_value::ReceivedValue;
 use crate::reference::{Metadata, Reference};
-use crate::value::{ReceivedValue, to_value};
+use crate::value::to_value;
 
 static INTERCEPTS_CALLS: AtomicBool = AtomicBool::new(false);
 
@@ -35,7 +36,11 @@ pub struct RemoteMethod {
 #[pymethods]
 impl RemoteMethod {
     #[pyo3(signature = (*positional, **arguments))]
-    fn __call__(&self, positional: &Bound<'_, PyTuple>, arguments: Option<&Bound<'_, PyDict>>) -> PyResult<Py<Call>> {
+    pub fn __call__(
+        &self,
+        positional: &Bound<'_, PyTuple>,
+        arguments: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Py<Call>> {
         let target = self.prepare_target(positional.py())?;
         Call::create(positional.py(), target.call_dynamic(&self.name, self.convert_arguments(positional, arguments)?))
     }
@@ -59,8 +64,10 @@ impl RemoteMethod {
         static INTERCEPT_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let (target, mut metadata) = (self.target.get().clone_inner()?, self.target.get().metadata.clone());
         if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
-            let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
-            metadata = intercept_call.call1((&self.name, metadata))?.extract::<Metadata>()?;
+            metadata = run_python_code(py, || {
+                let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
+                intercept_call.call1((&self.name, metadata))?.extract::<Metadata>()
+            })?;
         }
         Ok(metadata.into_iter().fold(target, |target, (key, value)| target.with_metadata(key, value)))
     }
@@ -86,18 +93,33 @@ impl RemoteMethod {
 #[pyclass(module = "tercet", frozen, extends = Operation)]
 pub struct Call {
     /// `None` after `detach`.
-    inner: Slot<tercet::Call<Value>>,
+    inner: PollSlot<tercet::Call<Value>>,
 }
 
 impl Call {
     fn create(py: Python<'_>, call: tercet::Call<Value>) -> PyResult<Py<Self>> {
-        let inner = Slot::new(call);
+        let inner = PollSlot::<tercet::Call<Value>>::new(call);
         let this = Self { inner: inner.clone() };
-        let operation = Operation::new(poll_fn(move |context| match &mut *inner.lock()? {
-            Some(call) => call.poll_unpin(context).map_ok(ReceivedValue).map_err(Error::Call),
+        let outcome = inner.clone().poll_value(|call, context| match call {
+            Some(call) => call.poll_unpin(context).map_ok(CallResult).map_err(Error::Call),
             None => Poll::Ready(Err(Error::Usage("the call was detached, so its outcome is not available"))),
-        }));
+        });
+        let operation = Operation::new(outcome);
         Py::new(py, PyClassInitializer::from(operation).add_subclass(this))
+    }
+}
+
+/// The result of a method that ran. If it has no Python form, the call fails as it does for a Rust caller.
+struct CallResult(Value);
+
+impl<'py> IntoPyObject<'py> for CallResult {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = Error;
+
+    fn into_pyobject(self, py: Python<'py>) -> Result<Self::Output, Error> {
+        let to_call_error = |error: PyErr| CallError::OutcomeUnknown(UnknownReason::InvalidResult(error.to_string()));
+        ReceivedValue(self.0).into_pyobject(py).map_err(|error| Error::Call(to_call_error(error)))
     }
 }
 
@@ -114,7 +136,7 @@ impl Call {
 
     /// Lets the call proceed and discards its outcome. Raises `NotExecutedError` if it was refused at once.
     fn detach(&self) -> Result<(), Error> {
-        self.inner.lock()?.take().map_or(Ok(()), tercet::Call::detach).map_err(Error::Call)
+        self.inner.take()?.map_or(Ok(()), tercet::Call::detach).map_err(Error::Call)
     }
 
     /// Signals the handler through its `Context`. Unless the call has ended, its outcome becomes unknown.

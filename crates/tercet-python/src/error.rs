@@ -6,9 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use pyo3::exceptions::{PyStopAsyncIteration, PyValueError};
-use pyo3::{PyErr, PyResult, import_exception};
+use pyo3::import_exception;
+use pyo3::prelude::*;
+use pyo3::types::{PyTuple, PyType};
 use tercet::{CallError, ReferenceError};
 
+import_exception!(tercet, ApplicationError);
 import_exception!(tercet, BrokenReferenceError);
 import_exception!(tercet, ForkedProcessError);
 import_exception!(tercet, NotExecutedError);
@@ -54,6 +57,32 @@ impl From<Error> for PyErr {
             Error::EndOfIteration => PyStopAsyncIteration::new_err(()),
         }
     }
+}
+
+/// Creates an instance without `__init__`, in whose bytecode a signal handler could raise another exception.
+pub fn allocate_instance<'py>(
+    class: Bound<'py, PyType>,
+    arguments: impl IntoIterator<Item = Bound<'py, PyAny>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let arguments: Vec<_> = std::iter::once(class.clone().into_any()).chain(arguments).collect();
+    class.call_method1("__new__", PyTuple::new(class.py(), arguments)?)
+}
+
+pub fn create_application_error(value: Bound<'_, PyAny>) -> PyResult<PyErr> {
+    let exception = allocate_instance(value.py().get_type::<ApplicationError>(), [value.clone()])?;
+    exception.setattr("value", value)?;
+    Ok(PyErr::from_value(exception))
+}
+
+/// Returns an equal exception, so that the stored `error` gets no traceback. See [`Error`].
+pub fn copy_exception(py: Python<'_>, error: &PyErr) -> PyErr {
+    let copy = || {
+        let exception =
+            allocate_instance(error.get_type(py), error.value(py).getattr("args")?.cast_into::<PyTuple>()?)?;
+        exception.setattr("__dict__", error.value(py).getattr("__dict__")?.call_method0("copy")?)?;
+        Ok(PyErr::from_value(exception))
+    };
+    copy().unwrap_or_else(|error| error)
 }
 
 pub fn to_value_error(error: impl Display) -> PyErr {

@@ -3,29 +3,24 @@
 //! A child has copies of its parent's nodes but none of their threads, and a lock of theirs may be held forever. It
 //! must therefore neither use nor drop them.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
+use once_cell::race::OnceBox;
 use pyo3::prelude::*;
-use pyo3::sync::MutexExt;
 
 use crate::error::Error;
 
 /// The number of forks between the first process and this one.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
-/// The inode of the latest socket that a node has opened with each descriptor. It may be closed by now.
-type SocketTable = BTreeMap<RawFd, u64>;
-
-static SOCKETS: Mutex<SocketTable> = Mutex::new(BTreeMap::new());
-
-thread_local! {
-    /// The forking thread holds the lock, so that the child gets a consistent table.
-    static FORK_GUARD: Cell<Option<MutexGuard<'static, SocketTable>>> = const { Cell::new(None) };
-}
+/// The inode of the latest socket that a node has opened with each descriptor, or 0. It may be closed by now.
+///
+/// Segment `i` has `2^i` entries, from descriptor `2^i - 1` on. There is no lock: a fork would have to hold it across
+/// the hooks of other modules, which can release the GIL.
+static SOCKETS: [OnceBox<Vec<AtomicU64>>; 32] = [const { OnceBox::new() }; 32];
 
 /// A value that only the process which created it can use or drop.
 pub struct ProcessLocal<T> {
@@ -87,24 +82,20 @@ impl<T> Clone for Slot<T> {
 
 pub fn record_socket(socket: BorrowedFd<'_>) {
     if let Ok(status) = rustix::fs::fstat(socket) {
-        SOCKETS.lock().unwrap_or_else(PoisonError::into_inner).insert(socket.as_raw_fd(), status.st_ino);
+        let number = socket.as_raw_fd() as usize + 1;
+        let segment_length = 1 << number.ilog2();
+        let create_segment = || Box::new((0..segment_length).map(|_| AtomicU64::new(0)).collect());
+        let segment = SOCKETS[number.ilog2() as usize].get_or_init(create_segment);
+        segment[number - segment_length].store(status.st_ino, Ordering::Relaxed);
     }
-}
-
-#[pyfunction]
-pub fn prepare_fork(py: Python<'_>) {
-    // Another forking thread may hold the lock, and need the GIL to release it.
-    FORK_GUARD.set(Some(SOCKETS.lock_py_attached(py).unwrap_or_else(PoisonError::into_inner)));
-}
-
-#[pyfunction]
-pub fn finish_fork_in_parent() {
-    FORK_GUARD.take();
 }
 
 /// Returns the inode of each descriptor that may be a socket of the parent's nodes.
 #[pyfunction]
-pub fn finish_fork_in_child() -> SocketTable {
+pub fn finish_fork_in_child() -> BTreeMap<usize, u64> {
     GENERATION.fetch_add(1, Ordering::Relaxed);
-    FORK_GUARD.take().map(|mut sockets| std::mem::take(&mut *sockets)).unwrap_or_default()
+    crate::exit::forget_other_threads();
+    let entries = SOCKETS.iter().filter_map(OnceBox::get).flat_map(|segment| (segment.len() - 1..).zip(segment));
+    let inodes = entries.map(|(descriptor, inode)| (descriptor, inode.swap(0, Ordering::Relaxed)));
+    inodes.filter(|&(_, inode)| inode != 0).collect()
 }

@@ -5,14 +5,19 @@
 
 mod call;
 mod error;
+mod exit;
 mod fork;
 mod hosting;
 mod logging;
 mod messages;
 mod node;
+mod notifier;
 mod operation;
+mod poll_slot;
+mod received_value;
 mod reconnecting;
 mod reference;
+mod request;
 mod runtime;
 mod stream;
 mod value;
@@ -27,14 +32,17 @@ mod _native {
     #[pymodule_export]
     use crate::{
         call::{Call, RemoteMethod, enable_call_interception},
-        fork::{finish_fork_in_child, finish_fork_in_parent, prepare_fork},
-        hosting::{Context, Description, Request, RequestQueue},
+        exit::stop_other_threads,
+        fork::finish_fork_in_child,
+        hosting::{Description, RequestQueue},
         logging::open_log_socket,
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},
-        operation::{Notifier, Operation, Waiter},
+        notifier::Notifier,
+        operation::Operation,
         reconnecting::Reconnecting,
         reference::{Reference, Revoker},
+        request::{Context, Request},
         stream::{ByteStream, ByteWriter},
     };
 }

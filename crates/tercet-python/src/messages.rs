@@ -1,27 +1,31 @@
 //! The encoding and decoding of message streams. `tercet._messages` has the public class.
 
-use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 
 use futures_util::{StreamExt, stream};
+use pyo3::exceptions::{PyStopAsyncIteration, PyStopIteration};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyTuple, PyType};
 use tercet::{MessageError, MessageStream, Value};
 use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
 
-use crate::error::Error;
+use crate::error::{Error, allocate_instance, create_application_error};
 use crate::fork::{ProcessLocal, Slot};
-use crate::operation::{NONE, Operation};
-use crate::stream::ByteStream;
-use crate::value::{ReceivedValue, to_value};
+use crate::operation::{NONE, Operation, yield_to_python};
+use crate::poll_slot::PollSlot;
+use crate::received_value::ReceivedValue;
+use crate::stream::{ByteStream, CONSUMED};
+use crate::value::to_value;
 
 /// The key under which a value holds the byte stream of a message stream.
 pub const MESSAGES_KEY: &str = "$messages";
 /// How far a source runs ahead of its stream.
 const MAX_QUEUED_MESSAGES: usize = 32;
-/// Bounds the time for which one read blocks an event loop.
-const MAX_MESSAGES_PER_READ: usize = 256;
+/// A reader that never has to wait lets other tasks and signal handlers run after this many messages.
+const MESSAGES_PER_TURN: usize = 256;
 
 /// `None` is the end of a complete stream.
 type Item = Option<Result<Value, MessageError<Value>>>;
@@ -84,47 +88,121 @@ impl MessageWriter {
     }
 }
 
-/// The receiving end.
-#[pyclass(module = "tercet._native", frozen)]
+/// The base class of `MessageStream`, and its receiving end.
+///
+/// A read takes one message and returns it without running bytecode, so neither a cancellation nor an exception from a
+/// signal handler loses one.
+#[pyclass(module = "tercet._native", frozen, subclass)]
 pub struct MessageReader {
-    stream: Slot<MessageStream<Value, Value>>,
-    closed: ProcessLocal<CancellationToken>,
+    /// `None` after the end, an error or `close`.
+    source: PollSlot<Source>,
+    read_count: AtomicUsize,
+}
+
+enum Source {
+    /// Nothing has been read, so the stream can be sent.
+    Frames(ByteStream),
+    Messages(MessageStream<Value, Value>),
+}
+
+impl MessageReader {
+    /// Creates a `MessageStream` that reads `frames`.
+    pub fn from_frames(py: Python<'_>, frames: tercet::ByteStream) -> PyResult<Bound<'_, PyAny>> {
+        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        let stream = allocate_instance(CLASS.import(py, "tercet._messages", "MessageStream")?.clone(), [])?;
+        *stream.cast::<Self>()?.get().source.lock()? = Some(Source::Frames(ByteStream::from_received(frames)));
+        Ok(stream)
+    }
+
+    /// Passes the frames to `use_frames`, unless the stream was read or closed.
+    pub fn with_frames<T>(&self, use_frames: impl FnOnce(&ByteStream) -> Result<T, Error>) -> Result<T, Error> {
+        match &*self.source.lock()? {
+            Some(Source::Frames(frames)) => use_frames(frames),
+            _ => Err(CONSUMED),
+        }
+    }
+
+    /// The operation raises the exception of `create_end` after the last message.
+    fn read_message(&self, create_end: fn() -> PyErr) -> Operation {
+        let must_yield = (self.read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(MESSAGES_PER_TURN);
+        let source = self.source.clone();
+        Operation::new(async move {
+            if must_yield {
+                yield_to_python().await;
+            }
+            let item = source.clone().poll_value(|source, context| {
+                if let Some(Source::Frames(frames)) = source {
+                    *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));
+                }
+                let Some(Source::Messages(messages)) = source else { return Poll::Ready(Ok(None)) };
+                messages.poll_next_unpin(context).map(Ok)
+            });
+            Ok(ReceivedItem { item: item.await?, source, create_end })
+        })
+    }
 }
 
 #[pymethods]
 impl MessageReader {
+    /// The arguments are those of the subclass.
     #[new]
-    fn new(frames: &ByteStream) -> Result<Self, Error> {
-        let stream = Slot::new(MessageStream::from_frames(frames.take_inner()?));
-        Ok(Self { stream, closed: ProcessLocal::new(CancellationToken::new()) })
+    #[pyo3(signature = (*_arguments, **_keywords))]
+    fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> Self {
+        Self { source: PollSlot::new(None), read_count: AtomicUsize::new(0) }
     }
 
-    /// Waits for a batch of pairs of a kind and a value. Any kind but "message" is the stream's last.
-    fn read_items(&self) -> Result<Operation, Error> {
-        let (slot, closed) = (self.stream.clone(), self.closed.get()?.clone());
-        let read = poll_fn(move |context| {
-            let (mut slot, mut items) = (slot.lock()?, Vec::new());
-            let Some(stream) = slot.as_mut() else { return Poll::Ready(Ok(items)) };
-            while items.len() < MAX_MESSAGES_PER_READ
-                && items.last().is_none_or(|(kind, _)| *kind == "message")
-                && let Poll::Ready(item) = stream.poll_next_unpin(context)
-            {
-                let (kind, value) = match item {
-                    Some(Ok(message)) => ("message", message),
-                    Some(Err(MessageError::Application(error))) => ("error", error),
-                    Some(Err(MessageError::Stream(error))) => ("failure", error.to_string().into()),
-                    None => ("end", Value::Null),
-                };
-                items.push((kind, ReceivedValue(value)));
-            }
-            if items.is_empty() { Poll::Pending } else { Poll::Ready(Ok(items)) }
-        });
-        Ok(Operation::new(async move { closed.run_until_cancelled(read).await.unwrap_or(Ok(Vec::new())) }))
+    fn _set_frames(&self, frames: &ByteStream) -> Result<(), Error> {
+        *self.source.lock()? = Some(Source::Frames(ByteStream::from_local(frames.take_inner()?)));
+        Ok(())
     }
 
-    /// Also ends a read in progress, with an empty batch.
+    /// Discards the rest of the stream, which stops its source. A read in progress ends the iteration.
     fn close(&self) {
-        _ = self.closed.get().map(CancellationToken::cancel);
-        self.stream.clear();
+        self.source.clear();
+    }
+
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        self.read_message(|| PyStopIteration::new_err(())).wait(py)
+    }
+
+    fn __aiter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __anext__(&self) -> Operation {
+        self.read_message(|| PyStopAsyncIteration::new_err(()))
+    }
+}
+
+/// Converts to a message, or else closes `source` and raises the exception that ends the iteration.
+struct ReceivedItem {
+    item: Item,
+    source: PollSlot<Source>,
+    create_end: fn() -> PyErr,
+}
+
+impl<'py> IntoPyObject<'py> for ReceivedItem {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        let convert = |value| {
+            let object = ReceivedValue(value).into_pyobject(py);
+            object.map_err(|error| PyErr::from(Error::Stream(format!("cannot decode a message: {error}"))))
+        };
+        let result = match self.item {
+            Some(Ok(message)) => convert(message),
+            Some(Err(MessageError::Application(error))) => {
+                convert(error).and_then(create_application_error).and_then(Err)
+            }
+            Some(Err(MessageError::Stream(error))) => Err(Error::from_stream(error).into()),
+            None => Err((self.create_end)()),
+        };
+        result.inspect_err(|_| self.source.clear())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use pyo3::prelude::*;
@@ -12,12 +13,14 @@ use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
+use crate::exit::{extract_path, run_python_code};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
+use crate::received_value::ReceivedValue;
 use crate::reconnecting::Reconnecting;
 use crate::reference::Reference;
 use crate::runtime::ensure_runtime;
-use crate::value::{ReceivedValue, to_value};
+use crate::value::to_value;
 
 /// The part of `tercet.Node` that does not involve hosted Python objects.
 #[pyclass(module = "tercet._native", frozen)]
@@ -76,6 +79,11 @@ impl NativeNode {
         })
     }
 
+    /// Raises `ForkedProcessError` in a forked child.
+    fn check_process(&self) -> Result<(), Error> {
+        self.inner.get().map(drop)
+    }
+
     fn set_allowed_peers(&self, node_ids: &Bound<'_, PyAny>) -> PyResult<()> {
         self.inner.get()?;
         let allowed_peers =
@@ -126,13 +134,17 @@ impl NativeNode {
     }
 
     #[pyo3(signature = (timeout=None))]
-    fn shutdown(&self, timeout: Option<std::time::Duration>) -> PyResult<Operation> {
+    fn shutdown(&self, timeout: Option<Duration>) -> PyResult<Operation> {
         if self.inner.is_inherited() {
             return Ok(Operation::completed());
         }
         let (node, stopped) = (self.inner.get()?.clone(), self.stopped.get()?.clone());
         Ok(Operation::spawn(async move {
-            node.shutdown_within(timeout.unwrap_or(node.config().shutdown_timeout)).await;
+            // A shutdown that has already started has a timeout of its own.
+            if tokio::time::timeout(timeout.unwrap_or(Duration::MAX), node.shutdown()).await.is_err() {
+                node.interrupt_shutdown();
+                node.shutdown().await;
+            }
             stopped.cancel();
             Ok(NONE)
         })?)
@@ -140,18 +152,19 @@ impl NativeNode {
 }
 
 fn parse_node_ids(texts: &Bound<'_, PyAny>) -> PyResult<HashSet<NodeId>> {
-    texts.try_iter()?.map(|text| text?.extract::<&str>()?.parse().map_err(to_value_error)).collect()
+    let parse_id = |text: PyResult<Bound<'_, PyAny>>| text?.extract::<&str>()?.parse().map_err(to_value_error);
+    run_python_code(texts.py(), || texts.try_iter()?.map(parse_id).collect())
 }
 
 /// Atomically writes a URI to a file with mode 0600. It replaces a file at `path`.
 #[pyfunction]
-pub fn save_uri(uri: &str, path: PathBuf) -> PyResult<()> {
+pub fn save_uri(uri: &str, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> PyResult<()> {
     Ok(uri.parse::<Uri>().map_err(to_value_error)?.save(&path).map_err(|error| Error::from_file(&path, error))?)
 }
 
 /// Reads a URI from a file.
 #[pyfunction]
-pub fn load_uri(path: PathBuf) -> Result<String, Error> {
+pub fn load_uri(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<String, Error> {
     Ok(Uri::load(&path).map_err(|error| Error::from_file(&path, error))?.expose())
 }
 
@@ -161,7 +174,7 @@ fn load_config(source: &Bound<'_, PyAny>) -> PyResult<Config> {
         let settings = serde_json::to_value(to_value(source)?).map_err(to_value_error)?;
         return serde_path_to_error::deserialize(settings).map_err(|error| to_value_error(format!("config: {error}")));
     }
-    Config::load(source.extract::<PathBuf>()?).map_err(|error| match error {
+    Config::load(extract_path(source)?).map_err(|error| match error {
         ConfigError::Read { path, cause } => Error::from_file(&path, cause).into(),
         error => to_value_error(error),
     })
@@ -194,18 +207,18 @@ impl NodeKey {
 
     /// Reads a key file.
     #[staticmethod]
-    fn load(path: PathBuf) -> Result<Self, Error> {
+    fn load(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
         tercet::NodeKey::load(&path).map(Self).map_err(|error| Error::from_file(&path, error))
     }
 
     /// Reads a key file, after creating it with a new key if it does not exist.
     #[staticmethod]
-    fn load_or_generate(path: PathBuf) -> Result<Self, Error> {
+    fn load_or_generate(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
         tercet::NodeKey::load_or_generate(&path).map(Self).map_err(|error| Error::from_file(&path, error))
     }
 
     /// Creates a key file with mode 0600. Raises `FileExistsError` if `path` exists.
-    fn save(&self, path: PathBuf) -> Result<(), Error> {
+    fn save(&self, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<(), Error> {
         self.0.save(&path).map_err(|error| Error::from_file(&path, error))
     }
 

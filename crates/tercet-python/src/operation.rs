@@ -1,9 +1,7 @@
 //! A Rust future that Python can await or block on.
 
 use std::future::Future;
-use std::io::{self, Read, Write};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::net::UnixStream;
+use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -12,24 +10,29 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::{PyBaseException, PyStopIteration};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
+use pyo3::{IntoPyObjectExt, intern};
 
-use crate::error::Error;
+use crate::error::{Error, copy_exception};
+use crate::exit::run_python_code;
 use crate::fork::ProcessLocal;
-use crate::runtime::ensure_runtime;
+use crate::notifier::Notifier;
+use crate::runtime::spawn_task;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Work that completes later. Await it, pass it to `asyncio.create_task`, or call `wait` to block the thread.
 ///
-/// Cancelling a task that awaits an operation ends only that wait: the operation can be awaited again.
+/// Cancelling a task that awaits an operation ends only that wait: the operation can be awaited again. The
+/// exception is `ByteStream.save`, which it stops.
 #[pyclass(module = "tercet", frozen, generic, subclass)]
 pub struct Operation {
     future: ProcessLocal<SharedFuture>,
+    cancellation_hook: Option<Box<dyn Fn() + Send + Sync>>,
 }
 
 type SharedFuture = Shared<BoxFuture<'static, Result<Arc<Output>, Error>>>;
@@ -40,7 +43,14 @@ impl Operation {
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        Self { future: ProcessLocal::new(future.map(|result| result.map(Output::new)).boxed().shared()) }
+        let future = future.map(|result| result.map(Output::new)).boxed().shared();
+        Self { future: ProcessLocal::new(future), cancellation_hook: None }
+    }
+
+    /// Sets what happens when a wait is cancelled or interrupted. The operation's drop cannot replace this: a
+    /// cancelled task and the exception's traceback keep the operation alive.
+    pub fn on_cancellation(self, hook: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { cancellation_hook: Some(Box::new(hook)), ..self }
     }
 
     /// Returns an operation whose result, None, is available without an event loop.
@@ -55,9 +65,7 @@ impl Operation {
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
     {
-        let task = ensure_runtime()?.spawn(future);
-        // The runtime is never shut down and the task is never aborted, so a `JoinError` is a panic.
-        Ok(Self::new(task.map(|result| result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())))))
+        spawn_task(future).map(Self::new)
     }
 }
 
@@ -76,38 +84,98 @@ impl Operation {
                 return result?.to_python(py);
             }
             py.detach(|| thread::park_timeout(SIGNAL_CHECK_INTERVAL));
-            py.check_signals()?;
+            py.check_signals().inspect_err(|_| self.cancel_wait())?;
         }
     }
 
-    fn _has_result(&self) -> Result<bool, Error> {
-        Ok(self.future.get()?.peek().is_some())
-    }
-
-    fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        static AWAIT_OPERATION: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        AWAIT_OPERATION.import(this.py(), "tercet._event_loop", "await_operation")?.call1((this,))
+    fn __await__(this: Py<Self>) -> Awaiter {
+        Awaiter(this)
     }
 
     /// Part of the coroutine protocol, for asyncio tasks.
     #[pyo3(signature = (_value, /))]
-    fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        resume_task(this, &PyTuple::empty(this.py()))
+    fn send<'py>(&self, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        self.resume_task(_value.py())
     }
 
     /// Part of the coroutine protocol, for asyncio tasks.
     #[pyo3(signature = (*exception))]
-    fn throw<'py>(this: &Bound<'py, Self>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
-        resume_task(this, exception)
+    fn throw(&self, exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        self.cancel_wait();
+        // The arguments are an instance, or a class with an optional instance and traceback.
+        let instance = exception.iter().find(|argument| argument.is_instance_of::<PyBaseException>());
+        Err(PyErr::from_value(instance.map_or_else(|| exception.get_item(0), Ok)?))
     }
 
     /// Part of the coroutine protocol. It does not affect the operation.
     fn close(&self) {}
 }
 
-fn resume_task<'py>(operation: &Bound<'py, Operation>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
-    static RESUME_TASK: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    RESUME_TASK.import(operation.py(), "tercet._event_loop", "resume_task")?.call1((operation, exception))
+impl Operation {
+    /// Returns the asyncio future for which the task must wait, or raises `StopIteration` with the result.
+    ///
+    /// No bytecode runs between the completion and the return, so no signal handler can raise there and lose the result.
+    fn resume_task<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        static GET_DRIVER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let finish = |result: Result<Arc<Output>, Error>| Err(PyStopIteration::new_err((result?.to_python(py)?,)));
+        if let Some(result) = self.future.get()?.clone().now_or_never() {
+            return finish(result);
+        }
+        run_python_code(py, || {
+            let driver = GET_DRIVER.import(py, "tercet._event_loop", "get_driver")?.call0()?;
+            let (token, waker) = driver.getattr(intern!(py, "notifier"))?.cast::<Notifier>()?.get().create_waker()?;
+            let mut future = self.future.get()?.clone();
+            if let Poll::Ready(result) = future.poll_unpin(&mut Context::from_waker(&waker)) {
+                return finish(result);
+            }
+            driver.call_method1(intern!(py, "suspend_task"), (token, Waiter { _future: ProcessLocal::new(future) }))
+        })
+    }
+
+    fn cancel_wait(&self) {
+        self.cancellation_hook.iter().for_each(|hook| hook());
+    }
+}
+
+/// The iterator of an `await` expression. It has no state, because `anext` with a default creates one for each step.
+#[pyclass(module = "tercet._native", frozen)]
+pub struct Awaiter(Py<Operation>);
+
+#[pymethods]
+impl Awaiter {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.0.get().resume_task(py)
+    }
+
+    fn send<'py>(&self, value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        self.0.get().send(value)
+    }
+
+    #[pyo3(signature = (*exception))]
+    fn throw(&self, exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        self.0.get().throw(exception)
+    }
+
+    fn close(&self) {
+        self.0.get().cancel_wait();
+    }
+}
+
+/// Keeps the waker of one task registered with an operation.
+#[pyclass(module = "tercet._native", frozen)]
+struct Waiter {
+    _future: ProcessLocal<SharedFuture>,
+}
+
+/// Lets other tasks and signal handlers run. The first poll of an `await` has no waker and is repeated at once, so this
+/// is pending twice.
+pub async fn yield_to_python() {
+    tokio::task::yield_now().await;
+    tokio::task::yield_now().await;
 }
 
 /// The result of an operation that returns Python's `None`; PyO3 would convert `()` to an empty tuple.
@@ -128,11 +196,9 @@ impl Output {
     }
 
     fn to_python(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        let object = self.object.get_or_init(py, || {
-            let converter = self.converter.lock().take().expect("PyOnceLock runs its initializer once");
-            converter(py)
-        });
-        object.as_ref().map(|object| object.clone_ref(py)).map_err(|error| error.clone_ref(py))
+        let convert = || self.converter.lock().take().expect("PyOnceLock runs its initializer once")(py);
+        let object = run_python_code(py, || self.object.get_or_init(py, convert));
+        object.as_ref().map(|object| object.clone_ref(py)).map_err(|error| copy_exception(py, error))
     }
 }
 
@@ -141,74 +207,5 @@ struct ThreadWaker(Thread);
 impl Wake for ThreadWaker {
     fn wake(self: Arc<Self>) {
         self.0.unpark();
-    }
-}
-
-/// Tells an event loop which waiters to poll. Its socket is readable while the list of tokens is not empty.
-#[pyclass(module = "tercet._native", frozen)]
-pub struct Notifier(ProcessLocal<Arc<TokenQueue>>);
-
-struct TokenQueue {
-    tokens: Mutex<Vec<u64>>,
-    reader: UnixStream,
-    writer: UnixStream,
-}
-
-#[pymethods]
-impl Notifier {
-    #[new]
-    fn new() -> io::Result<Self> {
-        let (reader, writer) = UnixStream::pair()?;
-        reader.set_nonblocking(true)?;
-        Ok(Self(ProcessLocal::new(Arc::new(TokenQueue { tokens: Mutex::default(), reader, writer }))))
-    }
-
-    fn fileno(&self) -> Result<RawFd, Error> {
-        Ok(self.0.get()?.reader.as_raw_fd())
-    }
-
-    /// Call this once each time that the socket is readable.
-    fn take_tokens(&self) -> io::Result<Vec<u64>> {
-        // A forked child that runs its parent's event loop must leave the byte to the parent.
-        let Ok(queue) = self.0.get() else { return Ok(Vec::new()) };
-        (&queue.reader).read_exact(&mut [0])?;
-        Ok(std::mem::take(&mut queue.tokens.lock()))
-    }
-
-    fn create_waiter(&self, operation: &Operation, token: u64) -> Result<Waiter, Error> {
-        let waker = Waker::from(Arc::new(TokenWaker { queue: self.0.get()?.clone(), token }));
-        Ok(Waiter { future: ProcessLocal::new(operation.future.get()?.clone()), waker })
-    }
-}
-
-struct TokenWaker {
-    queue: Arc<TokenQueue>,
-    token: u64,
-}
-
-impl Wake for TokenWaker {
-    fn wake(self: Arc<Self>) {
-        let mut tokens = self.queue.tokens.lock();
-        tokens.push(self.token);
-        if tokens.len() == 1 {
-            drop(tokens);
-            // The queue owns both ends, and the socket holds at most one byte.
-            (&self.queue.writer).write_all(&[0]).expect("the notifier's socket is open and has capacity");
-        }
-    }
-}
-
-/// One task's wait for an operation.
-#[pyclass(module = "tercet._native")]
-pub struct Waiter {
-    future: ProcessLocal<SharedFuture>,
-    waker: Waker,
-}
-
-#[pymethods]
-impl Waiter {
-    /// Returns whether the operation is complete. If not, the notifier later reports this waiter's token.
-    fn poll(&mut self) -> Result<bool, Error> {
-        Ok(self.future.get_mut()?.poll_unpin(&mut Context::from_waker(&self.waker)).is_ready())
     }
 }

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::TryFutureExt;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use pyo3::exceptions::PyAttributeError;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use tercet::{Grant, ReferenceState, Remote};
 
-use crate::call::RemoteMethod;
+use crate::call::{Call, RemoteMethod};
 use crate::error::{Error, parse_seconds, parse_timeout, to_value_error};
 use crate::fork::{ProcessLocal, Slot};
-use crate::hosting::Context;
 use crate::operation::{NONE, Operation};
-use crate::value::ReceivedValue;
+use crate::poll_slot::PollSlot;
+use crate::request::Context;
 
 const STATE_NAMES: [&str; 6] = ["pending", "healthy", "suspect", "draining", "failed", "broken"];
 
@@ -121,17 +122,19 @@ impl Reference {
 
     /// Waits until the reference has capacity for another call, or is broken.
     fn writable(&self) -> PyResult<Operation> {
-        let inner = self.clone_inner()?;
-        Ok(Operation::new(async move {
-            inner.writable().await;
-            Ok(NONE)
-        }))
+        // A wait has a position in the reference's queue of waiters, which it must leave when nobody polls it.
+        let (inner, wait) = (self.clone_inner()?, PollSlot::<BoxFuture<'static, _>>::new(None));
+        let outcome = wait.clone().poll_value(move |wait, context| {
+            let inner = inner.clone();
+            let wait = wait.get_or_insert_with(|| async move { inner.writable().await }.boxed());
+            wait.poll_unpin(context).map(|()| Ok(NONE))
+        });
+        Ok(Operation::new(outcome).on_cancellation(move || wait.clear()))
     }
 
     /// Asks the object for its name, documentation and methods.
-    fn describe(&self) -> PyResult<Operation> {
-        let call = self.clone_inner()?.describe();
-        Ok(Operation::new(call.map_ok(|description| ReceivedValue::from_data(&description)).map_err(Error::Call)))
+    fn describe(this: Py<Self>, py: Python<'_>) -> PyResult<Py<Call>> {
+        Self::__getitem__(this, "$describe".into()).__call__(&PyTuple::empty(py), None)
     }
 
     /// Creates a certificate that the node `recipient_id` can redeem once, within `certificate_ttl`.

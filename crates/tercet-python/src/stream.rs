@@ -1,34 +1,41 @@
 //! Byte streams.
 
-use std::fs::{File, Permissions};
-use std::future::poll_fn;
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
-use std::task::Poll;
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use pyo3::prelude::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::Handle;
-use tokio::task::block_in_place;
+use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
-use crate::fork::Slot;
+use crate::exit::extract_path;
 use crate::operation::{NONE, Operation};
-use crate::runtime::ensure_runtime;
+use crate::poll_slot::PollSlot;
+use crate::runtime::{ensure_runtime, spawn_task};
 
-const CONSUMED: Error = Error::Usage("the stream was already sent, saved, closed or passed to a reader");
+pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
 
 /// A sequence of bytes of any length, as an argument or result of a call. It can be sent or read once.
 ///
 /// Iterate over it, with `for` or `async for`, to get its chunks. A truncated stream raises `StreamError`.
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteStream {
-    inner: Slot<tercet::ByteStream>,
+    inner: PollSlot<tercet::ByteStream>,
     is_received: bool,
+    /// A chunk may have been read, so the rest is not the whole stream.
+    is_read: AtomicBool,
+    /// Stops the `read_all` or `save` that has taken the stream.
+    stop_consumer: OnceLock<StopConsumer>,
 }
+
+type StopConsumer = Arc<dyn Fn() + Send + Sync>;
 
 impl ByteStream {
     pub fn from_received(stream: tercet::ByteStream) -> Self {
@@ -39,28 +46,47 @@ impl ByteStream {
         if self.is_received {
             return Err(Error::Usage("a received stream cannot be passed on; pass a reference to its source"));
         }
-        self.inner.lock()?.as_ref().map(drop).ok_or(CONSUMED)
+        self.inner.lock()?.as_ref().filter(|_| !self.is_read.load(Ordering::Relaxed)).map(drop).ok_or(CONSUMED)
     }
 
     pub fn take_inner(&self) -> Result<tercet::ByteStream, Error> {
-        self.inner.lock()?.take().ok_or(CONSUMED)
+        self.inner.take()?.ok_or(CONSUMED)
     }
 
     pub fn from_local(stream: tercet::ByteStream) -> Self {
-        Self { inner: Slot::new(stream), is_received: false }
+        Self { inner: PollSlot::new(stream), is_received: false, is_read: false.into(), stop_consumer: OnceLock::new() }
     }
 
     fn read_next(&self) -> io::Result<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
-        let inner = self.inner.clone();
+        self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
-        Ok(poll_fn(move |context| {
+        Ok(self.inner.clone().poll_value(move |stream, context| {
             let _guard = runtime.map(|runtime| runtime.enter());
-            match &mut *inner.lock()? {
+            match stream {
                 Some(stream) => stream.poll_next_unpin(context).map(Option::transpose).map_err(Error::from_stream),
                 None => Poll::Ready(Err(CONSUMED)),
             }
         }))
+    }
+
+    /// Runs `consumer` on the runtime. The returned function, `close` and the drop of the operation each drop it before
+    /// they return, so that it has no later effect.
+    fn spawn_consumer<T>(
+        &self,
+        consumer: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> io::Result<(Operation, StopConsumer)>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+    {
+        let slot = PollSlot::<BoxFuture<'static, _>>::new(consumer.boxed());
+        let outcome = spawn_task(slot.clone().poll_value(|consumer, context| match consumer {
+            Some(consumer) => consumer.poll_unpin(context),
+            None => Poll::Ready(Err(Error::Stream("the stream was closed, or its `save` was cancelled".into()))),
+        }))?;
+        let guard = slot.clear_on_drop();
+        let operation = Operation::new(outcome.inspect(|_| drop(guard)));
+        Ok((operation, self.stop_consumer.get_or_init(|| Arc::new(move || slot.clear())).clone()))
     }
 }
 
@@ -73,7 +99,7 @@ impl ByteStream {
 
     /// Opens a file as a stream. Its bytes do not pass through Python.
     #[staticmethod]
-    fn from_file(py: Python<'_>, path: PathBuf) -> Result<Self, Error> {
+    fn from_file(py: Python<'_>, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
         let open_file = || match File::open(&path)? {
             file if file.metadata()?.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
             file => Ok(file),
@@ -86,7 +112,7 @@ impl ByteStream {
     #[staticmethod]
     fn pipe() -> (ByteWriter, Self) {
         let (writer, stream) = tercet::ByteStream::pipe();
-        (ByteWriter { inner: Slot::new(writer) }, Self::from_local(stream))
+        (ByteWriter { inner: PollSlot::new(writer), is_busy: Arc::default() }, Self::from_local(stream))
     }
 
     /// Reads the next chunk, or None after the last one.
@@ -94,29 +120,32 @@ impl ByteStream {
         self.read_next().map(Operation::new)
     }
 
-    /// Reads the rest of the stream into memory.
+    /// Reads the rest of the stream into memory. Dropping the operation stops it.
     fn read_all(&self) -> PyResult<Operation> {
         let mut stream = self.take_inner()?;
-        Ok(Operation::spawn(async move {
+        let (operation, _) = self.spawn_consumer(async move {
             let mut data = Vec::new();
             stream.read_to_end(&mut data).await.map_err(Error::from_stream)?;
             Ok(data)
-        })?)
+        })?;
+        Ok(operation)
     }
 
     /// Writes the rest of the stream to a file, and returns the number of bytes.
     ///
     /// The file is created or replaced atomically, and only if the stream is complete. With `sync`, it is on disk
-    /// when the operation completes.
+    /// when the operation completes. Dropping the operation, or cancelling or interrupting a wait, stops it.
     #[pyo3(signature = (path, *, sync = true))]
-    fn save(&self, path: PathBuf, sync: bool) -> PyResult<Operation> {
-        let stream = self.take_inner()?;
-        Ok(Operation::spawn(async move { block_in_place(|| save_stream(stream, &path, sync)) })?)
+    fn save(&self, #[pyo3(from_py_with = extract_path)] path: PathBuf, sync: bool) -> PyResult<Operation> {
+        let path = std::path::absolute(&path).map_err(|error| Error::from_file(&path, error))?;
+        let (operation, stop) = self.spawn_consumer(save_stream(self.take_inner()?, path, sync))?;
+        Ok(operation.on_cancellation(move || stop()))
     }
 
-    /// Discards the rest of the stream, which stops its sender.
+    /// Discards the rest of the stream, which stops its sender. A read or `save` in progress fails.
     fn close(&self) {
         self.inner.clear();
+        self.stop_consumer.get().inspect(|stop| stop());
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {
@@ -137,37 +166,38 @@ impl ByteStream {
     }
 }
 
-fn save_stream(mut stream: tercet::ByteStream, path: &Path, sync: bool) -> Result<u64, Error> {
-    let to_file_error = |error| Error::from_file(path, error);
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(to_file_error)?;
-    if path.exists() && !path.is_file() {
-        return Err(to_file_error(io::Error::other("not a regular file")));
-    }
-    let directory = path.parent().unwrap_or(&path);
-    let permissions = path.metadata().map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
-    let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory).map_err(to_file_error)?;
-    let mut byte_count = 0;
-    while let Some(chunk) = Handle::current().block_on(stream.chunk()).map_err(Error::from_stream)? {
-        file.write_all(&chunk).map_err(to_file_error)?;
-        byte_count += chunk.len() as u64;
-    }
-    let sync_file = |file: &File| if sync { file.sync_all() } else { Ok(()) };
-    sync_file(file.as_file()).map_err(to_file_error)?;
-    file.persist(&path).map_err(|failure| to_file_error(failure.error))?;
-    File::open(directory).and_then(|directory| sync_file(&directory)).map_err(to_file_error)?;
-    Ok(byte_count)
+async fn save_stream(stream: tercet::ByteStream, path: PathBuf, sync: bool) -> Result<u64, Error> {
+    let stream_error = Arc::new(OnceLock::new());
+    let recorded_error = stream_error.clone();
+    let chunks = stream.inspect_err(move |error| _ = recorded_error.set(Error::Stream(error.to_string())));
+    let result = tercet::ByteStream::from_stream(chunks).save_with_sync(&path, sync).await;
+    result.map_err(|error| stream_error.get().cloned().unwrap_or_else(|| Error::File(error.kind(), error.to_string())))
 }
 
 /// The writing half of `ByteStream.pipe`. Unless `finish` completes, the receiver gets an error instead of the end.
 #[pyclass(module = "tercet", frozen)]
 pub struct ByteWriter {
-    /// A write holds the writer until it completes, so no later write or `finish` can pass it.
-    inner: Slot<tercet::ByteWriter>,
+    /// Dropping the writer fails the stream.
+    inner: PollSlot<tercet::ByteWriter>,
+    /// Set while a write is incomplete, so that no later write or `finish` can pass it, and for good by `finish`.
+    is_busy: Arc<AtomicBool>,
 }
 
 impl ByteWriter {
-    fn take_inner(&self) -> Result<tercet::ByteWriter, Error> {
-        self.inner.lock()?.take().ok_or(Error::Usage("the ByteWriter has ended, or its previous write was not awaited"))
+    /// Returns a future that polls the writer with `poll`. Dropping it before its success fails the stream.
+    fn start_write<F>(&self, mut poll: F) -> Result<impl Future<Output = Result<(), Error>> + use<F>, Error>
+    where
+        F: FnMut(&mut tercet::ByteWriter, &mut Context<'_>) -> Poll<io::Result<()>>,
+    {
+        if self.inner.lock()?.is_none() || self.is_busy.swap(true, Ordering::Relaxed) {
+            return Err(Error::Usage("the ByteWriter has ended, or its previous write was not awaited"));
+        }
+        let guard = self.inner.clear_on_drop();
+        let write = self.inner.clone().poll_value(move |writer, context| match writer {
+            Some(writer) => poll(writer, context).map_err(Error::from_stream),
+            None => Poll::Ready(Err(Error::Usage("the ByteWriter was aborted"))),
+        });
+        Ok(write.map(|result| result.map(|()| guard.disarm())))
     }
 }
 
@@ -175,21 +205,22 @@ impl ByteWriter {
 impl ByteWriter {
     /// Writes `data` when the receiver has capacity. Wait for each write before the next.
     fn write(&self, data: &[u8]) -> PyResult<Operation> {
-        let (mut writer, inner, chunk) = (self.take_inner()?, self.inner.clone(), Bytes::copy_from_slice(data));
+        let (chunk, is_busy) = (Bytes::copy_from_slice(data), self.is_busy.clone());
+        let write = self.start_write(move |writer, context| pin!(writer.write_chunk(chunk.clone())).poll(context))?;
         Ok(Operation::new(async move {
-            writer.write_chunk(chunk).await.map_err(Error::from_stream)?;
-            *inner.lock()? = Some(writer);
+            write.await?;
+            is_busy.store(false, Ordering::Relaxed);
             Ok(NONE)
         }))
     }
 
     /// Ends the stream.
     fn finish(&self) -> PyResult<Operation> {
-        let mut writer = self.take_inner()?;
-        Ok(Operation::spawn(async move { writer.shutdown().map_ok(|()| NONE).map_err(Error::from_stream).await })?)
+        let write = self.start_write(|writer, context| Pin::new(writer).poll_shutdown(context))?;
+        Ok(Operation::spawn(write.map(|result| result.map(|()| NONE)))?)
     }
 
-    /// Ends the stream with an error.
+    /// Ends the stream with an error, unless `finish` has completed. A write in progress fails.
     fn abort(&self) {
         self.inner.clear();
     }

@@ -78,3 +78,35 @@ def test_call_that_arrives_during_interpreter_exit_is_served():
     """)
     assert process.stderr == ""
     assert process.stdout == "1\n"
+
+
+@pytest.mark.parametrize("statement", ["echo.echo(value=Job())", "tercet.set_interceptors([Delay()]); echo.echo()"])
+def test_interpreter_exits_cleanly_while_a_native_call_runs_python_code(statement: str) -> None:
+    process = run_script(f"""
+        import dataclasses, threading, time
+
+        def sleep_in_native_call(*_):
+            is_called.set()
+            time.sleep(0.2)
+
+        @dataclasses.dataclass(init=False)
+        class Job:
+            job_id: None = property(sleep_in_native_call)
+
+        class Delay(tercet.Interceptor):
+            before_call = sleep_in_native_call
+
+        class SlowOutput:
+            closed = False
+            def flush(self, sleep=time.sleep, is_finalizing=sys.is_finalizing):
+                sleep(0.5 * is_finalizing())
+
+        def make_calls():
+            while True:
+                {statement}
+
+        echo, is_called, sys.stdout = tercet.Node().connect(uri).wait(), threading.Event(), SlowOutput()
+        threading.Thread(target=make_calls, daemon=True).start()
+        is_called.wait()
+    """)
+    assert (process.returncode, process.stderr) == (0, "")

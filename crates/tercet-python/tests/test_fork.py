@@ -1,5 +1,9 @@
 """Children of `os.fork`."""
 
+import subprocess
+import sys
+import textwrap
+
 from scripts import run_script
 
 
@@ -120,3 +124,38 @@ def test_parent_and_child_each_log_their_own_refusals() -> None:
         print_refusal_record()
     """)
     assert lines == 2 * ["tercet INFO True"]
+
+
+def test_child_does_not_read_the_messages_of_its_parent() -> None:
+    lines = list_output_lines("""
+        import time
+        stream = tercet.MessageStream(range(3))
+        time.sleep(0.2)
+        next(stream)
+        if os.fork() == 0:
+            try:
+                print(next(stream))
+            except tercet.ForkedProcessError:
+                print("refused")
+            sys.exit()
+        os.wait()
+        print(list(stream))
+    """)
+    assert lines == ["refused", "[1, 2]"]
+
+
+def test_node_can_start_while_another_thread_forks() -> None:
+    # A hook that was registered before the package's runs after it.
+    script = """
+        import os, threading
+        def start_node():
+            thread = threading.Thread(target=tercet.Node)
+            thread.start()
+            thread.join()
+        os.register_at_fork(before=start_node)
+        import tercet
+        if os.fork() == 0:
+            os._exit(0)
+        os.wait()
+    """
+    subprocess.run([sys.executable, "-W", "ignore", "-c", textwrap.dedent(script)], check=True, timeout=20)

@@ -2,11 +2,16 @@
 
 import asyncio
 import itertools
+import sys
 import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tercet
+
+ReceiveStream = Callable[[object], tercet.Call]
 
 
 class Relay:
@@ -154,3 +159,57 @@ async def test_stream_is_sent_once(relay, receive):
 async def test_description_names_the_stream_type(relay):
     return_types = {method["name"]: method["return_type"] for method in (await relay.describe())["methods"]}
     assert return_types["get_stream"] == "tercet.MessageStream[int]"
+
+
+async def test_closing_the_stream_closes_a_blocking_source_that_waits(receive: ReceiveStream) -> None:
+    is_closed = threading.Event()
+
+    class Subscription(Iterator[str]):
+        def __next__(self) -> str:
+            is_closed.wait(30)
+            raise StopIteration
+
+        def close(self) -> None:
+            is_closed.set()
+
+    (await receive(Subscription())).close()
+    assert await asyncio.to_thread(is_closed.wait, 10)
+
+
+def test_source_that_the_event_loop_closes_does_not_look_complete() -> None:
+    async def read_stream() -> None:
+        stream = tercet.MessageStream(generate_messages(range(1000)))
+        await asyncio.sleep(0.05)
+        await asyncio.get_running_loop().shutdown_asyncgens()
+        with pytest.raises(tercet.StreamError, match="interrupted"):
+            while await anext(stream, None) is not None:
+                pass
+
+    asyncio.run(read_stream())
+
+
+def test_threads_that_share_a_stream_get_each_message_once() -> None:
+    stream, interval = tercet.MessageStream(range(50_000)), sys.getswitchinterval()
+    sys.setswitchinterval(1e-6)
+    try:
+        with ThreadPoolExecutor(4) as executor:
+            parts = list(executor.map(list, 4 * [stream]))
+    finally:
+        sys.setswitchinterval(interval)
+    assert sorted(itertools.chain(*parts)) == list(range(50_000))
+
+
+async def test_each_message_that_is_read_restarts_the_timeout(receive: ReceiveStream) -> None:
+    stream = await receive(100_000 * [bytes(100)]).timeout(2)
+    await asyncio.sleep(0.5)
+    for _ in range(30):
+        await anext(stream)
+        await asyncio.sleep(0.1)
+    assert sum([1 async for _ in stream]) == 100_000 - 30
+
+
+async def test_reader_that_never_waits_lets_other_tasks_run(receive: ReceiveStream) -> None:
+    stream = await receive(range(1000))
+    await asyncio.sleep(0.5)
+    other_task = asyncio.create_task(asyncio.sleep(0))
+    assert any([other_task.done() async for _ in stream])

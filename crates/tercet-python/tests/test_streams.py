@@ -1,7 +1,11 @@
 """Byte streams."""
 
+import asyncio
+import contextlib
 import hashlib
 import random
+import resource
+from pathlib import Path
 
 import pytest
 
@@ -66,3 +70,52 @@ def test_unreadable_path_is_named(tmp_path):
         tercet.ByteStream.from_file(tmp_path / "absent")
     with pytest.raises(IsADirectoryError):
         tercet.ByteStream.from_file(tmp_path)
+
+
+async def test_more_saves_than_blocking_threads_can_overlap(tmp_path: Path) -> None:
+    pipes = [tercet.ByteStream.pipe() for _ in range(520)]
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, min(4096, hard_limit)), hard_limit))
+    saves = [stream.save(tmp_path / str(index), sync=False) for index, (_, stream) in enumerate(pipes)]
+    async with asyncio.timeout(30):
+        for writer, _ in pipes:
+            await writer.write(b"data")
+        for writer, _ in pipes:
+            await writer.finish()
+        assert await asyncio.gather(*saves) == len(pipes) * [4]
+
+
+async def test_anext_with_a_default_waits_for_a_chunk() -> None:
+    writer, stream = tercet.ByteStream.pipe()
+    read = asyncio.ensure_future(anext(stream, None))
+    await asyncio.sleep(0.05)
+    await writer.write(b"chunk")
+    assert await asyncio.wait_for(read, 10) == b"chunk"
+    await writer.finish()
+    assert await anext(stream, None) is None
+
+
+async def test_two_tasks_can_read_one_stream() -> None:
+    writer, stream = tercet.ByteStream.pipe()
+    reads = asyncio.gather(stream.read_chunk(), stream.read_chunk())
+    await asyncio.sleep(0.05)
+    await writer.write(b"chunk")
+    await writer.finish()
+    assert set(await asyncio.wait_for(reads, 10)) == {b"chunk", None}
+
+
+async def test_stream_that_was_read_is_not_sent(service: tercet.Reference) -> None:
+    stream = tercet.ByteStream(b"data")
+    assert list(stream) == [b"data"]
+    with pytest.raises(ValueError, match="already sent, read"):
+        service.hash_stream(data=stream)
+
+
+async def test_save_resolves_its_path_at_once_and_passes_on_no_special_mode(tmp_path: Path) -> None:
+    path = tmp_path / "program"
+    path.touch()
+    path.chmod(0o4700)
+    with contextlib.chdir(tmp_path):
+        save = tercet.ByteStream(b"data").save("program")
+    await save
+    assert (path.read_bytes(), path.stat().st_mode & 0o7777) == (b"data", 0o700)

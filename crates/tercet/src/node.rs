@@ -169,6 +169,12 @@ impl Node {
         self.supervisor().wait_until_stopped().await
     }
 
+    /// Makes a shutdown stop waiting, as its timeout would. For the Python package's response to Ctrl-C.
+    #[doc(hidden)]
+    pub fn interrupt_shutdown(&self) {
+        self.supervisor().shutdown_interrupted.cancel();
+    }
+
     pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
         let shared = partitions[0].clone();
         let guard = Arc::new(ShutdownGuard(Arc::new(Supervisor::new(partitions))));

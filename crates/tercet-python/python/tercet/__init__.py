@@ -20,6 +20,7 @@ from tercet._errors import (
     TercetError,
     unwrap_result,
 )
+from tercet._exit import register_exit_hook as _register_exit_hook
 from tercet._fork import register_fork_hooks as _register_fork_hooks
 from tercet._interceptors import Interceptor, set_interceptors
 from tercet._interface import method
@@ -69,4 +70,5 @@ __all__ = [
     "unwrap_result",
 ]
 
+_register_exit_hook()
 _register_fork_hooks()

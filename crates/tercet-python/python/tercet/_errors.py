@@ -47,3 +47,12 @@ def unwrap_result(result: Any) -> Any:
         case {"Err": value} if len(result) == 1:
             raise ApplicationError(value)
     raise TypeError(f"result must be {{'Ok': value}} or {{'Err': value}}, got {result!r:.100}")
+
+
+def format_exception(error: BaseException) -> str:
+    """Returns the type and message of `error` as text that UTF-8 can encode. It raises no exception."""
+    try:
+        message = str(error)
+    except Exception:
+        message = "<str() failed>"
+    return f"{type(error).__name__}: {message}".encode(errors="backslashreplace").decode()

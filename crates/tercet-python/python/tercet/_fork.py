@@ -4,11 +4,13 @@ import os
 import stat
 from contextlib import suppress
 
-from tercet._native import finish_fork_in_child, finish_fork_in_parent, prepare_fork
+from tercet._logging import start_log_thread
+from tercet._native import finish_fork_in_child
 
 
 def register_fork_hooks() -> None:
-    os.register_at_fork(before=prepare_fork, after_in_parent=finish_fork_in_parent, after_in_child=_close_sockets)
+    os.register_at_fork(after_in_child=_close_sockets)
+    os.register_at_fork(after_in_child=start_log_thread.cache_clear)
 
 
 def _close_sockets() -> None:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from contextvars import ContextVar
 
-from tercet._native import Context, enable_call_interception
+from tercet._native import Context, Request, enable_call_interception
 
 _TRACE_KEYS = ("traceparent", "tracestate")
 
@@ -22,6 +22,7 @@ class Interceptor:
         """Returns a context manager in which the handler runs.
 
         An exception before the handler starts refuses the call: the caller gets `NotExecutedError` with its message.
+        The reply is sent after the context manager has exited. An exception there gives `OutcomeUnknownError`.
         """
         return nullcontext()
 
@@ -45,15 +46,17 @@ def intercept_call(method: str, metadata: dict[str, str]) -> dict[str, str]:
     return metadata
 
 
-def intercept_handler(interface: str, method: str, context: Context) -> AbstractContextManager[object]:
+def intercept_handler(interface: str, request: Request) -> AbstractContextManager[object]:
     """Enters the interceptors, and returns a context manager that exits them."""
+    context = request.context
     metadata = context.metadata
     if not _interceptors and "traceparent" not in metadata:
         return nullcontext()
+    request.check_start()  # An overloaded host must not spend its time on calls that it will refuse.
     with ExitStack() as stack:
         enable_call_interception()
         token = trace_headers.set({key: metadata[key] for key in _TRACE_KEYS if key in metadata})
         stack.callback(trace_headers.reset, token)
         for interceptor in _interceptors:
-            stack.enter_context(interceptor.around_handler(interface, method, context))
+            stack.enter_context(interceptor.around_handler(interface, request.method, context))
         return stack.pop_all()

@@ -12,8 +12,8 @@ _MAX_LINE_BYTES = 8192
 
 
 @cache
-def start_log_thread(process_id: int) -> None:
-    """Starts one thread for each `process_id`: a forked child does not inherit its parent's."""
+def start_log_thread() -> None:
+    """Starts the process's thread, once. A forked child does not inherit it, and so clears the cache."""
     receiver = socket.socket(fileno=open_log_socket())
     receiver.setblocking(True)  # Overrides `socket.setdefaulttimeout`.
     threading.Thread(target=_forward_events, args=(receiver,), name="tercet-log", daemon=True).start()

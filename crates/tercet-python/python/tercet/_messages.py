@@ -1,25 +1,28 @@
 """Streams of messages. Rust threads never run Python code, so a task or a thread iterates over each source."""
 
 import asyncio
+import inspect
 import logging
 import threading
-from collections import deque
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
-from typing import Any, Generic, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from tercet._errors import ApplicationError, StreamError
-from tercet._native import ByteStream, MessageReader, MessageWriter, Operation
+from tercet._errors import ApplicationError, format_exception
+from tercet._native import MessageReader, MessageWriter, Operation
 
 T = TypeVar("T")
 
 # A source that never waits must not block its event loop.
 _MESSAGES_PER_TURN = 256
+# After this time, another thread closes a source that still waits for its next message.
+_CLOSE_DELAY_SECONDS = 0.5
+_INTERRUPTED_MESSAGE = "the source of the MessageStream was interrupted"
 
 _logger = logging.getLogger("tercet")
 _tasks: set[asyncio.Task[None]] = set()
 
 
-class MessageStream(Generic[T]):
+class MessageStream(MessageReader, Generic[T]):
     """A sequence of messages, as an argument or result of a call. It can be sent or read once.
 
     An asynchronous `source` runs on the current event loop, and any other in a thread. It runs only as fast as the
@@ -39,64 +42,12 @@ class MessageStream(Generic[T]):
             _tasks.add(task)
             task.add_done_callback(_tasks.discard)
         else:
-            threading.Thread(
-                target=_send_blocking, args=(iter(source), writer), name="tercet-source", daemon=True
-            ).start()
+            _BlockingSource(iter(source), writer).start_threads()
 
-    @classmethod
-    def _from_frames(cls, frames: ByteStream) -> Self:
-        stream = cls.__new__(cls)
-        stream._set_frames(frames)
-        return stream
+    if TYPE_CHECKING:
 
-    def _set_frames(self, frames: ByteStream) -> None:
-        self._frames = frames
-        self._reader: MessageReader | None = None
-        # The read outlives a cancelled wait, which therefore loses no message.
-        self._read: Operation[list[tuple[str, Any]]] | None = None
-        self._items: deque[tuple[str, Any]] = deque()
-
-    def close(self) -> None:
-        """Discards the rest of the stream, which stops its source."""
-        (self._reader or self._frames).close()
-        self._read, self._items = None, deque([("end", None)])
-
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> T:
-        while not self._items:
-            read = self._start_read()
-            self._finish_read(read, read.wait())
-        return self._pop_message(StopIteration)
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> T:
-        if not self._items:
-            await asyncio.sleep(0)  # Lets other tasks run even if the stream is never empty.
-        while not self._items:
-            read = self._start_read()
-            self._finish_read(read, await read)
-        return self._pop_message(StopAsyncIteration)
-
-    def _start_read(self) -> Operation[list[tuple[str, Any]]]:
-        self._reader = self._reader or MessageReader(self._frames)
-        self._read = self._read or self._reader.read_items()
-        return self._read
-
-    def _finish_read(self, read: object, items: list[tuple[str, Any]]) -> None:
-        if read is self._read:
-            self._read = None
-            self._items.extend(items)
-
-    def _pop_message(self, end_type: type[Exception]) -> T:
-        kind, value = self._items.popleft()
-        if kind == "message":
-            return value  # type: ignore[no-any-return]
-        self.close()
-        raise ApplicationError(value) if kind == "error" else StreamError(value) if kind == "failure" else end_type()
+        def __next__(self) -> T: ...
+        def __anext__(self) -> Operation[T]: ...
 
 
 def _end_stream(writer: MessageWriter, error: Exception) -> None:
@@ -106,18 +57,51 @@ def _end_stream(writer: MessageWriter, error: Exception) -> None:
         except Exception as conversion_error:
             error = conversion_error
     _logger.error("the source of a MessageStream raised an exception", exc_info=error)
-    writer.abort(f"{type(error).__name__}: {error}")
+    writer.abort(format_exception(error))
 
 
-def _send_blocking(source: Iterator[object], writer: MessageWriter) -> None:
-    try:
-        if all(writer.send(message).wait() for message in source):
-            writer.finish()
-    except Exception as error:
-        _end_stream(writer, error)
-    finally:
-        if hasattr(source, "close"):
-            source.close()
+def _is_closed_generator(source: object) -> bool:
+    """Other code, such as `shutdown_asyncgens`, can close a source between two messages. That looks like its end."""
+    return (inspect.isgenerator(source) and source.gi_frame is None) or (
+        inspect.isasyncgen(source) and source.ag_frame is None
+    )
+
+
+class _BlockingSource:
+    """Sends the messages of an iterator from a thread, and closes the iterator once."""
+
+    def __init__(self, source: Iterator[object], writer: MessageWriter) -> None:
+        self._source, self._writer = source, writer
+        self._close_permit = threading.Lock()
+
+    def start_threads(self) -> None:
+        sender = threading.Thread(target=self._send_messages, name="tercet-source", daemon=True)
+        sender.start()
+        if hasattr(self._source, "close") and not inspect.isgenerator(self._source):  # A running one refuses `close`.
+            arguments = (self._writer.closed(), sender)
+            threading.Thread(target=self._close_if_blocked, args=arguments, name="tercet-source", daemon=True).start()
+
+    def _send_messages(self) -> None:
+        try:
+            for message in self._source:
+                if not self._writer.send(message).wait() or _is_closed_generator(self._source):
+                    return
+            self._writer.finish()
+        except Exception as error:
+            if not self._close_permit.locked():
+                _end_stream(self._writer, error)
+        finally:
+            self._writer.abort(_INTERRUPTED_MESSAGE)
+            self._close_source()
+
+    def _close_if_blocked(self, closed: Operation[None], sender: threading.Thread) -> None:
+        closed.wait()
+        sender.join(_CLOSE_DELAY_SECONDS)
+        self._close_source()
+
+    def _close_source(self) -> None:
+        if hasattr(self._source, "close") and self._close_permit.acquire(blocking=False):
+            self._source.close()
 
 
 async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> None:
@@ -128,6 +112,8 @@ async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> N
                 return
             if (message_count := message_count + 1) % _MESSAGES_PER_TURN == 0:
                 await asyncio.sleep(0)
+            if _is_closed_generator(source):
+                return
         writer.finish()
     except Exception as error:
         _end_stream(writer, error)
@@ -141,7 +127,7 @@ async def _send_until_closed(source: AsyncIterator[object], writer: MessageWrite
     try:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     finally:
-        writer.abort("the source of the MessageStream was interrupted")
+        writer.abort(_INTERRUPTED_MESSAGE)
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)

@@ -3,11 +3,13 @@
 import asyncio
 import os
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any, Self
 
 from tercet._dispatch import Dispatcher
+from tercet._handlers import HostedObject
 from tercet._logging import start_log_thread
 from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
 from tercet._thread_pool import ThreadPool
@@ -24,7 +26,8 @@ class Node:
         advertise: Addresses to write in URIs and certificates. Default: the bound address.
         key: The node's identity. Default: a new key, so URIs do not survive a restart.
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
-        max_handler_threads: Number of `def` methods that can run at the same time.
+        max_handler_threads: Number of `def` methods that can run at the same time. One caller gets at most 3/4 of
+            the threads that the others leave free.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
     """
@@ -40,11 +43,11 @@ class Node:
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
     ) -> None:
-        start_log_thread(os.getpid())
+        start_log_thread()
         self._executor = ThreadPool(max_handler_threads)
         self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
-        self._dispatchers: dict[asyncio.AbstractEventLoop | None, Dispatcher] = {}
-        self._dispatchers_lock = threading.Lock()
+        self._dispatcher: Dispatcher | None = None
+        self._dispatcher_lock = threading.Lock()
 
     @property
     def id(self) -> str:
@@ -58,16 +61,16 @@ class Node:
 
     def host(self, target: object) -> Reference:
         """Returns a reference to `target`, which the node keeps until every reference to it is released."""
-        try:
-            loop = asyncio.get_running_loop()
-        except RuntimeError:
-            loop = None
-        with self._dispatchers_lock:
-            if loop not in self._dispatchers:
-                for closed_loop in [other for other in self._dispatchers if other and other.is_closed()]:
-                    del self._dispatchers[closed_loop]
-                self._dispatchers[loop] = Dispatcher(self._node, self._executor, loop)
-            return self._dispatchers[loop].host_object(target)
+        hosted = HostedObject(target)
+        with self._lock_dispatcher() as dispatcher:
+            return dispatcher.host_object(hosted)
+
+    @contextmanager
+    def _lock_dispatcher(self) -> Iterator[Dispatcher]:
+        self._node.check_process()  # A forked child may have inherited the lock while it was held.
+        with self._dispatcher_lock:
+            self._dispatcher = self._dispatcher or Dispatcher(self._node, self._executor)
+            yield self._dispatcher
 
     def publish(self, name: str, reference: Reference) -> str:
         """Returns a URI for a hosted object. The URI is a secret: whoever knows it can call the object."""

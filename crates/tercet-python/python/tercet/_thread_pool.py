@@ -1,59 +1,112 @@
 """The threads of `def` methods. `ThreadPoolExecutor` would join them at exit even after Ctrl-C."""
 
 import atexit
+import logging
 import os
 import queue
 import sys
 import threading
 import weakref
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
+from contextlib import suppress
 
-_JobQueue = queue.Queue[Callable[[], object] | None]
+_Job = Callable[[], object]
+
+# A caller gets a thread only while it has fewer than this many for each free one: at most 3/4 of what others leave.
+_THREADS_PER_FREE_THREAD = 3
+
+_logger = logging.getLogger("tercet")
 
 
 class ThreadPool:
-    """Starts jobs in order on up to `max_thread_count` daemon threads, which end when the pool is collected."""
+    """Runs jobs on up to `max_thread_count` daemon threads, which end when the pool is collected."""
 
     def __init__(self, max_thread_count: int) -> None:
         if max_thread_count < 1:
             raise ValueError(f"max_handler_threads must be at least 1, not {max_thread_count}")
-        self._jobs = _JobQueue()
-        self._idle_threads = threading.Semaphore(0)
-        self._unstarted_threads = threading.Semaphore(max_thread_count)
-        weakref.finalize(self, self._jobs.put, None).atexit = False
+        self._scheduler = _Scheduler(max_thread_count)
+        weakref.finalize(self, self._scheduler.admitted_jobs.put, None).atexit = False
         _open_pools.add(self)
 
-    def submit(self, job: Callable[[], object]) -> None:
-        """Queues `job`, which must not raise an exception."""
+    def submit(self, caller: str, job: _Job) -> None:
+        """Queues `job` behind the other jobs of `caller`. Raises `RuntimeError` if it will never run."""
         if self not in _open_pools:
             raise RuntimeError("the thread pool is shut down")
-        if not self._idle_threads.acquire(blocking=False) and self._unstarted_threads.acquire(blocking=False):
-            arguments = (self._jobs, self._idle_threads)
-            try:
-                threading.Thread(target=_run_jobs, args=arguments, name="tercet-handler", daemon=True).start()
-            except RuntimeError:
-                self._unstarted_threads.release()
-                raise
-        self._jobs.put(job)
+        self._scheduler.add_job(caller, job)
 
     def shutdown(self, *, wait: bool) -> None:
         """Refuses later jobs and, if `wait` is true, waits for earlier ones."""
         _open_pools.discard(self)
         if wait:
-            self._jobs.join()
+            self._scheduler.wait_until_idle()
+
+
+class _Scheduler:
+    """Admits the jobs of different callers in turn. The threads refer only to this part of the pool."""
+
+    def __init__(self, max_thread_count: int) -> None:
+        self.admitted_jobs = queue.SimpleQueue[tuple[str, _Job] | None]()
+        self._max_thread_count = max_thread_count
+        self._condition = threading.Condition()
+        self._waiting_jobs = OrderedDict[str, deque[_Job]]()
+        self._admitted_counts = Counter[str]()
+        self._admitted_count = 0
+        self._thread_count = 0
+
+    def add_job(self, caller: str, job: _Job) -> None:
+        with self._condition:
+            if self._thread_count == 0:
+                self._start_thread()
+            self._waiting_jobs.setdefault(caller, deque()).append(job)
+            self._admit_jobs()
+
+    def wait_until_idle(self) -> None:
+        with self._condition:
+            self._condition.wait_for(lambda: self._admitted_count == 0)
+
+    def _admit_jobs(self) -> None:
+        while (caller := self._choose_caller()) is not None:
+            jobs = self._waiting_jobs.pop(caller)
+            self.admitted_jobs.put((caller, jobs.popleft()))
+            if jobs:
+                self._waiting_jobs[caller] = jobs
+            self._admitted_counts[caller] += 1
+            self._admitted_count += 1
+            if self._thread_count < self._admitted_count:
+                with suppress(RuntimeError):  # The job waits for an existing thread.
+                    self._start_thread()
+
+    def _choose_caller(self) -> str | None:
+        if max_count := _THREADS_PER_FREE_THREAD * (self._max_thread_count - self._admitted_count):
+            return next((caller for caller in self._waiting_jobs if self._admitted_counts[caller] < max_count), None)
+        return None
+
+    def _start_thread(self) -> None:
+        threading.Thread(target=self._run_jobs, name="tercet-handler", daemon=True).start()
+        self._thread_count += 1
+
+    def _run_jobs(self) -> None:
+        while admitted := self.admitted_jobs.get():
+            caller, job = admitted
+            try:
+                job()
+            except BaseException:
+                with suppress(BaseException):  # A log handler may be what has failed.
+                    _logger.exception("a handler thread could not report the outcome of a call")
+            del admitted, job  # Releases the call's object.
+            with self._condition:
+                self._admitted_count -= 1
+                self._admitted_counts[caller] -= 1
+                if self._admitted_counts[caller] == 0:
+                    del self._admitted_counts[caller]
+                self._admit_jobs()
+                self._condition.notify_all()
+        self.admitted_jobs.put(None)
 
 
 _open_pools: weakref.WeakSet[ThreadPool] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_open_pools.clear)
-
-
-def _run_jobs(jobs: _JobQueue, idle_threads: threading.Semaphore) -> None:
-    while job := jobs.get():
-        job()
-        del job  # Releases the call's arguments.
-        idle_threads.release()
-        jobs.task_done()
-    jobs.put(None)
 
 
 @atexit.register

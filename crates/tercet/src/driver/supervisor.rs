@@ -10,6 +10,7 @@ use tercet_proto::{Endpoint, Phase};
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::Driver;
 use super::listener::accept_connections;
@@ -51,6 +52,8 @@ impl ShutdownReport {
 pub(crate) struct Supervisor {
     pub partitions: Vec<Arc<Shared>>,
     shutdown_deadline: SetOnce<Instant>,
+    /// Ends a shutdown's wait before its deadline.
+    pub shutdown_interrupted: CancellationToken,
     /// Notified after each iteration of a driver while the node drains, and when it has stopped.
     progressed: Notify,
     report: OnceLock<ShutdownReport>,
@@ -58,7 +61,8 @@ pub(crate) struct Supervisor {
 
 impl Supervisor {
     pub(crate) fn new(partitions: Vec<Arc<Shared>>) -> Self {
-        Self { partitions, shutdown_deadline: SetOnce::new(), progressed: Notify::new(), report: OnceLock::new() }
+        let (shutdown_deadline, shutdown_interrupted, progressed, report) = Default::default();
+        Self { partitions, shutdown_deadline, shutdown_interrupted, progressed, report }
     }
 
     /// Starts the tasks of `node`.
@@ -132,7 +136,8 @@ impl Supervisor {
     async fn wait_for_shutdown(&self) {
         let deadline = *self.shutdown_deadline.wait().await;
         let mut report = ShutdownReport::default();
-        if tokio::time::timeout_at(deadline, self.wait_for_partitions(Endpoint::is_drained)).await.is_err() {
+        let drain = tokio::time::timeout_at(deadline, self.wait_for_partitions(Endpoint::is_drained));
+        if self.shutdown_interrupted.run_until_cancelled(drain).await.is_none_or(|result| result.is_err()) {
             let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = self.collect_statistics();
             report = ShutdownReport { incoming_call_count, outgoing_call_count, stream_count, ..report };
         }

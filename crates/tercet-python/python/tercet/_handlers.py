@@ -1,0 +1,124 @@
+"""Runs one call: its interceptors, the last check, the method and the reply."""
+
+import asyncio
+import contextvars
+import itertools
+import logging
+import traceback
+import types
+from collections.abc import Callable, Coroutine, Generator
+from contextlib import AbstractContextManager
+from functools import partial
+from typing import Any
+
+from tercet._errors import format_exception
+from tercet._interceptors import intercept_handler
+from tercet._interface import get_interface
+from tercet._native import Request
+
+_logger = logging.getLogger("tercet")
+
+# The variables with which the current handler began. An object that it hosts gets those, and none of its call's.
+_object_variables: contextvars.ContextVar[contextvars.Context] = contextvars.ContextVar("tercet_object_variables")
+
+
+class HostedObject:
+    """An object, with the event loop and the context variables with which it was hosted."""
+
+    def __init__(self, target: object) -> None:
+        self.interface = get_interface(type(target))
+        self.loop: asyncio.AbstractEventLoop | None = None
+        try:
+            self.loop = asyncio.get_running_loop()
+        except RuntimeError:
+            if any(method.is_async for method in self.interface.methods.values()):
+                message = f"{type(target).__qualname__} has async methods; host it from a running event loop"
+                raise RuntimeError(message) from None
+        self._target = target
+        variables = _object_variables.get(None)
+        self._variables = contextvars.copy_context() if variables is None else variables
+
+    def run_blocking_method(self, request: Request) -> None:
+        contextvars.Context().run(self._call_blocking_method, request)
+
+    def run_async_method(self, request: Request) -> Coroutine[Any, Any, None]:
+        """The task that runs the coroutine must have no context variables."""
+        is_concurrent = self.interface.methods[request.method].is_concurrent
+        return self._call_concurrent_method(request) if is_concurrent else self._call_async_method(request)
+
+    def _call_blocking_method(self, request: Request) -> None:
+        try:
+            with self._enter_interceptors(request):
+                request.record_result(self._start_method(request))
+        except BaseException as error:  # `SystemExit` must not end a thread of the pool.
+            _report_exception(request, error)
+        finally:
+            request.send_reply()
+
+    async def _call_async_method(self, request: Request) -> None:
+        try:
+            with self._enter_interceptors(request):
+                request.record_result(await self._start_method(request))
+        except (asyncio.CancelledError, GeneratorExit):
+            request.record_failure("the handler's task was cancelled")
+            raise
+        except BaseException as error:
+            _report_exception(request, error)
+            if isinstance(error, KeyboardInterrupt) or (isinstance(error, SystemExit) and _is_from_signal(error)):
+                raise
+        finally:
+            request.send_reply()
+
+    async def _call_concurrent_method(self, request: Request) -> None:
+        await _run_with_callback(self._call_async_method(request), request.unblock_queue)
+
+    def _enter_interceptors(self, request: Request) -> AbstractContextManager[object]:
+        for variable, value in self._variables.items():
+            variable.set(value)
+        _object_variables.set(self._variables)
+        return intercept_handler(type(self._target).__name__, request)
+
+    def _start_method(self, request: Request) -> Any:
+        try:
+            keywords = self.interface.methods[request.method].bind_arguments(request.take_arguments(), request.context)
+        except (TypeError, ValueError) as error:
+            request.reject_arguments(str(error))
+            raise
+        handler = partial(getattr(self._target, request.method), **keywords)
+        request.record_start()
+        return handler()
+
+
+@types.coroutine
+def _run_with_callback(coroutine: Coroutine[Any, Any, None], callback: Callable[[], None]) -> Generator[Any, Any, None]:
+    """Awaits `coroutine`, and calls `callback` after its first step."""
+    try:
+        try:
+            future = coroutine.send(None)
+        finally:
+            callback()
+        while True:
+            try:
+                yield future
+                break
+            except BaseException as error:
+                resume = partial(coroutine.throw, error)
+            future = resume()
+    except StopIteration:
+        return
+    yield from coroutine
+
+
+def _is_from_signal(error: BaseException) -> bool:
+    """Whether a signal handler raised `error`. Such a handler has the frame that it interrupted as an argument."""
+    for (caller, _), (frame, _) in itertools.pairwise(traceback.walk_tb(error.__traceback__)):
+        for value in frame.f_locals.values():
+            if value is caller or (type(value) is tuple and any(element is caller for element in value)):
+                return True
+    return False
+
+
+def _report_exception(request: Request, error: BaseException) -> None:
+    request.record_failure(format_exception(error))
+    if request.has_started:
+        _logger.error("method %s raised an exception", request.method, exc_info=error)

@@ -1,0 +1,207 @@
+//! An incoming call, from its arrival in Python to its reply.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use tercet::{RequestError, Value};
+use tokio::sync::oneshot;
+
+use crate::error::{Error, NotExecutedError};
+use crate::fork::ProcessLocal;
+use crate::operation::{NONE, Operation};
+use crate::received_value::ReceivedValue;
+use crate::value::to_value;
+
+/// The time that a call needs besides its method's duration, for its result to reach the caller.
+const REPLY_MARGIN: Duration = Duration::from_millis(50);
+
+/// The moving average of a method's duration.
+pub type MeanDuration = Arc<Mutex<Duration>>;
+
+type Outcome = Result<Value, RequestError>;
+
+/// An incoming call. Its outcome is recorded first and sent later, when the interceptors have exited.
+///
+/// Whatever ends it before `record_start`, including its drop, is a refusal. The node then lets no later call or gift
+/// pass it in silence.
+#[pyclass(module = "tercet._native", frozen)]
+pub struct Request {
+    #[pyo3(get)]
+    object_key: u64,
+    #[pyo3(get)]
+    method: String,
+    queued_at: Instant,
+    started_at: OnceLock<Instant>,
+    mean_duration: MeanDuration,
+    context: ProcessLocal<tercet::Context>,
+    arguments: ProcessLocal<Mutex<Value>>,
+    outcome: ProcessLocal<Mutex<Option<Outcome>>>,
+    reply: ProcessLocal<Mutex<Option<oneshot::Sender<Outcome>>>>,
+}
+
+impl Request {
+    /// Returns the request and a future of its reply.
+    pub fn new(
+        object_key: u64,
+        method: &str,
+        context: tercet::Context,
+        arguments: Value,
+        mean_duration: MeanDuration,
+    ) -> (Self, impl Future<Output = Outcome> + use<>) {
+        let (sender, receiver) = oneshot::channel();
+        let request = Self {
+            object_key,
+            method: method.to_owned(),
+            queued_at: Instant::now(),
+            started_at: OnceLock::new(),
+            mean_duration,
+            context: ProcessLocal::new(context),
+            arguments: ProcessLocal::new(arguments.into()),
+            outcome: ProcessLocal::new(None.into()),
+            reply: ProcessLocal::new(Some(sender).into()),
+        };
+        (request, async { receiver.await.expect("the drop of a request sends its reply") })
+    }
+
+    /// The first error counts. It replaces a result.
+    fn record_outcome(&self, outcome: Outcome) {
+        if let Ok(mut recorded) = self.outcome.get().map(Mutex::lock)
+            && !matches!(*recorded, Some(Err(_)))
+        {
+            *recorded = Some(outcome);
+        }
+    }
+
+    fn create_failure(&self, message: String) -> RequestError {
+        if self.has_started() { RequestError::HandlerPanicked(message) } else { RequestError::Refused(message) }
+    }
+
+    /// Sends the recorded outcome, or else a failure with `default_message`. Only the first reply counts.
+    fn send_outcome(&self, default_message: &str) {
+        let (Ok(sender), Ok(outcome)) = (self.reply.get(), self.outcome.get()) else { return };
+        let Some(sender) = sender.lock().take() else { return };
+        if let Some(started_at) = self.started_at.get() {
+            let mut mean_duration = self.mean_duration.lock();
+            *mean_duration = (3 * *mean_duration + started_at.elapsed()) / 4;
+        }
+        let outcome = outcome.lock().take().unwrap_or_else(|| Err(self.create_failure(default_message.into())));
+        // The receiver is gone if the node has stopped.
+        _ = sender.send(outcome);
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.send_outcome("the object's event loop or node has stopped");
+    }
+}
+
+#[pymethods]
+impl Request {
+    #[getter]
+    fn context(&self) -> Result<Context, Error> {
+        Ok(Context(ProcessLocal::new(self.context.get()?.clone())))
+    }
+
+    #[getter]
+    fn caller(&self) -> Result<String, Error> {
+        self.context()?.caller()
+    }
+
+    #[getter]
+    fn has_started(&self) -> bool {
+        self.started_at.get().is_some()
+    }
+
+    /// Records a refusal and raises `NotExecutedError`, unless the method may start now.
+    fn check_start(&self) -> PyResult<()> {
+        // In an overload every call would start just before its deadline, and miss it (`journal/python-start-check.md`).
+        // The wait bounds the requirement, so that an idle host refuses nothing.
+        let min_time_remaining = (2 * *self.mean_duration.lock() + REPLY_MARGIN).min(self.queued_at.elapsed());
+        self.context.get()?.check_start(min_time_remaining).map_err(|error| {
+            let exception = NotExecutedError::new_err(error.to_string());
+            self.record_outcome(Err(error));
+            exception
+        })
+    }
+
+    /// Makes the last check, as `check_start` does. The method must follow directly.
+    fn record_start(&self) -> PyResult<()> {
+        self.check_start()?;
+        _ = self.started_at.set(Instant::now());
+        Ok(())
+    }
+
+    /// Lets later calls start, if this one has started.
+    fn unblock_queue(&self) {
+        if let (true, Ok(context)) = (self.has_started(), self.context.get()) {
+            context.unblock_queue();
+        }
+    }
+
+    fn take_arguments(&self) -> Result<ReceivedValue, Error> {
+        Ok(ReceivedValue(std::mem::take(&mut self.arguments.get()?.lock())))
+    }
+
+    fn record_result(&self, result: &Bound<'_, PyAny>) -> PyResult<()> {
+        let record_error = |error: &PyErr| self.record_outcome(Err(RequestError::InvalidResult(error.to_string())));
+        self.record_outcome(Ok(to_value(result).inspect_err(record_error)?));
+        Ok(())
+    }
+
+    fn reject_arguments(&self, message: String) {
+        self.record_outcome(Err(RequestError::InvalidArguments(message)));
+    }
+
+    fn record_failure(&self, message: String) {
+        self.record_outcome(Err(self.create_failure(message)));
+    }
+
+    fn send_reply(&self) {
+        self.send_outcome("an interceptor has suppressed the call's exception");
+    }
+}
+
+/// The caller, metadata, deadline and cancellation state of a call.
+#[pyclass(module = "tercet", frozen)]
+pub struct Context(pub ProcessLocal<tercet::Context>);
+
+#[pymethods]
+impl Context {
+    /// The authenticated ID of the calling node.
+    #[getter]
+    fn caller(&self) -> Result<String, Error> {
+        Ok(self.0.get()?.caller().to_string())
+    }
+
+    /// A copy of the metadata that the caller has set.
+    #[getter]
+    fn metadata(&self) -> Result<BTreeMap<&str, &str>, Error> {
+        Ok(self.0.get()?.metadata().iter().collect())
+    }
+
+    /// The seconds until the caller stops waiting, or None for a call with streams or without a timeout. A late
+    /// `timeout` changes it. The handler is not aborted when it reaches zero.
+    #[getter]
+    fn time_remaining(&self) -> Result<Option<f64>, Error> {
+        Ok(self.0.get()?.deadline().map(|deadline| (deadline - Instant::now()).as_secs_f64()))
+    }
+
+    /// Whether the caller has stopped waiting for the result.
+    #[getter]
+    fn is_cancelled(&self) -> Result<bool, Error> {
+        Ok(self.0.get()?.is_cancelled())
+    }
+
+    /// Waits until `is_cancelled` is true.
+    fn cancelled(&self) -> Result<Operation, Error> {
+        let context = self.0.get()?.clone();
+        Ok(Operation::new(async move {
+            context.cancelled().await;
+            Ok(NONE)
+        }))
+    }
+}

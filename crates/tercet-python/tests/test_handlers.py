@@ -1,0 +1,262 @@
+"""How a call starts and ends on its host."""
+
+import asyncio
+import contextlib
+import contextvars
+import gc
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+
+import tercet
+from objects import wait_until
+from scripts import run_script
+
+TENANT = contextvars.ContextVar("tenant", default="none")
+
+
+class BlockingShard:
+    def __init__(self) -> None:
+        self.entries: list[str] = []
+        self.error: BaseException = KeyError("absent")
+
+    @tercet.method
+    def append(self, entry: str, delay_s: float = 0) -> None:
+        time.sleep(delay_s)
+        self.entries.append(entry)
+
+    @tercet.method
+    def raise_error(self) -> None:
+        raise self.error
+
+    @tercet.method
+    def get_tenant(self) -> str:
+        return TENANT.get()
+
+
+class Shard(BlockingShard):
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_open = asyncio.Event()
+
+    @tercet.method
+    async def wait_until_open(self) -> None:
+        self.entries.append("waiting")
+        await self.is_open.wait()
+
+    @tercet.method
+    async def append_async(self, entry: str) -> None:
+        self.entries.append(entry)
+
+    @tercet.method
+    async def raise_error_async(self) -> None:
+        raise self.error
+
+    @tercet.method(concurrent=True)
+    async def get_tenant_async(self) -> str:
+        return TENANT.get()
+
+    @tercet.method(concurrent=True)
+    async def catch_timeout(self) -> str:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0.01):
+                await self.is_open.wait()
+        await asyncio.sleep(0)
+        return "continued"
+
+
+@pytest.fixture
+def server() -> Shard:
+    return Shard()
+
+
+@pytest.fixture(autouse=True)
+def remove_interceptors() -> Iterator[None]:
+    yield
+    tercet.set_interceptors([])
+
+
+def set_handler_wrapper(function: Callable[[str], Iterator[None]]) -> None:
+    """Runs every handler in the context manager of `function(method)`."""
+
+    class Wrapper(tercet.Interceptor):
+        def around_handler(self, interface: str, method: str, context: tercet.Context) -> Any:
+            return contextlib.contextmanager(function)(method)
+
+    tercet.set_interceptors([Wrapper()])
+
+
+async def test_no_call_passes_one_that_an_interrupted_host_cannot_start(
+    host: tercet.Node, service: tercet.Reference, server: Shard
+) -> None:
+    service.wait_until_open().detach()
+    service.append(entry="reserve").detach()
+    call = service.append_async(entry="put")
+    await wait_until(lambda: server.entries and host.get_statistics()["incoming_call_count"] == 3)
+    asyncio.get_running_loop().call_soon(server.is_open.set)
+    await host.__aexit__(KeyboardInterrupt, KeyboardInterrupt(), None)
+    with contextlib.suppress(tercet.CallError):
+        await call
+    assert server.entries[1:2] in ([], ["reserve"])
+
+
+async def test_method_does_not_start_after_a_revocation_during_its_interceptor(
+    host: tercet.Node, service: tercet.Reference, server: Shard
+) -> None:
+    is_checking, may_continue = threading.Event(), threading.Event()
+
+    def check_token(method: str) -> Iterator[None]:
+        is_checking.set()
+        may_continue.wait(20)
+        yield
+
+    set_handler_wrapper(check_token)
+    revocable, revoker = service.revocable()
+    call = host.redeem(await revocable.issue_certificate(host.id)).append(entry="revoked")
+    await wait_until(is_checking.is_set)
+    await revoker.revoke()
+    may_continue.set()
+    with pytest.raises(tercet.NotExecutedError, match="revoked"):
+        await call
+    assert server.entries == []
+
+
+@pytest.mark.parametrize("method", ["append", "append_async"])
+async def test_failed_exit_of_an_interceptor_fails_the_call(service: tercet.Reference, method: str) -> None:
+    def run_transaction(method: str) -> Iterator[None]:
+        yield
+        raise OSError("the commit has failed")
+
+    set_handler_wrapper(run_transaction)
+    with pytest.raises(tercet.OutcomeUnknownError, match="the commit has failed"):
+        await service[method](entry="lost")
+
+
+async def test_next_call_starts_after_the_interceptors_have_exited(service: tercet.Reference, server: Shard) -> None:
+    def run_transaction(method: str) -> Iterator[None]:
+        yield
+        time.sleep(0.1)
+        server.entries.append("commit")
+
+    set_handler_wrapper(run_transaction)
+    await asyncio.gather(service.append(entry="first"), service.append(entry="second"))
+    assert server.entries == ["first", "commit", "second", "commit"]
+
+
+@pytest.mark.parametrize("method", ["raise_error", "raise_error_async"])
+async def test_suppressed_exception_fails_its_call(service: tercet.Reference, method: str) -> None:
+    errors = []
+
+    def record_error(method: str) -> Iterator[None]:
+        try:
+            yield
+        except KeyError as error:
+            errors.append(error)
+
+    set_handler_wrapper(record_error)
+    with pytest.raises(tercet.OutcomeUnknownError, match="suppressed"):
+        await service[method]().timeout(5)
+    await service.append(entry="next")
+
+
+class UnprintableError(Exception):
+    def __str__(self) -> str:
+        raise RuntimeError("no text")
+
+
+@pytest.mark.parametrize("method", ["raise_error", "raise_error_async"])
+@pytest.mark.parametrize("error_type", [ValueError, UnprintableError, SystemExit])
+async def test_any_exception_fails_only_its_call(
+    client: tercet.Node, method: str, error_type: type[BaseException], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("logging.Logger.handle", lambda *_: None)  # The test's log cannot encode the text either.
+    async with tercet.Node("127.0.0.1:0", max_handler_threads=1) as node:
+        server = Shard()
+        server.error = error_type("caf\udce9")
+        service = await client.connect(node.publish("shard", node.host(server)))
+        with pytest.raises(tercet.OutcomeUnknownError, match=error_type.__name__):
+            await service[method]().timeout(5)
+        await service.append(entry="next").timeout(5)
+
+
+async def test_refusal_with_a_surrogate_is_not_executed(service: tercet.Reference) -> None:
+    def refuse_call(method: str) -> Iterator[None]:
+        raise PermissionError("caf\udce9")
+
+    set_handler_wrapper(refuse_call)
+    with pytest.raises(tercet.NotExecutedError, match="PermissionError"):
+        await service.append_async(entry="refused")
+
+
+@pytest.mark.parametrize("parameters", ["number, frame", "*_"])
+def test_signal_handler_can_exit_during_an_async_method(parameters: str) -> None:
+    process = run_script(f"""
+        class Busy:
+            @tercet.method
+            async def compute(self):
+                signal.raise_signal(signal.SIGTERM)
+        async def main():
+            await host.host(Busy()).compute()
+        signal.signal(signal.SIGTERM, lambda {parameters}: sys.exit(7))
+        asyncio.run(main())
+    """)
+    assert process.returncode == 7
+
+
+async def test_attribute_that_hides_a_method_fails_only_its_call(service: tercet.Reference, server: Shard) -> None:
+    vars(server)["get_tenant"] = "not callable"
+    with pytest.raises(tercet.NotExecutedError, match="TypeError"):
+        await service.get_tenant().timeout(5)
+    await service.append(entry="next").timeout(5)
+
+
+async def test_concurrent_method_can_catch_a_cancellation(service: tercet.Reference) -> None:
+    assert await service.catch_timeout() == "continued"
+
+
+@pytest.mark.parametrize("shard_type", [BlockingShard, Shard])
+def test_object_outlives_the_event_loop_that_hosted_it(shard_type: type[BlockingShard]) -> None:
+    async def host_shard() -> tuple[tercet.Reference, weakref.ref[BlockingShard]]:
+        shard = shard_type()
+        return node.host(shard), weakref.ref(shard)
+
+    with tercet.Node() as node:
+        reference, shard = asyncio.run(host_shard())
+        assert reference.get_tenant().timeout(5).wait() == "none"
+        with pytest.raises(tercet.NotExecutedError, match="event loop" if shard_type is Shard else "no method"):
+            reference.get_tenant_async().timeout(5).wait()
+        reference.release()
+        asyncio.run(wait_until(lambda: gc.collect() >= 0 and shard() is None))
+
+
+@pytest.mark.parametrize("method", ["get_tenant", "get_tenant_async"])
+async def test_handler_has_the_context_variables_of_its_own_object(host: tercet.Node, method: str) -> None:
+    async def host_shard(tenant: str) -> tercet.Reference:
+        TENANT.set(tenant)
+        return host.host(Shard())
+
+    references = [await asyncio.create_task(host_shard(tenant)) for tenant in ("first", "second")]
+    assert [await reference[method]() for reference in references] == ["first", "second"]
+
+
+async def test_one_caller_does_not_take_every_thread(host: tercet.Node, client: tercet.Node) -> None:
+    class Store(BlockingShard):
+        @tercet.method
+        def put(self, data: tercet.ByteStream) -> int:
+            return sum(map(len, data))
+
+    uri = host.publish("store", host.host(Store()))
+    pipes = [tercet.ByteStream.pipe() for _ in range(70)]
+    uploads = [(await client.connect(uri)).put(data=stream) for _, stream in pipes]
+    try:
+        await wait_until(lambda: host.get_statistics()["incoming_call_count"] == len(pipes))
+        async with tercet.Node() as other_client:
+            assert await (await other_client.connect(uri)).get_tenant().timeout(10) == "none"
+    finally:
+        for writer, _ in pipes:
+            await writer.finish()
+    assert await asyncio.gather(*uploads) == len(pipes) * [0]
