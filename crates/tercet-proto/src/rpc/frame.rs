@@ -93,12 +93,14 @@ define_wire_enum! {
         13 => Wormhole { reference: ReferenceNumber, serial: Serial, bytes: &'a [u8] },
         /// Answers each `Dropped` frame. The calls that it has stopped start if `is_skipped`, and otherwise never.
         14 => Decide { call: CallName, is_skipped: bool, waiver: Waiver, last_expiry: Time },
+        /// The holder has broken the reference from this call on, and has sent each earlier call that is to run.
+        15 => Truncate(call: CallName),
     }
 }
 
 impl ExportFrame<'_> {
     const RELEASE_TAG: u8 = 6;
-    const TAGS: RangeInclusive<u8> = 1..=14;
+    const TAGS: RangeInclusive<u8> = 1..=15;
 }
 
 define_wire_enum! {

@@ -21,6 +21,10 @@ pub struct RequestId {
     pub(super) call: CallName,
 }
 
+/// A call that its own node has refused, by the position of the call after it.
+#[derive(Clone, Copy, Debug)]
+pub struct Refusal(pub(super) Position);
+
 /// The right to revoke the gifts that name it. Never reused within a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RevokerId(pub(super) u64);

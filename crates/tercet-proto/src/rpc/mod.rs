@@ -36,7 +36,7 @@ pub use self::endpoint::{ConnectionHandle, Endpoint, ReferenceHandle, RequestHan
 pub use self::event::*;
 pub use self::grant::Grant;
 pub use self::holder::{CallHandle, ForeignGift};
-pub use self::ids::{CallId, ObjectKey, ReferenceId, RequestId, RevokerId};
+pub use self::ids::{CallId, ObjectKey, ReferenceId, Refusal, RequestId, RevokerId};
 pub use self::partition::{PartitionMessage, Phase};
 pub use crate::stream::StreamId;
 

@@ -155,7 +155,7 @@ impl Application {
     pub(super) fn end_refusal(
         &mut self,
         world: &mut World,
-        target: tercet_proto::ReferenceId,
+        (target, refusal): (tercet_proto::ReferenceId, tercet_proto::Refusal),
         call: tercet_check::CallId,
     ) {
         let is_read = world.random.draw_bool(0.7);
@@ -163,7 +163,7 @@ impl Application {
             world.record_event(self.node, Event::Abandon { call });
             world.ledger.permit_failure(Operation::Handoff(call.reference));
         }
-        self.endpoint.reference(target).end_refusal(is_read);
+        self.endpoint.reference(target).end_refusal(refusal, is_read);
         self.record_end(world, call, Err(&CallError::NotExecuted(RejectReason::Refused(String::new()))));
     }
 
@@ -184,11 +184,11 @@ impl Application {
         if world.random.draw_bool(program.deliberate_failure) {
             self.release_adopted_references();
             streams.into_iter().for_each(|stream| self.close_stream(world, stream));
-            self.endpoint.reference(target.id).start_refusal();
+            let refusal = self.endpoint.reference(target.id).start_refusal();
             world.ledger.refused_calls.insert(name);
             world.ledger.permit_failure(Operation::Call(name));
             world.ledger.permit_failure(Operation::Start(name));
-            return self.schedule_task(world, compute_preemption(world), Task::EndRefusal(target.id, name));
+            return self.schedule_task(world, compute_preemption(world), Task::EndRefusal((target.id, refusal), name));
         }
         let result = self.endpoint.reference(target.id).start_call(call);
         self.release_adopted_references();

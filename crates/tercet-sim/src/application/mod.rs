@@ -64,7 +64,7 @@ enum Task {
     RunBurst,
     UseCall(CallId, tercet_check::CallId, call::CallUse),
     /// The program reads or drops a call that took no position.
-    EndRefusal(ReferenceId, tercet_check::CallId),
+    EndRefusal((ReferenceId, tercet_proto::Refusal), tercet_check::CallId),
     ResumeHandler(RequestId),
     ResumeStream(StreamId),
     RevokeGifts(RevokerId),

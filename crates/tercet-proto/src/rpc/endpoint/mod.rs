@@ -205,7 +205,7 @@ impl Endpoint {
         let gift = self.0.tables.fence_gift(gift.clone());
         // Earlier calls enter the message channel first, so that the wormhole can carry them.
         self.0.run_tasks();
-        let route = self.0.tables.poll_gift(&gift.gift);
+        let route = self.0.tables.poll_gift(&gift);
         let result = route.map(|route| route.and_then(|_| issue_certificate(&mut self.0, &gift, recipient, true)));
         self.0.tables.release_gift(gift);
         result
@@ -217,7 +217,7 @@ impl Endpoint {
         let mut foreign = ForeignGift::new(self.0.tables.outbox.partition, self.0.tables.fence_gift(gift));
         let Some(recipient) = recipient else { return foreign };
         self.0.run_tasks();
-        if let Poll::Ready(Ok(route)) = self.0.tables.poll_gift(&foreign.gift.gift)
+        if let Poll::Ready(Ok(route)) = self.0.tables.poll_gift(&foreign.gift)
             && route.session != SessionKey::LOOPBACK
             && let Ok(certificate) = issue_certificate(&mut self.0, &foreign.gift, recipient, true)
         {
@@ -296,12 +296,9 @@ impl Endpoint {
     /// Publishes a local object under `name`, replacing any other. Each lookup is a new gift.
     pub fn publish(&mut self, name: &str, gift: Gift) -> Result<Uri, ReferenceError> {
         self.0.run_tasks();
-        self.0.tables.find_local_route(&gift)?;
-        let (uri, mut gift) = (self.0.tables.node.create_uri(name), self.lend_gift(gift, None));
-        // An earlier call that is dropped must not make every lookup fail.
-        gift.gift.fence.is_conditional = false;
+        let (uri, gift) = (self.0.tables.node.create_uri(name), self.0.tables.fence_publication(gift)?);
         let Tables { node, outbox, .. } = &mut self.0.tables;
-        if let Some(replaced) = node.publications.insert(uri.secret, gift) {
+        if let Some(replaced) = node.publications.insert(uri.secret, ForeignGift::new(outbox.partition, gift)) {
             outbox.release_foreign_gift(replaced);
         }
         Ok(uri)

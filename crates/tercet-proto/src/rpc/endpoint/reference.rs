@@ -6,8 +6,9 @@ use crate::io::SessionKey;
 use crate::memory::Category::OutgoingCalls;
 use crate::rpc::frame::{MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::holder::State;
+use crate::rpc::ids::Refusal;
 use crate::rpc::message::{check_message, compute_charge};
-use crate::rpc::partition::{Partition, Task};
+use crate::rpc::partition::Partition;
 use crate::*;
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
@@ -63,10 +64,12 @@ impl<'a> ReferenceHandle<'a> {
     pub fn watch_state(&mut self) -> ReferenceState {
         let reference = &mut self.partition.tables.references[self.id];
         reference.is_watched = true;
-        match (&reference.state, self.partition.sessions.get(reference.peer)) {
-            (State::Confirmed { .. }, Some(session)) => session.imports.host_state(),
-            (State::Failed(error), _) => ReferenceState::Failed((**error).clone()),
-            (State::Broken(error), _) => ReferenceState::Broken((**error).clone()),
+        match (reference.poll_ready(), self.partition.sessions.get(reference.peer)) {
+            (Poll::Ready(Ok(())), Some(session)) => session.imports.host_state(),
+            (Poll::Ready(Err(error)), _) if matches!(reference.state, State::Failed(_)) => {
+                ReferenceState::Failed(error)
+            }
+            (Poll::Ready(Err(error)), _) => ReferenceState::Broken(error),
             _ => ReferenceState::Pending,
         }
     }
@@ -88,22 +91,25 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Declares that a call on the reference was refused before it took a position. Gifts of the reference fail until
     /// [`ReferenceHandle::end_refusal`].
-    pub fn start_refusal(&mut self) {
-        self.partition.tables.references[self.id].calls.unread_drop_count += 1;
+    pub fn start_refusal(&mut self) -> Refusal {
+        let list = &mut self.partition.tables.references[self.id].calls;
+        list.unread_drop_count += 1;
+        Refusal(list.next_position)
     }
 
-    /// Declares that the program has read such a refusal, or else has discarded it, which breaks the reference.
-    pub fn end_refusal(&mut self, is_read: bool) {
+    /// Declares that the program has read such a refusal, or else has discarded it, which breaks the reference from
+    /// the refused call on.
+    pub fn end_refusal(&mut self, Refusal(position): Refusal, is_read: bool) {
         match self.partition.tables.references.get_mut(self.id) {
             Some(reference) if is_read => reference.calls.unread_drop_count -= 1,
-            _ => self.partition.tables.outbox.push(Task::BreakAfterDrop(self.id)),
+            _ => self.partition.tables.truncate_reference(self.id, position, ReferenceError::CallDropped),
         }
     }
 
     /// Checks a call against the limits of a message, the peer and the node, and returns its charge.
     fn admit_call(&self, OutgoingCall { method, metadata, message, .. }: &OutgoingCall) -> Result<usize, RejectReason> {
         let (tables, reference) = (&self.partition.tables, &self.partition.tables.references[self.id]);
-        if let Some(error) = reference.error() {
+        if let Some(error) = reference.find_refusal() {
             return Err(RejectReason::BrokenReference(error.clone()));
         }
         Limit::MethodNameBytes.check(method.len(), MAX_METHOD_NAME_BYTES)?;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::call::Call;
+use super::truncation::Truncation;
 use crate::rpc::ids::{Fence, Position, Waiver};
 use crate::rpc::spare::SpareBuffers;
 use crate::{CallId, MethodName, Time};
@@ -17,7 +18,7 @@ pub(in crate::rpc) struct CallList {
     entries: VecDeque<Entry>,
     sent_count: usize,
     pub(super) byte_count: usize,
-    pub(super) next_position: Position,
+    pub next_position: Position,
     /// No call before it lacks an outcome.
     first_pending: Position,
     /// The entries without a waiver.
@@ -26,6 +27,7 @@ pub(in crate::rpc) struct CallList {
     has_new_waiver: bool,
     /// The calls that never run and whose errors the program has not read.
     pub unread_drop_count: usize,
+    pub truncation: Option<Box<Truncation>>,
     /// The end of the latest gift's fence.
     pub(super) last_fence: Position,
     /// The position after the last call that was removed unsent.
@@ -105,7 +107,7 @@ impl CallList {
     }
 
     pub(super) fn create_fence(&mut self) -> Fence {
-        if self.unread_drop_count > 0 {
+        if self.unread_drop_count > 0 || self.truncation.is_some() {
             return Fence::FAILED;
         }
         let is_conditional = self.required_count > 0;
@@ -126,7 +128,9 @@ impl CallList {
 
     /// Returns the position before which the host must not wait for a call, because a gift would wait with it.
     pub fn find_skip_position(&self) -> Position {
-        self.entries.get(self.sent_count).map_or(self.next_position, |entry| entry.0).min(self.last_fence)
+        let end =
+            self.truncation.as_ref().map_or(self.last_fence, |truncation| truncation.position.min(self.last_fence));
+        self.entries.get(self.sent_count).map_or(self.next_position, |entry| entry.0).min(end)
     }
 
     /// Whether a call after the latest gift was never sent.

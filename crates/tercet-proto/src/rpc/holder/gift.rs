@@ -1,6 +1,6 @@
 //! The stages of a gift at its giver.
 
-use std::task::{Poll, ready};
+use std::task::Poll;
 
 use super::State;
 use crate::io::SessionKey;
@@ -77,45 +77,63 @@ pub(in crate::rpc) enum Offer {
 impl Tables {
     /// Fixes the position of a gift that is made now.
     pub fn fence_gift(&mut self, gift: Gift) -> FencedGift {
-        self.retain_gift(&gift);
         self.activate_reference(gift.reference);
         let list = &mut self.references[gift.reference].calls;
         let (next_position, has_gap, fence) = (list.next_position, list.has_gap(), list.create_fence());
         if has_gap || fence.end > next_position {
             self.outbox.schedule_reference(gift.reference);
         }
-        FencedGift { gift, fence, made_at: self.now }
+        let gift = FencedGift { gift, fence, made_at: self.now };
+        self.retain_gift(&gift);
+        gift
     }
 
-    pub fn retain_gift(&mut self, gift: &Gift) {
+    /// Returns a gift of a local object that requires no earlier call, so that it outlasts any break of its reference.
+    pub fn fence_publication(&mut self, gift: Gift) -> Result<FencedGift, ReferenceError> {
+        let gift = self.fence_gift(gift);
+        let publication = FencedGift { fence: Fence { is_conditional: false, ..gift.fence }, ..gift.clone() };
+        let result = self.find_local_route(&gift).map(|_| publication).inspect(|gift| self.retain_gift(gift));
+        self.release_gift(gift);
+        result
+    }
+
+    pub fn retain_gift(&mut self, FencedGift { gift, fence, .. }: &FencedGift) {
         gift.revokers.iter().for_each(|&revoker| self.revokers.retain(revoker));
         self.references[gift.reference].gift_count += 1;
+        self.references[gift.reference].conditional_gift_count += u32::from(fence.is_conditional);
         self.references[gift.reference].handle_count += 1;
     }
 
-    pub fn release_gift(&mut self, FencedGift { gift, .. }: FencedGift) {
+    pub fn release_gift(&mut self, FencedGift { gift, fence, .. }: FencedGift) {
         gift.revokers.into_iter().for_each(|revoker| self.release_revoker(revoker));
         self.references[gift.reference].gift_count -= 1;
+        self.references[gift.reference].conditional_gift_count -= u32::from(fence.is_conditional);
         // A draining host may wait for the gift.
         self.outbox.schedule_session(self.references[gift.reference].peer);
+        if self.references[gift.reference].calls.truncation.is_some() {
+            self.outbox.schedule_reference(gift.reference);
+        }
         self.release_reference(gift.reference);
     }
 
     /// Returns the route of a gift's reference, once that is confirmed.
-    pub fn poll_gift(&self, gift: &Gift) -> Poll<Result<Route, ReferenceError>> {
+    pub fn poll_gift(&self, FencedGift { gift, fence, .. }: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
         gift.grant.check_size()?;
         Limit::RevocationDepth.check(gift.revokers.len(), RevokerId::MAX_DEPTH)?;
         if gift.revokers.iter().any(|&revoker| self.revokers.is_revoked(revoker) == Some(true)) {
             return Poll::Ready(Err(ReferenceError::Revoked));
         }
         let reference = &self.references[gift.reference];
-        reference.error().cloned().map_or(Ok(()), Err)?;
-        ready!(reference.poll_ready())?;
-        Poll::Ready(Ok(reference.route.expect("a confirmed reference has a route")))
+        let truncation = reference.calls.truncation.as_ref().filter(|truncation| truncation.affects(*fence));
+        match truncation.map(|truncation| &truncation.error).or(reference.error()) {
+            Some(error) => Poll::Ready(Err(error.clone())),
+            None if reference.is_confirmed() => Poll::Ready(Ok(reference.route.expect("it is confirmed"))),
+            None => Poll::Pending,
+        }
     }
 
     /// Checks that `gift` is a valid gift of one of this node's objects.
-    pub fn find_local_route(&self, gift: &Gift) -> Result<Route, ReferenceError> {
+    pub fn find_local_route(&self, gift: &FencedGift) -> Result<Route, ReferenceError> {
         match self.poll_gift(gift)? {
             Poll::Ready(route) if route.session == SessionKey::LOOPBACK => Ok(route),
             _ => Err(ReferenceError::NotLocal),

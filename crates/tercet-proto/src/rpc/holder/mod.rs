@@ -13,6 +13,7 @@ mod gift;
 mod handoff;
 mod reference;
 mod revokers;
+mod truncation;
 
 pub(super) use self::budget::CallBudgets;
 pub(super) use self::call::{Call, Content, Evidence};

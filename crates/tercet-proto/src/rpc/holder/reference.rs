@@ -19,6 +19,8 @@ pub(in crate::rpc) struct Reference {
     pub(super) handle_count: usize,
     /// The gifts among those handles.
     pub gift_count: u32,
+    /// Those of them that an earlier call's drop can fail.
+    pub conditional_gift_count: u32,
     pub state: State,
     pub handoff: Handoff,
     /// Where its calls are sent. A broken reference keeps it until its running calls are answered.
@@ -104,9 +106,12 @@ pub(in crate::rpc) enum Speculation {
 
 impl Reference {
     pub fn poll_ready(&self) -> Poll<Result<(), ReferenceError>> {
-        match &self.state {
-            State::Confirmed { .. } => Poll::Ready(Ok(())),
-            State::Failed(error) | State::Broken(error) => Poll::Ready(Err((**error).clone())),
+        match (&self.state, &self.calls.truncation) {
+            (State::Confirmed { .. } | State::Broken(_), Some(truncation)) => {
+                Poll::Ready(Err(truncation.error.clone()))
+            }
+            (State::Confirmed { .. }, None) => Poll::Ready(Ok(())),
+            (State::Failed(error) | State::Broken(error), _) => Poll::Ready(Err((**error).clone())),
             _ => Poll::Pending,
         }
     }
@@ -117,6 +122,12 @@ impl Reference {
             State::Failing(error) | State::Failed(error) | State::Broken(error) => Some(error),
             _ => None,
         }
+    }
+
+    /// Returns why no further call can be made.
+    #[inline]
+    pub fn find_refusal(&self) -> Option<&ReferenceError> {
+        self.calls.truncation.as_ref().map(|truncation| &truncation.error).or(self.error())
     }
 
     pub fn is_confirmed(&self) -> bool {

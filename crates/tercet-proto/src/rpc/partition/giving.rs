@@ -63,7 +63,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
             None => outbox.refuse_fork(fork.address, ReferenceError::NotPublished),
         },
         HolderMessage::DeferGift(deferred) => {
-            partition.tables.retain_gift(&deferred.gift.gift);
+            partition.tables.retain_gift(&deferred.gift);
             partition.tables.defer_gift(deferred);
         }
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
@@ -79,7 +79,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
 #[inline(never)]
 fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
     let (tables, is_lazy) = (&mut partition.tables, gift.gift.is_lazy);
-    let (route, reference) = (tables.poll_gift(&gift.gift), &mut tables.references[gift.gift.reference]);
+    let (route, reference) = (tables.poll_gift(&gift), &mut tables.references[gift.gift.reference]);
     // A host reads its own session in order.
     let is_to_host = |route: Route| tables.outbox.create_address(route.session) == recipient.session;
     let has_wormhole = has_wormhole && !reference.route.is_some_and(is_to_host);

@@ -24,8 +24,6 @@ pub(in crate::rpc) enum Task {
     /// Counts a session against the limits on confirmed ones.
     ConfirmSession(SessionKey),
     ExpireHandoff(ReferenceId),
-    /// A call on the reference never runs, and nobody reads its error.
-    BreakAfterDrop(ReferenceId),
     /// Also releases the handle of the promise's call.
     BreakPromise(ReferenceId, Evidence),
     /// Continues the gift of a promise with its giver's answer.

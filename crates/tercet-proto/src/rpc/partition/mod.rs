@@ -172,8 +172,6 @@ impl Partition {
                 let error = ReferenceError::handoff_timeout(self.tables.config.handoff_timeout, self.describe_peer(id));
                 self.break_reference(id, error, Evidence::None);
             }
-            Task::BreakAfterDrop(id) if self.tables.references.get(id).is_none_or(|held| held.error().is_some()) => {}
-            Task::BreakAfterDrop(id) => self.break_reference(id, ReferenceError::CallDropped, Evidence::None),
             Task::BreakPromise(id, evidence) => {
                 self.break_reference(id, ReferenceError::PipelineFailed, evidence);
                 self.tables.release_reference(id);
@@ -197,12 +195,12 @@ impl Partition {
 
     /// Does whatever the reference's state now allows.
     fn advance_reference(&mut self, id: ReferenceId) {
-        let Some(reference) = self.tables.references.get(id) else { return };
-        if let Some(error) = reference.error().cloned() {
-            for call in reference.calls.unsent().rev().collect::<Vec<_>>() {
-                self.tables.refuse_unsent_call(call, RejectReason::BrokenReference(error.clone()));
-            }
-        } else if self.tables.phase == Phase::Closed {
+        if !self.tables.references.contains_key(id) {
+            return;
+        }
+        self.tables.refuse_calls_behind_break(id);
+        let reference = &self.tables.references[id];
+        if self.tables.phase == Phase::Closed && reference.error().is_none() {
             return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
         } else if reference.capability().is_some() && (!reference.is_unused() || !reference.calls.is_empty()) {
             routing::present_capability(self, id);
@@ -218,6 +216,9 @@ impl Partition {
             });
         }
         giving::resolve_deferred_gifts(self, id);
+        if let Some(error) = self.tables.find_completed_truncation(id) {
+            self.break_reference(id, error, Evidence::None);
+        }
         self.tables.wake_reference_waiter(id);
         self.tables.remove_if_unused(id);
     }

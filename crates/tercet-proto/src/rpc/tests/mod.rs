@@ -1,6 +1,7 @@
 //! Tests that need exact times, or frames that no correct peer sends.
 
 mod backoff;
+mod breaks;
 mod bulk_calls;
 mod closed_ports;
 mod drain;
@@ -192,6 +193,45 @@ impl Network {
         }
     }
 
+    /// Makes a call on one of `CALLER`'s references.
+    fn start_call(&mut self, reference: ReferenceId, call: OutgoingCall) -> CallId {
+        self.endpoints[CALLER].reference(reference).start_call(call).unwrap().0
+    }
+
+    /// Returns the reported outcome of one of `CALLER`'s calls.
+    fn find_outcome(&self, id: CallId) -> Option<Result<(), CallError>> {
+        self.events[CALLER].iter().find_map(|event| match event {
+            Event::CallEnded { call, result } if *call == id => Some(result.as_ref().map(drop).map_err(Clone::clone)),
+            _ => None,
+        })
+    }
+
+    /// Answers the requests of `host` until it has none, and returns them.
+    fn answer_requests(&mut self, host: usize) -> Vec<Request> {
+        let mut requests = Vec::new();
+        while let Some(request) = self.take_request(host) {
+            self.endpoints[host].request(request.id).finish(Ok(OutgoingMessage::default()));
+            requests.push(request);
+        }
+        requests
+    }
+
+    fn return_new_object(&mut self, host: usize, request: &Request) {
+        let (_, object) = self.endpoints[host].create_object(Default::default());
+        self.endpoints[host].request(request.id).finish(Ok(create_gift_call(object.into()).message));
+    }
+
+    /// Breaks a reference as a handoff's timeout does, which also ends the calls that it has sent.
+    fn break_reference(&mut self, holder: usize, reference: ReferenceId) {
+        self.endpoints[holder].0.tables.outbox.push(super::partition::Task::ExpireHandoff(reference));
+    }
+
+    /// Drops a call unread that its own node has refused.
+    fn discard_refusal(&mut self, holder: usize, reference: ReferenceId) {
+        let refusal = self.endpoints[holder].reference(reference).start_refusal();
+        self.endpoints[holder].reference(reference).end_refusal(refusal, false);
+    }
+
     /// Makes a call from `CALLER` to `CALLEE`, and returns its pipelined reference and its request.
     fn create_promise(&mut self) -> (ReferenceId, Request) {
         let target = self.obtain_reference(CALLER, CALLEE);
@@ -203,6 +243,10 @@ impl Network {
 
 fn create_call(payload: Vec<u8>) -> OutgoingCall {
     OutgoingCall { message: OutgoingMessage { payload, ..OutgoingMessage::default() }, ..OutgoingCall::default() }
+}
+
+fn create_gift_call(gift: Gift) -> OutgoingCall {
+    OutgoingCall { message: OutgoingMessage { references: vec![gift], ..Default::default() }, ..Default::default() }
 }
 
 fn create_message(stream_count: usize) -> Message<'static> {

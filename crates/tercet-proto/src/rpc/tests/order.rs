@@ -242,8 +242,7 @@ fn break_reference_during_payload() -> (Network, CallId) {
     network.endpoints[CALLER].call(id).mark_awaited();
     network.endpoints[CALLER].reference(reference).start_call(create_call(vec![1])).unwrap();
     network.poll_endpoint(CALLER);
-    network.endpoints[CALLER].reference(reference).start_refusal();
-    network.endpoints[CALLER].reference(reference).end_refusal(false);
+    network.break_reference(CALLER, reference);
     network.poll_endpoint(CALLER);
     assert_eq!(network.endpoints[HOST].queued_call_count(), 2);
     (network, id)

@@ -231,8 +231,7 @@ fn resolve_a_placeholder_of_a_first_message_whose_reference_has_broken() {
     network.poll_endpoint(CALLEE);
 
     // `argument` is confirmed before the host's handshake response arrives.
-    network.endpoints[CALLEE].reference(target).start_refusal();
-    network.endpoints[CALLEE].reference(target).end_refusal(false);
+    network.break_reference(CALLEE, target);
     [CALLEE, CALLER].repeat(4).into_iter().for_each(|index| network.poll_endpoint(index));
     assert_eq!(network.endpoints[CALLEE].reference(argument).poll_ready(), Poll::Ready(Ok(())));
 
@@ -249,8 +248,8 @@ fn apply_earlier_operations_before_the_next_datagram() {
     let [caller, _, host] = &mut network.endpoints;
     host.close();
     host.poll_datagram(&mut datagram, 1).unwrap();
-    caller.reference(reference).start_refusal();
-    caller.reference(reference).end_refusal(false);
+    let refusal = caller.reference(reference).start_refusal();
+    caller.reference(reference).end_refusal(refusal, false);
     caller.handle_datagram(create_address(HOST), &mut datagram);
     assert_eq!(caller.reference(reference).watch_state(), ReferenceState::Broken(ReferenceError::CallDropped));
 }

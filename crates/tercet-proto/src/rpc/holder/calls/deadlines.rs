@@ -6,9 +6,9 @@ use crate::memory::RETRY_INTERVAL;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery};
-use crate::rpc::partition::{Tables, Task};
+use crate::rpc::partition::Tables;
 use crate::time::Timer;
-use crate::{CallId, Config, RejectReason, StreamError, Time, UnknownReason};
+use crate::{CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
 
 impl Tables {
     pub fn arm_call_timers(&mut self) {
@@ -71,7 +71,7 @@ impl Tables {
         }
         // An earlier call that is still awaited has a timeout of its own.
         if list.find_first_pending(|id| self.calls.entries[id].is_pending()) > *position {
-            self.outbox.push(Task::BreakAfterDrop(*reference));
+            self.truncate_reference(*reference, *position, ReferenceError::CallDropped);
         }
         now + retention
     }

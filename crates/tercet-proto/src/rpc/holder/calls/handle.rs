@@ -6,7 +6,7 @@ use super::{UnreadError, compute_retention};
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::Call;
 use crate::rpc::partition::{Tables, Task};
-use crate::{CallError, CallId, StreamError, UnknownReason};
+use crate::{CallError, CallId, ReferenceError, StreamError, UnknownReason};
 
 /// The operations on one outgoing call. They ignore a call that has ended.
 pub struct CallHandle<'a> {
@@ -45,8 +45,9 @@ impl CallHandle<'_> {
     pub fn detach(&mut self) {
         let Tables { calls, outbox, .. } = self.tables;
         let call = match calls.unread_errors.remove(&self.id) {
-            // The drop stays unread, so a gift fails even before the task has run.
-            Some(unread) if unread.is_dropped => return outbox.push(Task::BreakAfterDrop(unread.reference)),
+            Some(UnreadError { reference, position, is_dropped: true, .. }) => {
+                return self.tables.truncate_reference(reference, position, ReferenceError::CallDropped);
+            }
             Some(_) => calls.entries.get_mut(self.id),
             None => calls.find_pending(self.id),
         };

@@ -18,6 +18,7 @@ use super::{HolderTimer, State};
 use crate::io::SessionKey;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::CallFlags;
+use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
 use crate::*;
@@ -39,6 +40,7 @@ pub(in crate::rpc) struct Calls {
 /// An error that was reported to the driver, and that the program has not read.
 struct UnreadError {
     reference: ReferenceId,
+    position: Position,
     error: CallError,
     /// The call is known never to run.
     is_dropped: bool,
@@ -193,8 +195,8 @@ impl Tables {
         let call = &mut entries[id];
         call.outcome = Outcome::Reported;
         if let (Err(error), false) = (&result, call.is_ignored) {
-            let unread = UnreadError { reference: call.reference, error: error.clone(), is_dropped: false };
-            unread_errors.insert(id, unread);
+            let Call { reference, position, .. } = *call;
+            unread_errors.insert(id, UnreadError { reference, position, error: error.clone(), is_dropped: false });
         }
         if let Some(promise) = call.promise.take() {
             self.outbox.push(Task::BreakPromise(promise, evidence));

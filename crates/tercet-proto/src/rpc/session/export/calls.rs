@@ -26,6 +26,15 @@ impl Export {
         }
     }
 
+    /// Discards the calls from `position` on that have not started, and tells the holder which those are.
+    pub fn handle_truncation(&mut self, context: &mut Context, position: Position) {
+        self.skip_to(position);
+        let position = position.max(self.queue.first_unstarted());
+        if self.accepts_calls() || (self.error().is_none() && position < self.queue.next_position) {
+            self.fail_from(context, position, ReferenceError::CallDropped);
+        }
+    }
+
     #[inline(never)]
     pub fn update_call(&mut self, context: &mut Context, position: Position, update: CallUpdate) {
         if let Some(queued) = self.queue.find_queued(position) {

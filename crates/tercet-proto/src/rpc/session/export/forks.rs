@@ -79,6 +79,16 @@ impl Forks {
         }
     }
 
+    /// Refuses the forks that require a call from `position` on.
+    pub fn refuse_behind(&mut self, outbox: &mut Outbox, position: Position, error: &ReferenceError) {
+        let fences = self.unconfirmed.iter().map(|(key, request)| (key, &request.fence)).chain(self.unopened.iter());
+        let dependents = fences.filter(|(_, fence)| fence.requires_call(position, Waiver::NONE));
+        for key in dependents.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.remove(key);
+            outbox.refuse_fork(key.1, error.clone());
+        }
+    }
+
     /// Refuses the confirmed forks that require the call at `position`. Returns whether others remain behind it.
     pub fn refuse_dependents(&mut self, outbox: &mut Outbox, position: Position, waiver: Waiver) -> bool {
         let later_forks = self.unopened.iter().rev().take_while(|(_, fence)| position < fence.end);
@@ -104,7 +114,13 @@ impl Export {
     }
 
     pub fn add_fork(&mut self, context: &mut Context, request: ForkRequest) {
-        if matches!(self.state, State::Confirmed | State::Open) && request.fence.end <= self.queue.first_incomplete() {
+        if let Some(error) = self.truncation.as_deref().filter(|_| self.error().is_none())
+            && request.fence.requires_call(self.queue.next_position, Waiver::NONE)
+        {
+            context.tables.outbox.refuse_fork(request.fork.address, error.clone());
+        } else if matches!(self.state, State::Confirmed | State::Open)
+            && request.fence.end <= self.extend_past_truncation(self.queue.first_incomplete())
+        {
             self.confirm_fork(context, request);
         } else {
             self.forks.unconfirmed.insert((request.fence.end, request.fork.address), request);
@@ -115,20 +131,27 @@ impl Export {
         if let State::Broken(error) = &self.state {
             return self.forks.refuse_from(&mut context.tables.outbox, Position(0), error);
         }
+        let [finished_end, received_end] =
+            [self.queue.first_unfinished(), self.queue.first_incomplete()].map(|end| self.extend_past_truncation(end));
         while matches!(self.state, State::Open)
-            && let Some(((_, fork), _)) = self.forks.unopened.pop_first_if(|key| key.0 <= self.queue.first_unfinished())
+            && let Some(((_, fork), _)) = self.forks.unopened.pop_first_if(|key| key.0 <= finished_end)
         {
             context.tables.outbox.post_to_export(fork, ExportMessage::Open);
         }
         while matches!(self.state, State::Confirmed | State::Open)
-            && let Some(entry) = self.forks.unconfirmed.pop_first_if(|key| key.0 <= self.queue.first_incomplete())
+            && let Some(entry) = self.forks.unconfirmed.pop_first_if(|key| key.0 <= received_end)
         {
             self.confirm_fork(context, entry.1);
         }
-        if !self.accepts_calls() {
+        if self.release.is_some() && self.truncation.is_none() {
             let first_fence = self.queue.next_position.next();
             self.forks.refuse_from(&mut context.tables.outbox, first_fence, &ReferenceError::FenceNotReached);
         }
+    }
+
+    /// The forks that remain behind a truncation require none of the discarded calls, and so wait only for the others.
+    fn extend_past_truncation(&self, end: Position) -> Position {
+        if self.truncation.is_some() && end == self.queue.next_position { Position(u64::MAX) } else { end }
     }
 
     fn confirm_fork(&mut self, context: &mut Context, ForkRequest { fork, fence, mut rights }: ForkRequest) {
@@ -145,7 +168,8 @@ impl Export {
         if self.drops.first_stop().is_some() {
             self.drops.skip_drops_before(fence.end);
         }
-        let parent = (!matches!(self.state, State::Open) || self.queue.first_unfinished() < fence.end).then(|| {
+        let finished_end = self.extend_past_truncation(self.queue.first_unfinished());
+        let parent = (!matches!(self.state, State::Open) || finished_end < fence.end).then(|| {
             self.forks.unopened.insert((fence.end, fork.address), fence);
             let next_method = self.queue.queued.front().map(|queued| &queued.call.method);
             let blocking_method = self.find_blocking_method().or(next_method).cloned();

@@ -40,7 +40,7 @@ pub(in crate::rpc) struct Export {
 
     pub queue: CallQueue,
     /// The reference is broken for its holder from the queue's next position on. Earlier calls and gifts proceed.
-    is_truncated: bool,
+    truncation: Option<Box<ReferenceError>>,
     /// No queued call needs attention before this time.
     #[default(Time::MAX)]
     scan_at: Time,
@@ -124,7 +124,7 @@ impl Export {
     }
 
     pub fn accepts_calls(&self) -> bool {
-        self.release.is_none() && self.error().is_none() && !self.is_truncated
+        self.release.is_none() && self.error().is_none() && self.truncation.is_none()
     }
 
     pub fn serves_during_drain(&self) -> bool {
@@ -268,7 +268,7 @@ impl Export {
         if std::mem::replace(&mut self.is_abandoned, true) {
             return;
         }
-        self.truncate_queue(context, self.queue.first_incomplete());
+        self.truncate_queue(context, self.queue.first_incomplete(), ReferenceError::FenceNotReached);
         self.queue.cancel_queued();
         for &IncomingCall { position, .. } in &self.queue.running {
             let id = context.create_request_id(CallName { reference: self.number, position });
@@ -316,15 +316,16 @@ impl Export {
         if !matches!(self.state, State::Confirmed | State::Open) {
             return self.fail(context, error);
         }
-        self.truncate_queue(context, position);
+        self.truncate_queue(context, position, error.clone());
         context.send(&ImportFrame::Break { reference: self.number, error, first_unstarted: Some(position) });
     }
 
-    /// Discards the calls from `position` on, and accepts no more.
-    pub fn truncate_queue(&mut self, context: &mut Context, position: Position) {
+    /// Discards the calls from `position` on, and accepts no more. The gifts that require one of them fail with `error`.
+    pub fn truncate_queue(&mut self, context: &mut Context, position: Position, error: ReferenceError) {
         self.discard_calls(context, position);
         self.queue.next_position = self.queue.next_position.min(position);
-        self.is_truncated = true;
+        self.forks.refuse_behind(&mut context.tables.outbox, self.queue.next_position, &error);
+        self.truncation.get_or_insert_with(|| Box::new(error));
     }
 
     /// Does whatever the export's state and the time now allow, except to start a call. Returns false once the export
@@ -362,7 +363,7 @@ impl Export {
         if let Some(position) = self.release.and(self.drops.first_stop())
             && self.queue.queued.back().is_some_and(|queued| position < queued.call.position)
         {
-            self.truncate_queue(context, position);
+            self.truncate_queue(context, position, ReferenceError::CallDropped);
         }
         if !self.forks.is_empty() {
             self.advance_forks(context);

@@ -41,11 +41,14 @@ impl Exports {
                 self.update(context, reference, |export, context| export.update_call(context, position, update));
             }
             // Positions must stay distinct.
-            ExportFrame::Skip(call) if call.position.0 > u64::MAX / 2 => {
+            ExportFrame::Skip(call) | ExportFrame::Truncate(call) if call.position.0 > u64::MAX / 2 => {
                 return Err("position is out of range");
             }
             ExportFrame::Skip(call) => {
                 _ = self.update(context, call.reference, |export, _| export.skip_to(call.position))
+            }
+            ExportFrame::Truncate(CallName { reference, position }) => {
+                self.update(context, reference, |export, context| export.handle_truncation(context, position));
             }
             ExportFrame::Release { reference, certificates } => {
                 context.tables.take_teardown_unit();
@@ -64,7 +67,7 @@ impl Exports {
                     Limit::BufferedBytesPerPeer.check(byte_count, context.config().max_buffered_bytes_per_peer);
                 self.update(context, call.reference, |export, context| {
                     if export.drops.apply_decision(call.position, waiver, last_expiry) && !is_skipped {
-                        export.truncate_queue(context, call.position);
+                        export.truncate_queue(context, call.position, ReferenceError::CallDropped);
                     }
                     if let (Err(error), true) = (admission, export.accepts_calls()) {
                         export.fail_from(context, export.queue.next_position, error.into());

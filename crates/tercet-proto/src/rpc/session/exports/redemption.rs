@@ -60,8 +60,8 @@ impl Exports {
 
     /// In the loopback session: gives this node's own object to `fork`.
     pub fn fork_local(&mut self, context: &mut Context, gift: &FencedGift, fork: Fork, inherited: &Rights) {
-        let FencedGift { gift, fence, made_at } = gift;
         let result = context.tables.find_local_route(gift).and_then(|route| {
+            let FencedGift { gift, fence, made_at } = gift;
             imports::bind_revokers(context, &gift.revokers, Time::ZERO);
             let mut rights = Rights::new(gift.grant.clone(), *made_at, false);
             self.ledger.add_revokers(context, &mut rights, &gift.revokers)?;

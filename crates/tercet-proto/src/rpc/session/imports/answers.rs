@@ -4,7 +4,7 @@ use super::descriptors::{abandon_speculation, handle_resolve, receive_references
 use super::{Context, find_number, issuer, notify_watchers};
 use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::{Capability, Evidence, State};
-use crate::rpc::ids::{CallName, Waiver};
+use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::message::{Message, Payload, compute_charge};
 use crate::rpc::partition::{Tables, Task};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
@@ -34,13 +34,19 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         }
         ImportFrame::Break { reference, error, first_unstarted } => {
             let id = *imports.entries.get(&reference)?;
-            let evidence = first_unstarted.map_or(Evidence::OnlyFirstMessage, Evidence::FirstUnstarted);
-            fail_import(context, id, error, evidence);
+            let is_truncation = tables.references[id].is_confirmed()
+                && matches!(
+                    error,
+                    ReferenceError::CallDropped | ReferenceError::IncompleteCall | ReferenceError::Limit(_)
+                );
+            match first_unstarted {
+                Some(position) if is_truncation => truncate_import(context, id, position, error),
+                Some(position) => fail_import(context, id, error, Evidence::FirstUnstarted(position)),
+                None => fail_import(context, id, error, Evidence::OnlyFirstMessage),
+            }
         }
         ImportFrame::RequestAccept(number) => {
-            // The calls before a break must still start.
-            let state = &tables.references[*imports.entries.get(&number)?].state;
-            if matches!(state, State::Confirmed { .. } | State::Broken(_)) {
+            if tables.references[*imports.entries.get(&number)?].is_confirmed() {
                 context.send(&ExportFrame::Accept(number));
             }
         }
@@ -88,6 +94,13 @@ pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error:
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
     tables.fail_reference(id, error, last_start);
+}
+
+/// Breaks a confirmed reference from `position` on, from where the host has discarded its calls.
+fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, error: ReferenceError) {
+    let credit = context.tables.fail_sent_calls(id, &error, Evidence::FirstUnstarted(position));
+    context.imports.credit.release(&mut context.tables.references[id].import, credit);
+    context.tables.truncate_reference(id, position, error);
 }
 
 /// Returns the time from which the host starts no call of a handoff that ends with `error`.
@@ -187,7 +200,7 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
     let (reference, held) = (refused.reference, &mut context.tables.references[refused.reference]);
     // Later gifts do not depend on the host's record of a call whose drop the holder knows.
     let waiver = held.calls.create_waiver(false);
-    let last_expiry = if held.gift_count > 0 { Time::MAX } else { held.import.certificates.last_expiry };
+    let last_expiry = if held.conditional_gift_count > 0 { Time::MAX } else { held.import.certificates.last_expiry };
     // A host confirms first. Any other callee could not fail the gifts behind the call.
     let must_break = refused.is_ignored || held.handoff.speculation.is_some();
     let error = if let RejectReason::Limit(error) = reason { error.into() } else { ReferenceError::CallDropped };
@@ -197,11 +210,15 @@ fn handle_dropped(context: &mut Context, call: CallName, reason: RejectReason, s
         true => _ = context.send(&decision),
         false => encode_with_prefix(&decision, &mut context.peer.deferred_frames),
     }
-    if must_break {
-        context.tables.end_speculation(reference);
-        // Earlier calls can still start, so a handoff must not fail before its start window ends.
-        let is_proven = stops_queue && context.tables.references[reference].poll_ready().is_ready();
-        let evidence = if is_proven { Evidence::FirstUnstarted(call.position) } else { Evidence::None };
-        fail_import(context, reference, error, evidence);
+    let held = &context.tables.references[reference];
+    match (held.is_confirmed(), stops_queue) {
+        _ if !must_break => {}
+        (true, true) => truncate_import(context, reference, call.position, error),
+        (true, false) => context.tables.truncate_reference(reference, call.position, error),
+        (false, _) if held.error().is_some() => {}
+        (false, _) => {
+            context.tables.end_speculation(reference);
+            fail_import(context, reference, error, Evidence::None);
+        }
     }
 }

@@ -35,6 +35,7 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         // The host learns of dropped calls, so that the fences behind them arrive.
         let next_call = CallName { reference: reference.route?.number, position: reference.calls.find_skip_position() };
         skip_to(context, id, next_call);
+        announce_truncation(context, id, next_call.reference);
     }
     if is_finished {
         clear_target(context, id);
@@ -111,6 +112,19 @@ fn skip_to(context: &mut Context, id: ReferenceId, call: CallName) {
     if context.tables.references[id].import.next_position < call.position {
         context.tables.references[id].import.next_position = call.position;
         context.tables.references[id].import.sent_offset = context.send(&ExportFrame::Skip(call));
+    }
+}
+
+/// Lets the host stop the calls behind a break, and fail the gifts that wait for them.
+#[inline]
+fn announce_truncation(context: &mut Context, id: ReferenceId, reference: ReferenceNumber) {
+    let list = &mut context.tables.references[id].calls;
+    if list.first_unsent().is_none()
+        && let Some(truncation) = &mut list.truncation
+        && !std::mem::replace(&mut truncation.is_announced, true)
+    {
+        let frame = ExportFrame::Truncate(CallName { reference, position: truncation.position });
+        context.tables.references[id].import.sent_offset = context.send(&frame);
     }
 }
 
