@@ -209,6 +209,8 @@ define_wire_enum! {
         5 => Await,
         /// Also lets later calls start without this one.
         6 => Waive(waiver: Waiver),
+        /// Names an unsent, detached call with this timeout, which has waited for its whole retention.
+        7 => CheckRetention(timeout: Duration),
     }
 }
 

@@ -99,7 +99,13 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Declares that the program has read such a refusal, or else has discarded it, which breaks the reference from
     /// the refused call on.
-    pub fn end_refusal(&mut self, Refusal(position): Refusal, is_read: bool) {
+    pub fn end_refusal(&mut self, is_read: bool) {
+        let list = self.partition.tables.references.get(self.id).map(|reference| &reference.calls);
+        self.end_refusal_at(Refusal(list.map(|list| list.next_position).unwrap_or_default()), is_read);
+    }
+
+    /// Like [`ReferenceHandle::end_refusal`], and also stops the calls that were made since the refusal.
+    pub fn end_refusal_at(&mut self, Refusal(position): Refusal, is_read: bool) {
         match self.partition.tables.references.get_mut(self.id) {
             Some(reference) if is_read => reference.calls.unread_drop_count -= 1,
             _ => self.partition.tables.truncate_reference(self.id, position, ReferenceError::CallDropped),

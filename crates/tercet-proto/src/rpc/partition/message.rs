@@ -9,7 +9,7 @@ use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
-use crate::rpc::session::{Fork, Parent, Redemption};
+use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
 use crate::{NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
@@ -69,6 +69,10 @@ pub(in crate::rpc) enum ExportMessage {
     Discard,
     /// From a fork that has ended before it opened.
     RemoveFork(Position, ExportAddress),
+    /// From a fork whose detached call has waited long.
+    QueryBusy(ExportAddress),
+    /// The parent's answer.
+    Busy(BusyReport),
     /// The export acknowledges it once it can start no further handler.
     Revoke(Arc<Revocation>),
 }

@@ -51,6 +51,7 @@ impl IncomingCall {
             CallUpdate::Await => self.flags.set(CallFlags::AWAITED, true),
             CallUpdate::SetTimeout(timeout) => self.timeout = timeout,
             CallUpdate::Waive(waiver) => self.waiver = waiver,
+            CallUpdate::CheckRetention(_) => {}
         }
     }
 }

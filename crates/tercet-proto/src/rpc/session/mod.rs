@@ -19,7 +19,7 @@ mod throttle;
 pub(super) use self::active::ActiveSession;
 pub(super) use self::call_queue::SpareQueues;
 pub(super) use self::context::{Context, StreamOwner};
-pub(super) use self::export::{Export, Fork, Parent};
+pub(super) use self::export::{BusyReport, Export, Fork, Parent};
 use self::exports::Usage;
 pub(super) use self::exports::{Exports, Redemption};
 use self::imports::Imports;

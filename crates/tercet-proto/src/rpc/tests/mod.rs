@@ -3,6 +3,7 @@
 mod backoff;
 mod breaks;
 mod bulk_calls;
+mod cancellation;
 mod closed_ports;
 mod drain;
 mod frames;
@@ -12,6 +13,7 @@ mod liveness;
 mod lying_giver;
 mod order;
 mod replays;
+mod retention;
 mod sessions;
 mod timeouts;
 mod wide_messages;
@@ -229,7 +231,7 @@ impl Network {
     /// Drops a call unread that its own node has refused.
     fn discard_refusal(&mut self, holder: usize, reference: ReferenceId) {
         let refusal = self.endpoints[holder].reference(reference).start_refusal();
-        self.endpoints[holder].reference(reference).end_refusal(refusal, false);
+        self.endpoints[holder].reference(reference).end_refusal_at(refusal, false);
     }
 
     /// Makes a call from `CALLER` to `CALLEE`, and returns its pipelined reference and its request.
@@ -247,6 +249,11 @@ fn create_call(payload: Vec<u8>) -> OutgoingCall {
 
 fn create_gift_call(gift: Gift) -> OutgoingCall {
     OutgoingCall { message: OutgoingMessage { references: vec![gift], ..Default::default() }, ..Default::default() }
+}
+
+fn create_stream_call(caller: &mut Endpoint) -> OutgoingCall {
+    let message = OutgoingMessage { streams: vec![caller.create_stream(None)], ..OutgoingMessage::default() };
+    OutgoingCall { message, ..OutgoingCall::default() }
 }
 
 fn create_message(stream_count: usize) -> Message<'static> {

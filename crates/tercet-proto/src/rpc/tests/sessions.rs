@@ -249,7 +249,7 @@ fn apply_earlier_operations_before_the_next_datagram() {
     host.close();
     host.poll_datagram(&mut datagram, 1).unwrap();
     let refusal = caller.reference(reference).start_refusal();
-    caller.reference(reference).end_refusal(refusal, false);
+    caller.reference(reference).end_refusal_at(refusal, false);
     caller.handle_datagram(create_address(HOST), &mut datagram);
     assert_eq!(caller.reference(reference).watch_state(), ReferenceState::Broken(ReferenceError::CallDropped));
 }

@@ -139,11 +139,6 @@ fn start_no_call_with_a_channel_whose_timeout_has_passed_in_the_socket_of_a_paus
     }
 }
 
-fn create_stream_call(caller: &mut Endpoint) -> OutgoingCall {
-    let message = OutgoingMessage { streams: vec![caller.create_stream(None)], ..OutgoingMessage::default() };
-    OutgoingCall { message, ..OutgoingCall::default() }
-}
-
 #[test]
 fn keep_the_fixed_deadline_of_a_call_whose_payload_is_delayed() {
     let mut network = Network::new(&Config::default());
@@ -163,15 +158,11 @@ fn count_the_lifetime_of_a_gift_that_waits_at_its_giver_from_when_it_was_made() 
         let reference = network.obtain_reference(CALLER, host);
         // A call with a gift waits at the caller until its promise has resolved.
         let (inbox, creation) = network.create_promise();
-        let (start, mut call) = (network.now, OutgoingCall::default());
-        call.message.references.push(Gift { grant: Grant::new().lifetime(8 * SECOND), ..reference.into() });
-        network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
+        let start = network.now;
+        network
+            .start_call(inbox, create_gift_call(Gift { grant: Grant::new().lifetime(8 * SECOND), ..reference.into() }));
         network.run_for(5 * SECOND);
-        let result = OutgoingMessage {
-            references: vec![network.endpoints[CALLEE].create_object(Default::default()).1.into()],
-            ..OutgoingMessage::default()
-        };
-        network.endpoints[CALLEE].request(creation.id).finish(Ok(result));
+        network.return_new_object(CALLEE, &creation);
         let gift = network.take_request(CALLEE).unwrap().message.references[0];
         let expired = Poll::Ready(Err(ReferenceError::GiftExpired));
         network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready() == expired);

@@ -6,9 +6,11 @@ use crate::memory::RETRY_INTERVAL;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery};
-use crate::rpc::partition::Tables;
+use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
-use crate::{CallId, Config, ReferenceError, RejectReason, StreamError, Time, UnknownReason};
+use crate::{CallId, Config, RejectReason, StreamError, Time, UnknownReason};
+
+const CHECKS_PER_RETENTION: u32 = 16;
 
 impl Tables {
     pub fn arm_call_timers(&mut self) {
@@ -60,7 +62,8 @@ impl Tables {
         is_unsent.then(|| self.retain_unsent_call(id))
     }
 
-    /// Keeps an expired call that a gift or a later call must not overtake, or breaks its reference if that is stalled.
+    /// Keeps an expired call that a gift or a later call must not overtake, and asks the host to break its
+    /// reference if that is stalled. Only the host knows when the call ahead has started, and what a gift waits for.
     fn retain_unsent_call(&mut self, id: CallId) -> Time {
         self.calls.entries[id].flags.set(CallFlags::DETACHED, true);
         let (now, Call { reference, position, timeout, progress_at, .. }) = (self.now, &self.calls.entries[id]);
@@ -70,10 +73,13 @@ impl Tables {
             return deadline;
         }
         // An earlier call that is still awaited has a timeout of its own.
-        if list.find_first_pending(|id| self.calls.entries[id].is_pending()) > *position {
-            self.truncate_reference(*reference, *position, ReferenceError::CallDropped);
+        if list.first_unsent() == Some(id)
+            && list.find_first_pending(|id| self.calls.entries[id].is_pending()) > *position
+            && self.references[*reference].is_confirmed()
+        {
+            self.outbox.push(Task::UpdateCall(*reference, *position, CallUpdate::CheckRetention(*timeout)));
         }
-        now + retention
+        now + retention / CHECKS_PER_RETENTION
     }
 }
 

@@ -73,6 +73,14 @@ impl Tables {
         credit
     }
 
+    /// Reports an unknown outcome for the running calls of a broken reference that no timeout would end.
+    pub fn abandon_unlimited_calls(&mut self, reference: ReferenceId, error: &ReferenceError) {
+        let ids = self.references[reference].calls.sent().filter(|&id| self.calls[id].deadline() == Time::MAX);
+        for id in ids.collect::<Vec<_>>() {
+            self.abandon_call(id, UnknownReason::BrokenReference(error.clone()), &StreamError::Broken(error.clone()));
+        }
+    }
+
     /// Whether no later call or gift depends on the call.
     pub fn is_refusable(&self, id: CallId) -> bool {
         let call = &self.calls[id];

@@ -37,7 +37,9 @@ impl Export {
 
     #[inline(never)]
     pub fn update_call(&mut self, context: &mut Context, position: Position, update: CallUpdate) {
-        if let Some(queued) = self.queue.find_queued(position) {
+        if let CallUpdate::CheckRetention(timeout) = update {
+            self.check_unsent_call(context, timeout);
+        } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
             match update {
                 CallUpdate::Expire => queued.is_expired = true,
@@ -53,10 +55,15 @@ impl Export {
             call.apply_update(update);
             match update {
                 CallUpdate::SetTimeout(_) => {
-                    context.tables.outbox.emit(Event::RequestDeadlineChanged(id, call.deadline()))
+                    self.cancel_at = self.cancel_at.min(call.deadline().unwrap_or(Time::MAX));
+                    context.tables.outbox.emit(Event::RequestDeadlineChanged(id, call.deadline()));
                 }
                 CallUpdate::Cancel | CallUpdate::Expire if !was_cancelled => {
-                    context.tables.outbox.emit(Event::RequestCancelled(id))
+                    let elapsed = if matches!(update, CallUpdate::Expire) { call.timeout } else { Duration::ZERO };
+                    if call.has_streams() {
+                        self.busy_since = self.busy_since.max(context.now().saturating_sub(elapsed));
+                    }
+                    context.tables.outbox.emit(Event::RequestCancelled(id));
                 }
                 _ => {}
             }
@@ -67,6 +74,14 @@ impl Export {
                 // The calls that the holder has made since it detached this one follow the update.
                 self.fail_from(context, self.queue.next_position, ReferenceError::CallDropped);
             }
+        }
+    }
+
+    /// Cancels the queued and the running calls.
+    pub(super) fn cancel_calls(&mut self, context: &mut Context) {
+        self.queue.cancel_queued();
+        for position in self.queue.running.iter().map(|call| call.position).collect::<Vec<_>>() {
+            self.update_call(context, position, CallUpdate::Cancel);
         }
     }
 
@@ -96,6 +111,10 @@ impl Export {
     #[inline]
     pub fn start_call(&mut self, context: &mut Context, schedule: Schedule, output: &mut Option<Request>) {
         let Some(queued) = self.queue.peek_startable().filter(|_| self.is_ready()) else { return };
+        // The timer that ends the gift may wait behind many others.
+        if self.rights.expiry <= context.now() {
+            return self.fail(context, ReferenceError::GiftExpired);
+        }
         let Some(object) = self.object.as_ref().map(|object| object.key) else { return };
         let (now, deadline) = (context.now(), queued.call.deadline().map(|deadline| deadline.min(queued.deadline())));
         let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
@@ -116,7 +135,8 @@ impl Export {
             return self.drop_call(context, position, reason);
         }
         let (method, message, metadata) = self.queue.start_first(schedule);
-        (self.busy_until, self.is_blocker_reported) = (now + timeout, false);
+        (self.busy_since, self.is_blocker_reported) = (now, false);
+        self.cancel_at = self.cancel_at.min(deadline.unwrap_or(Time::MAX));
         context.link.counters().calls_handled += 1;
         *output = Some(Request {
             id: context.create_request_id(CallName { reference: self.number, position }),

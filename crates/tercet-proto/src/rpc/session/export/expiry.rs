@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use super::{CallName, Context, Export, ImportFrame, IncomingCall};
 use crate::ReferenceError::CallDropped;
-use crate::rpc::holder::compute_retention;
+use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::{RejectReason, Time};
 
 /// The search for expired calls visits every queued call, so a long queue is searched less often.
 const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
 
+fn compute_scan_interval(call_count: usize) -> Duration {
+    SCAN_INTERVAL_PER_CALL.saturating_mul(call_count.try_into().unwrap_or(u32::MAX))
+}
+
 impl Export {
     /// Requests a scan at `time`, or as soon after it as the queue's length allows.
     pub fn request_scan(&mut self, now: Time, time: Time) {
-        let interval = SCAN_INTERVAL_PER_CALL.saturating_mul(self.queue.queued.len().try_into().unwrap_or(u32::MAX));
-        self.scan_at = self.scan_at.min(time.max(now + interval));
+        self.scan_at = self.scan_at.min(time.max(now + compute_scan_interval(self.queue.queued.len())));
     }
 
     /// Returns whether the first queued call, which could start, has expired.
@@ -41,25 +44,38 @@ impl Export {
         Poll::Pending
     }
 
+    /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.
+    pub(super) fn cancel_expired_handlers(&mut self, context: &mut Context) {
+        let (now, mut expired, mut cancel_at) = (context.now(), Vec::new(), Time::MAX);
+        for call in self.queue.running.iter().filter(|call| !call.flags.contains(CallFlags::CANCELLED)) {
+            match call.deadline().unwrap_or(Time::MAX) {
+                deadline if deadline <= now => expired.push(call.position),
+                deadline => cancel_at = cancel_at.min(deadline),
+            }
+        }
+        self.cancel_at = cancel_at.max(now + compute_scan_interval(self.queue.running.len()));
+        expired.into_iter().for_each(|position| self.update_call(context, position, CallUpdate::Cancel));
+    }
+
     /// Drops the calls that have expired behind a blocking call, and names that call to a holder whose calls are delayed.
     pub(super) fn expire_calls(&mut self, context: &mut Context) {
-        let (now, queue) = (context.now(), &self.queue);
+        let now = context.now();
         self.awaits_caller_time = false;
-        let is_streaming =
-            self.stream_count > 0 && queue.blocking_call().is_some_and(|call| call.attachments.is_some());
-        let progress_at = self.busy_until.max(if is_streaming || queue.missing_bytes > 0 { now } else { Time::ZERO });
         let (mut expired, mut is_delayed, mut scan_at) = (Vec::new(), false, Time::MAX);
-        for queued in &queue.queued {
+        for index in 0..self.queue.queued.len() {
+            let queued = &self.queue.queued[index];
             let IncomingCall { position, timeout, made_at, .. } = queued.call;
             let half_time = made_at + timeout / 2;
             is_delayed |= half_time <= now;
             let deadline = match queued.call.is_detached() {
                 _ if self.forks.waits_for(position) => Time::MAX,
-                true => progress_at.max(made_at) + compute_retention(context.config(), timeout),
+                true => match self.check_retention(context, made_at, timeout) {
+                    Some(check_at) => check_at,
+                    None => return self.fail_from(context, position, CallDropped),
+                },
                 false => queued.deadline(),
             };
             match deadline <= now {
-                true if queued.call.is_detached() => return self.fail_from(context, position, CallDropped),
                 true => expired.push((position, timeout)),
                 false => scan_at = scan_at.min(if now < half_time { half_time.min(deadline) } else { deadline }),
             }

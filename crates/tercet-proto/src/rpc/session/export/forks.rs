@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{Context, Export, State};
+use super::{BusyReport, Context, Export, State};
 use crate::lazy_box::LazyBox;
 use crate::rpc::ids::{ExportAddress, Fence, Position, ReferenceNumber, Waiver};
 use crate::rpc::node::Rights;
 use crate::rpc::partition::{ExportMessage, Outbox};
-use crate::{MethodName, NodeId, ReferenceError};
+use crate::{MethodName, NodeId, ReferenceError, Time};
 
 /// The export that a gift creates.
 #[derive(Clone, Copy)]
@@ -39,6 +39,15 @@ pub(in crate::rpc) struct Parent {
     pub fence: Position,
     /// The method of the parent's current call.
     pub blocking_method: Option<MethodName>,
+    /// The parent's answer to the latest query.
+    pub(super) report: BusyReport,
+    pub(super) next_query_at: Time,
+}
+
+impl Parent {
+    pub fn new(address: ExportAddress, fence: Position, blocking_method: Option<MethodName>) -> Self {
+        Self { address, fence, blocking_method, report: BusyReport::default(), next_query_at: Time::ZERO }
+    }
 }
 
 /// The forks that wait for one export, by fence.
@@ -173,7 +182,7 @@ impl Export {
             self.forks.unopened.insert((fence.end, fork.address), fence);
             let next_method = self.queue.queued.front().map(|queued| &queued.call.method);
             let blocking_method = self.find_blocking_method().or(next_method).cloned();
-            Box::new(Parent { address, fence: fence.end, blocking_method })
+            Box::new(Parent::new(address, fence.end, blocking_method))
         });
         rights.restrict(&self.rights);
         outbox.post_to_export(fork.address, ExportMessage::Confirm(object, rights, parent));

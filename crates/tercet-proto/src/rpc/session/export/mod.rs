@@ -3,12 +3,14 @@
 mod calls;
 mod expiry;
 mod forks;
+mod retention;
 
 use std::sync::Arc;
 
 use smart_default::SmartDefault;
 
 pub(in crate::rpc) use self::forks::{Fork, ForkRequest, Forks, Parent};
+pub(in crate::rpc) use self::retention::BusyReport;
 use super::call_queue::{CallQueue, IncomingCall};
 use super::drop_log::DropLog;
 use super::{Context, Usage};
@@ -19,7 +21,7 @@ use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, Revocation, TimerKey};
 use crate::time::Timer;
-use crate::{Event, ReferenceError, SessionError, Time};
+use crate::{ReferenceError, SessionError, Time};
 
 const ACCEPTED: Option<Time> = Some(Time::MAX);
 
@@ -46,8 +48,11 @@ pub(in crate::rpc) struct Export {
     scan_at: Time,
     /// No call starts before `scan_at`.
     awaits_caller_time: bool,
-    /// The deadline of the latest call that started.
-    busy_until: Time,
+    /// From when the timeout of the latest call that started counts, for the detached calls behind it.
+    busy_since: Time,
+    /// No running call reaches its deadline before this time.
+    #[default(Time::MAX)]
+    cancel_at: Time,
     /// Until this time, the queued calls waited for something other than the CPU.
     blocked_until: Time,
     is_blocker_reported: bool,
@@ -186,6 +191,11 @@ impl Export {
                 self.forks.remove((fence, fork));
                 self.scan_at = Time::ZERO;
             }
+            ExportMessage::QueryBusy(fork) => {
+                context.tables.outbox.post_to_export(fork, ExportMessage::Busy(self.create_busy_report(context.now())));
+                self.query_parent(context);
+            }
+            ExportMessage::Busy(report) => self.parent.iter_mut().for_each(|parent| parent.report = report),
             ExportMessage::Revoke(revocation) => {
                 self.fail(context, ReferenceError::Revoked);
                 self.revocations.push(revocation);
@@ -259,7 +269,11 @@ impl Export {
             _ if self.release.is_some() => {}
             // The holder has given up on the handoff.
             State::Promised | State::Unconfirmed { .. } => self.discard(context),
-            _ => self.mark_released(IssuedCertificates { last_expiry, ..certificates }),
+            _ => {
+                // A holder releases a reference with unanswered calls only after a break has ended them.
+                self.cancel_calls(context);
+                self.mark_released(IssuedCertificates { last_expiry, ..certificates });
+            }
         }
     }
 
@@ -269,11 +283,7 @@ impl Export {
             return;
         }
         self.truncate_queue(context, self.queue.first_incomplete(), ReferenceError::FenceNotReached);
-        self.queue.cancel_queued();
-        for &IncomingCall { position, .. } in &self.queue.running {
-            let id = context.create_request_id(CallName { reference: self.number, position });
-            context.tables.outbox.emit(Event::RequestCancelled(id));
-        }
+        self.cancel_calls(context);
         self.mark_released(IssuedCertificates { count: u64::MAX, last_expiry });
     }
 
@@ -283,7 +293,7 @@ impl Export {
         self.fail(context, ReferenceError::PipelineFailed);
     }
 
-    /// Stops the export for good. Running handlers finish and reply; no other call starts.
+    /// Stops the export for good. Running handlers are cancelled, but finish and reply; no other call starts.
     pub fn fail(&mut self, context: &mut Context, error: ReferenceError) {
         if matches!(error, ReferenceError::Revoked | ReferenceError::GiftExpired) {
             self.fail_streams(context, &error);
@@ -307,6 +317,7 @@ impl Export {
             self.send_withheld_drops(context);
         }
         self.discard_calls(context, Position(0));
+        self.cancel_calls(context);
         self.leave_parent(context);
     }
 
@@ -335,11 +346,11 @@ impl Export {
         let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
         if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
-            self.scan_at = Time::MAX;
+            (self.scan_at, self.cancel_at) = (Time::MAX, Time::MAX);
         }
         (is_steady
             && context.now() < armed_deadline
-            && armed_deadline <= self.next_deadline().min(self.drops.next_expiry()))
+            && armed_deadline <= self.next_deadline().min(self.cancel_at).min(self.drops.next_expiry()))
             || self.handle_changes(context)
     }
 
@@ -351,6 +362,9 @@ impl Export {
             State::Unconfirmed { .. } => self.fail(context, ReferenceError::FenceNotReached),
             _ if self.rights.expiry <= now => self.fail(context, ReferenceError::GiftExpired),
             _ => self.expire_calls(context),
+        }
+        if self.cancel_at <= now {
+            self.cancel_expired_handlers(context);
         }
         let retention = self.compute_retention(context);
         if retention.is_none() {
@@ -387,7 +401,7 @@ impl Export {
                 return false;
             }
         }
-        let mut deadline = self.next_deadline().min(retention.unwrap_or(Time::MAX));
+        let mut deadline = self.next_deadline().min(self.cancel_at).min(retention.unwrap_or(Time::MAX));
         if self.drops.len() > 0 && !self.forks.has_unconfirmed() {
             self.drops.remove_expired(now);
             deadline = deadline.min(self.drops.next_expiry());

@@ -31,7 +31,7 @@ impl Exports {
             }
         };
         let address = ExportAddress { session: issuer.address, number: claims.reference };
-        let parent = Parent { address, fence: claims.fence.end, blocking_method: None };
+        let parent = Parent::new(address, claims.fence.end, None);
         let start_deadline = claims.issued_at.min(context.now()) + start_window.min(claims.ttl);
         if !context.link.is_confirmed() {
             context.peer.first_message_bound = context.peer.first_message_bound.max(Some(claims.issued_at));

@@ -93,6 +93,7 @@ pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error:
     imports.unconfirmed_count -= usize::from(std::mem::take(&mut import.is_unconfirmed));
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
+    tables.abandon_unlimited_calls(id, &error);
     tables.fail_reference(id, error, last_start);
 }
 

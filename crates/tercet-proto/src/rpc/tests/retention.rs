@@ -1,0 +1,80 @@
+//! A detached call breaks its reference only 100 s after the deadline of the call before it.
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(100);
+const JOB_TIMEOUT: Duration = Duration::from_secs(600);
+/// The first is sent at once. The second waits at its caller for credit.
+const PAYLOAD_LENGTHS: [usize; 2] = [1, 40_000];
+
+/// Detaches two calls, and checks that their reference breaks shortly after `RETENTION` has passed since `deadline`.
+#[track_caller]
+fn check_retention(network: &mut Network, (holder, id): (usize, ReferenceId), length: usize, deadline: Time) {
+    for _ in 0..2 {
+        let (call, _) = network.endpoints[holder].reference(id).start_call(create_call(vec![0; length])).unwrap();
+        network.endpoints[holder].call(call).detach();
+    }
+    network.run_for(deadline + RETENTION - network.now - SECOND);
+    assert_eq!(network.endpoints[holder].reference(id).poll_ready(), Poll::Ready(Ok(())), "length={length}");
+    network.run_for(RETENTION / 4);
+    assert_eq!(network.endpoints[holder].reference(id).poll_ready(), Poll::Ready(Err(ReferenceError::CallDropped)));
+}
+
+fn create_network() -> (Network, ReferenceId) {
+    let host_config = Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let reference = network.obtain_reference(CALLER, HOST);
+    (network, reference)
+}
+
+#[test]
+fn keep_a_detached_call_behind_a_call_whose_timeout_is_raised_after_its_start() {
+    for length in PAYLOAD_LENGTHS {
+        let (mut network, reference) = create_network();
+        let (deadline, id) = (network.now + JOB_TIMEOUT, network.start_call(reference, OutgoingCall::default()));
+        network.take_request(HOST).unwrap();
+        network.endpoints[CALLER].call(id).set_timeout(JOB_TIMEOUT);
+        check_retention(&mut network, (CALLER, reference), length, deadline);
+    }
+}
+
+#[test]
+fn keep_a_detached_call_behind_the_call_of_an_earlier_giver() {
+    for length in PAYLOAD_LENGTHS {
+        let (mut network, mut reference) = create_network();
+        let deadline = network.now + JOB_TIMEOUT;
+        network.start_call(reference, OutgoingCall { timeout: Some(JOB_TIMEOUT), ..OutgoingCall::default() });
+        let caller_id = network.endpoints[CALLER].0.tables.node.id;
+        let Poll::Ready(Ok(certificate)) = network.endpoints[CALLER].issue_certificate(&reference.into(), caller_id)
+        else {
+            panic!("`reference` is not confirmed");
+        };
+        reference = network.endpoints[CALLER].redeem(certificate);
+        network.take_request(HOST).unwrap();
+        let certificate = network.issue_certificate(reference);
+        let gift = network.endpoints[CALLEE].redeem(certificate);
+        check_retention(&mut network, (CALLEE, gift), length, deadline);
+    }
+}
+
+#[test]
+fn keep_a_detached_call_behind_a_long_upload_that_has_ended() {
+    let (mut network, reference) = create_network();
+    let call = create_stream_call(&mut network.endpoints[CALLER]);
+    let stream = call.message.streams[0];
+    network.start_call(reference, call);
+    let received_stream = network.take_request(HOST).unwrap().message.streams[0];
+    for _ in 0..30 {
+        let id = network.start_call(reference, OutgoingCall::default());
+        network.endpoints[CALLER].call(id).detach();
+        assert_eq!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+        network.run_for(10 * SECOND);
+        assert!(matches!(network.endpoints[HOST].stream(received_stream).read(), Poll::Ready(Ok(Some(_)))));
+    }
+    network.endpoints[CALLER].stream(stream).finish(Ok(()));
+    network.run_for(SECOND / 10);
+    assert_eq!(network.endpoints[HOST].stream(received_stream).read(), Poll::Ready(Ok(None)));
+    let deadline = network.now + Config::default().call_timeout;
+    check_retention(&mut network, (CALLER, reference), 1, deadline);
+}
