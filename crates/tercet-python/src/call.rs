@@ -104,7 +104,13 @@ impl Call {
             Some(call) => call.poll_unpin(context).map_ok(CallResult).map_err(Error::Call),
             None => Poll::Ready(Err(Error::Usage("the call was detached, so its outcome is not available"))),
         });
-        let operation = Operation::new(outcome);
+        let operation = Operation::new(outcome).on_cancellation(move || {
+            if let Ok(Some(call)) = inner.lock().as_deref_mut() {
+                call.abandon_wait();
+            }
+            // The poll of another task that still waits reverses that.
+            inner.wake_waiters();
+        });
         Py::new(py, PyClassInitializer::from(operation).add_subclass(this))
     }
 }

@@ -2,7 +2,7 @@
 
 import asyncio
 import gc
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -56,6 +56,36 @@ class Gate(Service):
 @pytest.fixture
 def server() -> Gate:
     return Gate()
+
+
+@pytest.mark.parametrize("cancel_wait", [cancel_with_wait_for, cancel_with_timeout, cancel_unstarted_task])
+async def test_call_whose_wait_was_cancelled_is_not_skipped(
+    service: tercet.Reference, server: Gate, cancel_wait: Callable[[tercet.Call], Awaitable[None]]
+) -> None:
+    service.wait_until_open().detach()
+    with pytest.raises((TimeoutError, asyncio.CancelledError)) as _traceback_with_call:
+        await cancel_wait(service.append(entry="reserve").timeout(1))
+    await asyncio.sleep(1.5)
+    server.is_open.set()
+    try:
+        assert await service.append(entry="put") == ["reserve", "put"]
+    except tercet.CallError:
+        assert "put" not in server.entries
+
+
+async def test_refusal_of_a_call_whose_wait_was_cancelled_stops_later_calls(
+    service: tercet.Reference, server: Gate
+) -> None:
+    service.wait_until_open().detach()
+    call = service.absent_method()
+    with pytest.raises(TimeoutError):
+        await cancel_with_wait_for(call)
+    later_call = service.append(entry="later")
+    await asyncio.sleep(0.1)
+    server.is_open.set()
+    with pytest.raises(tercet.NotExecutedError):
+        await later_call
+    assert server.entries == []
 
 
 async def test_call_that_is_awaited_again_delivers_its_outcome(service: tercet.Reference, server: Gate) -> None:

@@ -125,6 +125,29 @@ async def test_method_does_not_start_after_a_revocation_during_its_interceptor(
     assert server.entries == []
 
 
+async def test_revocation_waits_for_a_method_that_has_just_passed_its_check(
+    host: tercet.Node, client: tercet.Node
+) -> None:
+    start_times: list[float] = []
+    may_return = threading.Event()
+
+    class SlowStarter:
+        @tercet.method
+        def start(self) -> None:
+            start_times.append(time.monotonic())
+            may_return.wait(20)
+
+    revocable, revoker = (await client.connect(host.publish("starter", host.host(SlowStarter())))).revocable()
+    called_at = time.monotonic()
+    call = host.redeem(await revocable.issue_certificate(host.id)).start()
+    await wait_until(lambda: start_times)
+    await revoker.revoke()
+    revoked_at = time.monotonic()
+    may_return.set()
+    await call
+    assert revoked_at - called_at > 0.9
+
+
 @pytest.mark.parametrize("method", ["append", "append_async"])
 async def test_failed_exit_of_an_interceptor_fails_the_call(service: tercet.Reference, method: str) -> None:
     def run_transaction(method: str) -> Iterator[None]:

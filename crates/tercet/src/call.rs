@@ -93,6 +93,23 @@ impl<T> Call<T> {
         self.inner.cancel();
     }
 
+    /// Until the next poll, treats the call as dropped, so that it is not skipped. For the Python package, in which a
+    /// cancelled task keeps its `Call` alive.
+    #[doc(hidden)]
+    pub fn abandon_wait(&mut self) {
+        let UntypedCall { node, stage, parent, is_pipelined, cancels_on_drop, .. } = &mut self.inner;
+        // The drop of such a call cancels it, which lets later calls proceed without it.
+        let may_be_skipped = *cancels_on_drop || (parent.is_some() && !*is_pipelined.get_mut());
+        match stage {
+            Stage::Refused(refusal) if !may_be_skipped => refusal.report_end(false),
+            Stage::Pending { id, is_unpolled, .. } if !may_be_skipped => {
+                node.shared().update(|state| state.endpoint.call(*id).abandon_wait());
+                *is_unpolled = true;
+            }
+            _ => {}
+        }
+    }
+
     pub(crate) fn pipelined_reference(&self) -> Reference {
         let UntypedCall { node, pipelined, is_pipelined, .. } = &self.inner;
         is_pipelined.store(true, Relaxed);

@@ -78,8 +78,10 @@ impl Context {
     /// Checks that a call which a [`DynamicObject`](crate::DynamicObject) has queued for its own executor may still start.
     ///
     /// Call it just before the method, and return its error instead of running the method. It fails if the reference was
-    /// revoked, or if at most `min_time_remaining` is left until the deadline. The deadline does not apply to a call on
-    /// which later ones rely: one that is detached or ahead of a gift.
+    /// revoked or has broken, if its handoff may have failed, or if at most `min_time_remaining` is left until the
+    /// deadline. The deadline does not apply to a call on which later ones rely: one that is detached or ahead of a gift.
+    ///
+    /// After a success, a revocation waits for the call's end or for [`unblock_queue`](Self::unblock_queue), up to 1 s.
     pub fn check_start(&self, min_time_remaining: Duration) -> Result<(), RequestError> {
         let (mut state, now) = self.node.shared().lock_and_set_time();
         let now = self.node.shared().runtime.to_instant(now).into_std();

@@ -59,8 +59,17 @@ pub fn host_object(
     summary: Cow<'static, str>,
     dispatch: impl Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync + 'static,
 ) -> Reference {
+    create_object(node, summary, false, dispatch)
+}
+
+pub(crate) fn create_object(
+    node: &Node,
+    summary: Cow<'static, str>,
+    defers_start: bool,
+    dispatch: impl Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send + Sync + 'static,
+) -> Reference {
     let (serves_during_drain, summary) = (summary == AdministrationRef::__SUMMARY, InterfaceSummary(summary));
-    let options = ObjectOptions { serves_during_drain, interface: summary.abbreviate() };
+    let options = ObjectOptions { serves_during_drain, defers_start, interface: summary.abbreviate() };
     let hosted = Arc::new(HostedObject { summary, dispatch });
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object(options);

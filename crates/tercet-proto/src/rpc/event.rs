@@ -54,6 +54,8 @@ pub struct ObjectOptions {
     pub interface: Cow<'static, str>,
     /// Whether the object accepts lookups and calls while its node drains or shuts down.
     pub serves_during_drain: bool,
+    /// Whether its requests wait for an executor, which calls [`check_start`](crate::RequestHandle::check_start).
+    pub defers_start: bool,
 }
 
 /// Arguments or a result to send. The payload refers to the tables by index.

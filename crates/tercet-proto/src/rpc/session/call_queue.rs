@@ -122,6 +122,8 @@ pub(in crate::rpc) struct Calls {
     is_blocked: bool,
     /// The driver has that call, and has not reported the start of its handler.
     pub is_starting: bool,
+    /// Until this time, that call's executor may have passed its check without having reached the method.
+    pub start_grace_end: Time,
     pub charged_bytes: usize,
     /// The part of `charged_bytes` that has not arrived.
     pub missing_bytes: usize,
@@ -134,6 +136,7 @@ impl Empty for Calls {
         running: VecDeque::new(),
         is_blocked: false,
         is_starting: false,
+        start_grace_end: Time::ZERO,
         charged_bytes: 0,
         missing_bytes: 0,
     };
@@ -222,7 +225,14 @@ impl CallQueue {
     pub fn mark_started(&mut self, position: Position, blocks_queue: bool) {
         if self.blocking_call().is_some_and(|call| call.position == position) {
             (self.calls.is_blocked, self.calls.is_starting) = (blocks_queue, false);
+            if !blocks_queue {
+                self.calls.start_grace_end = Time::ZERO;
+            }
         }
+    }
+
+    pub fn set_start_grace_end(&mut self, time: Time) {
+        self.calls.start_grace_end = time;
     }
 
     #[inline]

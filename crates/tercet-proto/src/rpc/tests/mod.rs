@@ -5,6 +5,7 @@ mod breaks;
 mod bulk_calls;
 mod cancellation;
 mod closed_ports;
+mod deferred_start;
 mod drain;
 mod frames;
 mod limits;

@@ -28,10 +28,12 @@ impl CallHandle<'_> {
         }
     }
 
-    /// Declares that the program awaits the call, so that the host need not ask before it skips the call.
+    /// Declares that the program awaits the call, so that the host need not ask before it skips the call. After
+    /// [`abandon_wait`](Self::abandon_wait) the host still must not, but its refusal no longer breaks the reference.
     pub fn mark_awaited(&mut self) {
         let Some(call) = self.tables.calls.entries.get_mut(self.id) else { return };
         call.is_awaited = true;
+        call.is_ignored &= !call.is_pending();
         // After the call is sent, the flag costs a frame, so it waits until the host has refused a call.
         let has_drops = || self.tables.references.get(call.reference).is_some_and(|held| held.calls.has_drops);
         if !call.flags.contains(CallFlags::AWAITED) && (call.is_unsent() || has_drops()) {
@@ -56,6 +58,15 @@ impl CallHandle<'_> {
         call.flags.set(CallFlags::DETACHED, true);
         call.is_ignored = true;
         self.set_channel_timeouts(self.tables.calls[self.id].timeout);
+    }
+
+    /// Like [`detach`](Self::detach), but a large result is still delivered, for a program that may wait again.
+    pub fn abandon_wait(&mut self) {
+        self.detach();
+        if let Some(call) = self.tables.calls.find_pending(self.id) {
+            call.flags.set(CallFlags::AWAITED, true);
+            call.update_host(&mut self.tables.outbox, CallUpdate::Await);
+        }
     }
 
     /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.

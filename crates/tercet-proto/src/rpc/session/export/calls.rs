@@ -11,6 +11,10 @@ use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
 use crate::rpc::session::{Context, StreamOwner};
 use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, StreamError, Time};
 
+/// An executor can lose its CPU or its interpreter's lock between its check and the method's first statement, and does
+/// not report that statement. A revocation therefore waits for the call's end, but no longer than this after the check.
+const START_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
 impl Export {
     #[inline]
     pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
@@ -192,16 +196,19 @@ impl Export {
     }
 
     /// See [`RequestHandle::check_start`](crate::RequestHandle::check_start).
-    pub fn check_start(&self, position: Position, now: Time, is_late: bool) -> Result<(), RequestError> {
-        if let Some(error @ (ReferenceError::Revoked | ReferenceError::GiftExpired)) = self.error() {
+    pub fn check_start(&mut self, position: Position, now: Time, is_late: bool) -> Result<(), RequestError> {
+        if let Some(error) = self.error().or((self.rights.expiry <= now).then_some(&ReferenceError::GiftExpired)) {
             return Err(RequestError::Refused(error.to_string()));
         }
         // Later calls and gifts may already have started behind a call that no longer blocks the queue.
         let Some(call) = self.queue.blocking_call().filter(|call| call.position == position) else { return Ok(()) };
-        let is_window_closed = self.start_deadline.is_some_and(|deadline| deadline <= now);
-        if self.is_droppable(call) && (is_late || is_window_closed || self.error().is_some()) {
+        if self.start_deadline.is_none_or(|deadline| deadline <= now) {
+            return Err(RequestError::Refused("the caller has not confirmed its handoff in time".into()));
+        }
+        if is_late && self.is_droppable(call) {
             return Err(RequestError::Overloaded { delay: now - call.arrived_at });
         }
+        self.queue.set_start_grace_end(now + START_GRACE_PERIOD);
         Ok(())
     }
 

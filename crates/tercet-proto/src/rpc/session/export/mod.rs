@@ -242,6 +242,10 @@ impl Export {
             }
             let (reference, has_imports) = (self.number, context.tables.node.has_imports());
             context.send(&ImportFrame::Confirm { reference, object_number, is_open, interface, has_imports });
+            // The check of a deferred start cannot wait for a round trip.
+            if object.options.defers_start && self.start_deadline != ACCEPTED {
+                context.send(&ImportFrame::RequestAccept(reference));
+            }
             self.send_withheld_drops(context);
         }
     }
@@ -382,7 +386,7 @@ impl Export {
         if !self.forks.is_empty() {
             self.advance_forks(context);
         }
-        if !self.revocations.is_empty() && !self.queue.is_starting {
+        if !self.revocations.is_empty() && !self.queue.is_starting && self.queue.start_grace_end <= now {
             for revocation in self.revocations.drain(..) {
                 context.tables.outbox.acknowledge_revocation(revocation);
             }
@@ -402,6 +406,9 @@ impl Export {
             }
         }
         let mut deadline = self.next_deadline().min(self.cancel_at).min(retention.unwrap_or(Time::MAX));
+        if !self.revocations.is_empty() && now < self.queue.start_grace_end {
+            deadline = deadline.min(self.queue.start_grace_end);
+        }
         if self.drops.len() > 0 && !self.forks.has_unconfirmed() {
             self.drops.remove_expired(now);
             deadline = deadline.min(self.drops.next_expiry());

@@ -2,7 +2,7 @@
 
 use super::{Context, Export};
 use crate::error::truncate_text;
-use crate::rpc::frame::ImportFrame;
+use crate::rpc::frame::{CallFlags, ImportFrame};
 use crate::rpc::holder::Offer;
 use crate::rpc::ids::CallName;
 use crate::rpc::message::{Descriptor, Message, Payload};
@@ -94,7 +94,9 @@ fn admit_reply(
     }
     if reply.payload.len() > LARGE_REPLY_BYTES {
         let has_attachments = has_gifts || !reply.streams.is_empty();
-        if context.peer.is_ended() || (call.is_detached() && !has_attachments) {
+        if context.peer.is_ended()
+            || (call.is_detached() && !call.flags.contains(CallFlags::AWAITED) && !has_attachments)
+        {
             // Nobody will read it.
             reply.payload = Vec::new();
         } else if !has_attachments && (context.link.is_suspect() || call.schedule == Schedule::Forced) {
