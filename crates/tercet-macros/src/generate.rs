@@ -98,7 +98,8 @@ fn generate_argument_struct(method: &Method) -> TokenStream {
     let fields = method.parameters.iter().map(|parameter| {
         let Parameter { serde_attributes, name, value_type } = parameter;
         let wire_name = parameter.wire_name();
-        let rename = (name.unraw() != wire_name).then(|| quote!(#[serde(rename = #wire_name)]));
+        let needs_rename = name.unraw() != wire_name && parameter.find_serde_option(&["rename"]).is_none();
+        let rename = needs_rename.then(|| quote!(#[serde(rename = #wire_name)]));
         quote!(#rename #(#serde_attributes)* #name: #value_type)
     });
     quote! {
@@ -194,8 +195,8 @@ fn generate_method_description(method: &Method) -> TokenStream {
     let conditions = select_attributes(&method.attributes, &["cfg"]);
     let name = method.name.unraw().to_string();
     let documentation = generate_documentation(&method.attributes);
-    let names = method.parameters.iter().map(Parameter::wire_name);
-    let types = method.parameters.iter().map(|parameter| format_type(&parameter.value_type));
+    let describe = |parameter: &Parameter| Some((parameter.find_described_name()?, format_type(&parameter.value_type)));
+    let (names, types): (Vec<_>, Vec<_>) = method.parameters.iter().filter_map(describe).unzip();
     let result_type = format_type(&method.result_type);
     let is_concurrent = method.is_concurrent;
     quote! {

@@ -3,10 +3,11 @@
 use proc_macro2::TokenStream;
 use quote::ToTokens;
 use syn::ext::IdentExt;
+use syn::punctuated::Punctuated;
 use syn::visit::{self, Visit};
 use syn::{
-    Attribute, Block, Error, FnArg, Generics, Ident, Item, Pat, PatType, Result, ReturnType, Signature, TraitItem,
-    Type, Visibility, parse_quote,
+    Attribute, Block, Error, FnArg, Generics, Ident, Item, LitStr, Meta, MetaList, Pat, PatType, Result, ReturnType,
+    Signature, Token, TraitItem, Type, Visibility, parse_quote,
 };
 
 pub(crate) struct Interface {
@@ -35,15 +36,44 @@ pub(crate) struct Parameter {
 }
 
 impl Parameter {
-    /// The key in the argument map. Marking a parameter as unused does not change it.
+    /// The key that the host reads in the argument map. Marking a parameter as unused does not change it.
     pub fn wire_name(&self) -> String {
-        self.name.unraw().to_string().trim_start_matches('_').to_owned()
+        let find_name = |option: Meta| match option {
+            Meta::List(list) => find_text(list_options(&list).find(|inner| inner.path().is_ident("deserialize"))?),
+            option => find_text(option),
+        };
+        match self.find_serde_option(&["rename"]).map(find_name) {
+            Some(Some(name)) => name,
+            Some(None) => self.name.unraw().to_string(),
+            None => self.name.unraw().to_string().trim_start_matches('_').to_owned(),
+        }
+    }
+
+    /// The name in the description: empty if the fields are flattened, and `None` if the host reads no key.
+    pub fn find_described_name(&self) -> Option<String> {
+        let name = if self.find_serde_option(&["flatten"]).is_some() { String::new() } else { self.wire_name() };
+        self.find_serde_option(&["skip", "skip_deserializing"]).is_none().then_some(name)
+    }
+
+    /// Serde reports the errors in its attributes.
+    pub fn find_serde_option(&self, names: &[&str]) -> Option<Meta> {
+        let lists = self.serde_attributes.iter().filter_map(|attribute| attribute.meta.require_list().ok());
+        lists.flat_map(list_options).find(|option| names.iter().any(|name| option.path().is_ident(name)))
     }
 
     fn is_context(&self) -> bool {
         let path = self.value_type.to_token_stream().to_string().replace(' ', "");
         matches!(path.as_str(), "Context" | "tercet::Context" | "::tercet::Context")
     }
+}
+
+fn list_options(list: &MetaList) -> impl Iterator<Item = Meta> + use<> {
+    list.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).into_iter().flatten()
+}
+
+fn find_text(option: Meta) -> Option<String> {
+    let value = option.require_name_value().ok()?.value.to_token_stream();
+    syn::parse2::<LitStr>(value).ok().map(|literal| literal.value())
 }
 
 pub(crate) fn parse_interface(options: TokenStream, item: TokenStream) -> Result<Interface> {

@@ -290,7 +290,7 @@ pub fn choose_id_by_key(ids: impl IntoIterator<Item = NodeId>, key: &[u8]) -> Op
 }
 
 /// One step of SplitMix64. Applications place stored data by the result, so it must not change.
-fn mix_hash(hash: u64, word: u64) -> u64 {
+pub(crate) fn mix_hash(hash: u64, word: u64) -> u64 {
     let hash = (hash ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
     let hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

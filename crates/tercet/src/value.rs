@@ -2,10 +2,11 @@
 
 use std::fmt;
 
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
+use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::payload::attachment::resolve_attachment;
+use crate::payload::MAX_SIZE_HINT;
+use crate::payload::attachment::{MarkerSeed, resolve_attachment};
 use crate::{ByteStream, Reference};
 
 /// Any value that a call can carry: MessagePack data, references and streams.
@@ -22,9 +23,11 @@ use crate::{ByteStream, Reference};
 #[derive(Debug, Default, Serialize, derive_more::From)]
 #[serde(untagged)]
 pub enum Value {
-    /// `None` or `()`, also inside `Some`.
+    /// `None` or `()`.
     #[default]
     Null,
+    /// `Some` around a `Null` or another `Some`, as in `Some(None)`. Any other `Some(value)` arrives as `value`.
+    Some(#[serde(serialize_with = "serialize_some")] Box<Value>),
     /// A Boolean.
     #[from]
     Bool(bool),
@@ -71,6 +74,7 @@ impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Null, Self::Null) => true,
+            (Self::Some(left), Self::Some(right)) => left == right,
             (Self::Bool(left), Self::Bool(right)) => left == right,
             (Self::Integer(left), Self::Integer(right)) => left == right,
             (Self::Float(left), Self::Float(right)) => left == right,
@@ -92,17 +96,32 @@ fn serialize_integer<S: Serializer>(value: &i128, serializer: S) -> Result<S::Ok
     }
 }
 
+fn serialize_some<S: Serializer>(value: &Value, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_some(value)
+}
+
 fn serialize_entries<S: Serializer>(entries: &[(Value, Value)], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_map(entries.iter().map(|(key, value)| (key, value)))
 }
 
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(ValueVisitor)
+        ValueVisitor { is_marker: &mut false }.deserialize(deserializer)
     }
 }
 
-struct ValueVisitor;
+struct ValueVisitor<'a> {
+    /// Set if the value was the key of a map that stands for a reference or stream.
+    is_marker: &'a mut bool,
+}
+
+impl<'de> DeserializeSeed<'de> for ValueVisitor<'_> {
+    type Value = Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
 
 macro_rules! visit_scalars {
     ($($method:ident($source:ty)),+) => {$(
@@ -112,7 +131,7 @@ macro_rules! visit_scalars {
     )+};
 }
 
-impl<'de> Visitor<'de> for ValueVisitor {
+impl<'de> Visitor<'de> for ValueVisitor<'_> {
     type Value = Value;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -127,7 +146,10 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        Value::deserialize(deserializer)
+        Value::deserialize(deserializer).map(|value| match value {
+            Value::Null | Value::Some(_) => Value::Some(value.into()),
+            value => value,
+        })
     }
 
     fn visit_unit<E: de::Error>(self) -> Result<Value, E> {
@@ -135,14 +157,32 @@ impl<'de> Visitor<'de> for ValueVisitor {
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        resolve_attachment(deserializer)
+        *self.is_marker = true;
+        resolve_attachment(MarkerSeed::OUTERMOST.visit_newtype_struct(deserializer)?)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Value, A::Error> {
-        std::iter::from_fn(|| sequence.next_element().transpose()).collect::<Result<_, _>>().map(Value::Array)
+        let mut elements = allocate_elements(sequence.size_hint());
+        while let Some(element) = sequence.next_element()? {
+            elements.push(element);
+        }
+        Ok(Value::Array(elements))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry().transpose()).collect::<Result<_, _>>().map(Value::Map)
+        let (mut entries, mut is_marker) = (allocate_elements(map.size_hint()), false);
+        while let Some(key) = map.next_key_seed(ValueVisitor { is_marker: &mut is_marker })? {
+            let value = map.next_value()?;
+            if is_marker {
+                return Ok(key);
+            }
+            entries.push((key, value));
+        }
+        Ok(Value::Map(entries))
     }
+}
+
+/// An empty vector would grow to four elements at once. The hint of another format can be false.
+fn allocate_elements<T>(size_hint: Option<usize>) -> Vec<T> {
+    Vec::with_capacity(size_hint.unwrap_or(0).min(MAX_SIZE_HINT))
 }

@@ -8,11 +8,13 @@ use std::cell::RefCell;
 use std::fmt;
 
 use scopeguard::guard;
+use serde::de::MapAccess;
+use serde::de::value::MapDeserializer;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use tercet_proto::{ReferenceId, StreamId};
 
 use super::Attachments;
-use super::format::{ATTACHMENT_NAME, REFERENCE_TYPE, STREAM_TYPE};
+use super::format::{ATTACHMENT_NAME, Error, REFERENCE_TYPE, STREAM_TYPE};
 use crate::{ByteStream, Node, Reference, Value};
 
 thread_local! {
@@ -60,15 +62,92 @@ impl<'de> de::Visitor<'de> for AttachmentVisitor {
         formatter.write_str("a reference or a stream")
     }
 
-    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        resolve_attachment(deserializer)
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Value, A::Error> {
+        let entry = map.next_entry::<Marker, ()>().ok().flatten();
+        resolve_attachment(entry.ok_or_else(|| de::Error::invalid_type(de::Unexpected::Map, &self))?.0)
     }
 }
 
-/// Looks an attachment up in the message that is being decoded. The decoder presents it, and no other value, as a
-/// newtype struct: an integer with the extension type above the 32 bits of the index.
-pub(crate) fn resolve_attachment<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
-    let attachment = u64::deserialize(deserializer)?;
+/// The extension type of an attachment, above the 32 bits of its index.
+///
+/// Serde buffers the content of `tag`, `untagged` and `flatten`, so an attachment needs a form in its data model that a
+/// newtype passes on and that no other type accepts. That is a map from this marker, inside `MARKER_DEPTH` newtype
+/// structs, to a unit. The decoder presents no other value as a newtype struct.
+pub(crate) struct Marker(u64);
+
+const MARKER_DEPTH: u8 = 8;
+/// The values in that map.
+pub(super) const MARKER_VALUE_COUNT: usize = MARKER_DEPTH as usize + 2;
+
+/// Reads the content of a newtype struct that has this many others inside it.
+pub(crate) struct MarkerSeed(u8);
+
+impl MarkerSeed {
+    pub(crate) const OUTERMOST: Self = Self(MARKER_DEPTH - 1);
+}
+
+impl<'de> de::Visitor<'de> for MarkerSeed {
+    type Value = Marker;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a reference or a stream")
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, deserializer: D) -> Result<Marker, D::Error> {
+        match self.0.checked_sub(1) {
+            Some(depth) => deserializer.deserialize_any(Self(depth)),
+            None => u64::deserialize(deserializer).map(Marker),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Marker {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(MarkerSeed::OUTERMOST)
+    }
+}
+
+/// Presents `marker` inside `depth` newtype structs.
+struct MarkerDeserializer {
+    marker: u64,
+    depth: u8,
+}
+
+impl<'de> Deserializer<'de> for MarkerDeserializer {
+    type Error = Error;
+
+    fn deserialize_any<V: de::Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self.depth.checked_sub(1) {
+            Some(depth) => visitor.visit_newtype_struct(Self { depth, ..self }),
+            None => visitor.visit_u64(self.marker),
+        }
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
+impl de::IntoDeserializer<'_> for MarkerDeserializer {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+pub(super) fn visit_attachment<'de, V: de::Visitor<'de>>(
+    extension_type: u8,
+    index: u32,
+    visitor: V,
+) -> Result<V::Value, Error> {
+    let key = MarkerDeserializer { marker: u64::from(extension_type) << 32 | u64::from(index), depth: MARKER_DEPTH };
+    MapDeserializer::new([(key, ())].into_iter()).deserialize_any(visitor)
+}
+
+/// Looks an attachment up in the message that is being decoded.
+pub(crate) fn resolve_attachment<E: de::Error>(Marker(attachment): Marker) -> Result<Value, E> {
     let (extension_type, index) = ((attachment >> 32) as u8, attachment as u32 as usize);
     let value = INCOMING.with_borrow(|tables| match extension_type {
         REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),

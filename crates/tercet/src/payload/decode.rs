@@ -7,9 +7,11 @@ use bytes::Buf;
 use rmp::Marker::{self, *};
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
 use serde::de::{
-    DeserializeOwned, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, MapAccess, SeqAccess, Visitor,
+    DeserializeOwned, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, MapAccess, SeqAccess, Unexpected,
+    Visitor,
 };
 
+use super::attachment::{MARKER_VALUE_COUNT, visit_attachment};
 use super::format::{
     BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, REFERENCE_TYPE, SOME_NIL_TYPE, STREAM_TYPE, U128_TYPE,
     WrapperDepth,
@@ -18,11 +20,13 @@ use super::shortcut::bypass_visitor;
 use crate::Bytes;
 
 /// Some collections reserve memory for a size hint, which comes from a length prefix that can be false.
-const MAX_SIZE_HINT: usize = 4096;
+pub(crate) const MAX_SIZE_HINT: usize = 4096;
 /// A shorter value is copied, which costs little and lets an error name its field.
 const MIN_KEPT_BYTES: usize = 4096;
 /// Three bytes can encode 255 `Some` around a nil. A payload may have this many in total, and two more for each byte.
 const BASE_SOME_LIMIT: usize = 65_536;
+/// One byte can encode a value that takes 32 bytes as a `Value`, or in the buffer of `tag`, `untagged` or `flatten`.
+const MAX_UNTYPED_VALUES: usize = 1 << 22;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -52,6 +56,11 @@ fn explain_error<T: DeserializeOwned>(payload: Cow<'_, [u8]>, error: Error) -> S
     }
 }
 
+#[cold]
+fn describe_rounding(integer: impl std::fmt::Display, float_type: &str) -> Error {
+    Error::custom(format_args!("{float_type} cannot represent the integer {integer} exactly"))
+}
+
 /// A scalar, or the header of an array or map.
 enum Token {
     Nil,
@@ -79,6 +88,7 @@ struct Decoder<'a> {
     /// How many `Some` of the `SOME_NIL_TYPE` value at `offset` were visited.
     visited_some_count: u8,
     total_some_count: usize,
+    untyped_value_count: usize,
 }
 
 impl<'a> Decoder<'a> {
@@ -199,12 +209,32 @@ impl<'a> Decoder<'a> {
         }
     }
 
+    /// Counts the values inside `token` against `MAX_UNTYPED_VALUES`.
+    #[inline]
+    fn count_untyped_values(&mut self, token: &Token) -> Result<()> {
+        // A false length has its own error.
+        let remaining_bytes = self.payload.len() - self.offset;
+        self.untyped_value_count += match token {
+            Token::Array(count) => remaining_bytes.min(*count),
+            Token::Map(count) => remaining_bytes.min(count.saturating_mul(2)),
+            Token::Extension(BYTE_SEQUENCE_TYPE, range) => range.len(),
+            Token::Extension(REFERENCE_TYPE | STREAM_TYPE, _) => MARKER_VALUE_COUNT,
+            Token::Extension(SOME_NIL_TYPE, _) => 1,
+            _ => return Ok(()),
+        };
+        if self.untyped_value_count > MAX_UNTYPED_VALUES {
+            return Err(Error::custom(format_args!(
+                "the payload has more than {MAX_UNTYPED_VALUES} values without a static type; use `Bytes` or a stream"
+            )));
+        }
+        Ok(())
+    }
+
     fn visit_extension<'de, V: Visitor<'de>>(&mut self, kind: u8, range: Range<usize>, visitor: V) -> Result<V::Value> {
         let bytes = &self.payload[range.clone()];
         match (kind, bytes, bytes.try_into()) {
-            (REFERENCE_TYPE | STREAM_TYPE, &[a, b, c, d], _) => {
-                visitor.visit_newtype_struct(u64::from_be_bytes([0, 0, 0, kind, a, b, c, d]).into_deserializer())
-            }
+            (REFERENCE_TYPE, [_, _, _, _], _) => Err(Error::invalid_type(Unexpected::Other("a reference"), &visitor)),
+            (STREAM_TYPE, [_, _, _, _], _) => Err(Error::invalid_type(Unexpected::Other("a stream"), &visitor)),
             (BYTE_SEQUENCE_TYPE, ..) => self.visit_byte_sequence(range, visitor),
             (SOME_NIL_TYPE, [_], _) => self.visit_wrapped(|decoder| visitor.visit_some(decoder)),
             (I128_TYPE, _, Ok(bytes)) => visitor.visit_i128(i128::from_be_bytes(bytes)),
@@ -288,10 +318,30 @@ macro_rules! deserialize_tokens {
 impl<'de> Deserializer<'de> for &mut Decoder<'_> {
     type Error = Error;
 
-    serde::forward_to_deserialize_any! { bool i128 u128 f32 f64 char unit map }
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let token = self.read_token()?;
+        self.count_untyped_values(&token)?;
+        match token {
+            Token::Extension(kind @ (REFERENCE_TYPE | STREAM_TYPE), range) if range.len() == 4 => {
+                visit_attachment(kind, (&self.payload[range]).get_u32(), visitor)
+            }
+            token => self.visit_token(token, visitor),
+        }
+    }
 
     deserialize_tokens! { |self, visitor|
-        deserialize_any() => {}
+        deserialize_bool(), deserialize_i128(), deserialize_u128(), deserialize_char(), deserialize_unit(), deserialize_map() => {}
+        deserialize_f32() => {
+            Token::F64(value) if value.is_finite() && (value as f32).is_infinite() => {
+                Err(Error::custom(format_args!("the number {value:e} exceeds the range of f32")))
+            }
+            Token::Unsigned(value) if value as f32 as i128 != value.into() => Err(describe_rounding(value, "f32")),
+            Token::Signed(value) if value as f32 as i128 != value.into() => Err(describe_rounding(value, "f32")),
+        }
+        deserialize_f64() => {
+            Token::Unsigned(value) if value as f64 as i128 != value.into() => Err(describe_rounding(value, "f64")),
+            Token::Signed(value) if value as f64 as i128 != value.into() => Err(describe_rounding(value, "f64")),
+        }
         deserialize_i8(), deserialize_i16(), deserialize_i32(), deserialize_i64(),
         deserialize_u8(), deserialize_u16(), deserialize_u32(), deserialize_u64() => {
             Token::Unsigned(value) => visitor.visit_u64(value),

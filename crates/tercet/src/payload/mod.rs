@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tercet_proto::{Endpoint, IncomingMessage, OutgoingMessage, StreamId};
 
 use self::attachment::IncomingTables;
-pub(crate) use self::decode::{decode_buffer, decode_payload};
+pub(crate) use self::decode::{MAX_SIZE_HINT, decode_buffer, decode_payload};
 pub(crate) use self::encode::Encoder;
 use crate::context::CallLifetime;
 use crate::shared::Shared;

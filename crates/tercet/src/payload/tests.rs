@@ -240,3 +240,40 @@ fn nested_options_cost_work_in_proportion_to_their_bytes() {
     payload.iter_mut().skip(7).step_by(3).for_each(|some_count| *some_count = 100);
     assert!(decode::<serde::de::IgnoredAny>(&payload).unwrap_err().contains("`Some` around nil values"));
 }
+
+#[test]
+fn value_is_sent_on_unchanged() {
+    for seed in 0..SEED_COUNT {
+        let Root(models, ..) = generate_value(&mut StdRng::seed_from_u64(seed));
+        let forwarded = encode(&decode::<Value>(&encode(&models)).unwrap());
+        assert_eq!(format!("{:?}", decode::<Vec<Model>>(&forwarded)), format!("Ok({models:?})"), "seed = {seed}");
+    }
+}
+
+#[test]
+fn float_does_not_overflow_and_does_not_round_an_integer() {
+    assert_eq!(decode(&encode(&(0.1, f64::from(f32::MAX), f64::INFINITY))), Ok((0.1_f32, f32::MAX, f32::INFINITY)));
+    assert!(decode::<f32>(&encode(&-1e39)).unwrap_err().contains("f32"));
+    assert_eq!(
+        decode(&encode(&(1 << 24, i64::MIN, 1_u64 << 63))),
+        Ok((16_777_216_f32, -(2_f32.powi(63)), 2_f64.powi(63)))
+    );
+    for integer in [(1 << 53) + 1, -(1 << 53) - 1, i64::MAX.into(), i128::from(u64::MAX)] {
+        assert!(decode::<f64>(&encode(&integer)).unwrap_err().contains("f64"), "{integer}");
+    }
+    assert!(decode::<f32>(&encode(&((1 << 24) + 1))).unwrap_err().contains("f32"));
+}
+
+#[test]
+fn only_untyped_values_are_limited_in_number() {
+    let limit = 1 << 22;
+    let nils = |count: u32| [&[0xdd], &count.to_be_bytes()[..], &vec![0xc0; count as usize]].concat();
+    assert!(decode::<Value>(&nils(limit)).is_ok());
+    assert!(decode::<Vec<()>>(&nils(limit + 1)).is_ok());
+    let halves = [vec![0x92], nils(limit / 2), nils(limit / 2)].concat();
+    for payload in [nils(limit + 1), halves, encode(&vec![7_u8; limit as usize + 1])] {
+        assert!(decode::<Value>(&payload).err().unwrap().contains("more than 4194304 values"));
+    }
+    let Ok(Value::Array(elements)) = decode(&encode(&[()])) else { panic!("expected an array") };
+    assert_eq!(elements.capacity(), 1);
+}

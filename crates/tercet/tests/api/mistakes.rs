@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tercet::{AdministrationRef, Grant, ReferenceError, Remote};
+use tercet::{
+    AdministrationRef, Context, DynamicObject, Grant, InterfaceDescription, MethodDescription, Reference,
+    ReferenceError, Remote, RequestError, Value,
+};
 
 use crate::support::*;
 
@@ -56,5 +59,32 @@ async fn timeout_of_a_gift_names_the_call_before_its_fence() -> Result<()> {
     let gift = recipient.receive_gift(&host.service).await;
     gift.ready().await?;
     assert_contains(gift.with_timeout(Duration::from_secs(1)).read_log().await.unwrap_err(), "append_after_permit");
+    Ok(())
+}
+
+/// Has `compact` and this many other methods.
+struct WideObject(usize);
+
+impl DynamicObject for WideObject {
+    fn describe(&self) -> InterfaceDescription {
+        let names = (0..self.0).map(|index| format!("list_jobs_of_queue_{index}")).chain(["compact".into()]);
+        let methods = names.map(|name| MethodDescription { name, ..Default::default() }).collect();
+        InterfaceDescription { name: "界".repeat(100), methods, ..Default::default() }
+    }
+
+    async fn call(&self, _: Context, _: &str, _: Value) -> Result<Value, RequestError> {
+        Ok(Value::Null)
+    }
+}
+
+#[tokio::test]
+async fn connect_checks_an_interface_with_many_methods() -> Result<()> {
+    let (client, host) = (start_node().await, start_node().await);
+    for method_count in [30, 100, 5000] {
+        let uri = host.publish("object", &Reference::new_dynamic(&host, WideObject(method_count)))?;
+        client.connect::<JournalRef>(&uri).await?.compact().await?;
+        let result = client.connect::<ServiceRef>(&uri).await;
+        assert!(method_count > 100 || matches!(result, Err(ReferenceError::InterfaceMismatch { .. })), "{result:?}");
+    }
     Ok(())
 }

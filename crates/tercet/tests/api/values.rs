@@ -1,10 +1,11 @@
 //! References, streams and large vectors inside serde's derived types. `src/payload/tests.rs` covers plain data.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tercet::ByteStream;
+use tercet::{ByteStream, Remote, Value};
 
 use crate::support::*;
 
@@ -57,5 +58,71 @@ async fn large_byte_vector_and_nested_option_arrive_equal() -> Result<()> {
     let (_host, store) = host_remotely(|node| StoreRef::new(node, ())).await;
     let data = vec![255; 11 << 20];
     assert!(store.echo(data.clone(), Some(None)).await? == (data, Some(None)));
+    Ok(())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Wrapper<T>(T);
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Input {
+    Number(Wrapper<u64>),
+    Counts(HashMap<Wrapper<u64>, ()>),
+    Options { priority: Option<u8> },
+    Stream(ByteStream),
+    Reference(Wrapper<Wrapper<ServiceRef>>),
+    Unknown(Value),
+}
+
+#[tercet::interface]
+trait Inspector {
+    async fn format_input(&self, input: Input) -> String {
+        format!("{input:?}")
+    }
+
+    async fn echo_size(&self, size: u64) -> u64 {
+        size
+    }
+
+    async fn echo_renamed(
+        &self,
+        #[serde(default, rename = "type")] kind: Option<u8>,
+        #[serde(rename(serialize = "in", deserialize = "in"))] _input: Option<u8>,
+        #[serde(skip)] _local: u8,
+    ) -> [Option<u8>; 2] {
+        [kind, _input]
+    }
+}
+
+impl Inspector for () {}
+
+#[tokio::test]
+async fn buffered_reference_or_stream_arrives_only_as_itself() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let inspector = connect(&client, &host.node, &InspectorRef::new(&host.node, ())).await;
+    let create_reference = || Value::from(host.service.as_reference().clone());
+    for (input, expected) in [
+        (Input::Number(Wrapper(1 << 32)), "Number("),
+        (Input::Stream(vec![1].into()), "Stream("),
+        (Input::Reference(Wrapper(Wrapper(host.service.clone()))), "Reference("),
+        (Input::Unknown(Value::Map(vec![(create_reference(), Value::Null)])), "Unknown(Map([(Reference("),
+    ] {
+        let text = inspector.format_input(input).await?;
+        assert!(text.starts_with(expected), "{text} does not start with {expected}");
+    }
+    let call = inspector.as_reference().call_dynamic("echo_size", Value::from_fields([("size", create_reference())]));
+    assert_contains(expect_not_executed(call.await), "invalid type: a reference, expected u64");
+    Ok(())
+}
+
+#[tokio::test]
+async fn description_has_the_keys_that_the_host_reads() -> Result<()> {
+    let (_host, inspector) = host_remotely(|node| InspectorRef::new(node, ())).await;
+    let parameters = inspector.as_reference().describe().await?.methods.pop().unwrap().parameters;
+    assert_eq!(Vec::from_iter(parameters.iter().map(|parameter| &parameter.name)), ["type", "in"]);
+    let arguments = Value::from_fields([("type", 1.into()), ("in", 2.into())]);
+    let result = inspector.as_reference().call_dynamic("echo_renamed", arguments).await?;
+    assert_eq!(result, Value::Array(vec![1.into(), 2.into()]));
     Ok(())
 }
