@@ -44,9 +44,9 @@ impl FromStr for Address {
         if let Ok(address) = text.parse() {
             return Ok(Self::Ip(address));
         }
-        text.rsplit_once(':')
-            .and_then(|(host, port)| parse_name(host, port.parse().ok()?))
-            .ok_or_else(|| ParseError::new("address", format!("expected HOST:PORT, found {text:?}")))
+        text.rsplit_once(':').and_then(|(host, port)| parse_name(host, port.parse().ok()?)).ok_or_else(|| {
+            ParseError::new("address", format!("expected HOST:PORT, found {:?}", crate::redact_secrets(text)))
+        })
     }
 }
 

@@ -176,12 +176,15 @@ impl Config {
     /// Reads and validates a TOML file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
-        Self::from_toml(&std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?)
+        let describe_error =
+            |cause| ConfigError::Read { path: crate::redact_secrets(&path.to_string_lossy()).into(), cause };
+        Self::from_toml(&std::fs::read_to_string(path).map_err(describe_error)?)
     }
 
     /// Parses and validates TOML text. Absent keys have their defaults.
     pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
-        let config: Self = toml::from_str(text).map_err(|error| ConfigError::Syntax(error.to_string()))?;
+        let config: Self =
+            toml::from_str(text).map_err(|error| ConfigError::Syntax(crate::redact_secrets(&error.to_string())))?;
         config.validate().map(|()| config)
     }
 

@@ -46,7 +46,7 @@ pub use log::*;
 pub use record::{Record, RecordReader};
 pub use rpc::*;
 pub use statistics::{Counters, MAX_NAME_BYTES, PeerStatistics, Statistics};
-pub use text::ParseError;
+pub use text::{ParseError, redact_secrets};
 pub use time::Time;
 pub use uri::Uri;
 

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -61,7 +62,10 @@ macro_rules! log_line {
 }
 
 /// Takes the name of the node.
-type DeferredLine = Box<dyn FnOnce(Option<&str>)>;
+type DeferredLine = Box<dyn FnOnce(Option<&str>) + Send>;
+/// Passes one line to the current subscriber. It does not panic.
+#[doc(hidden)]
+pub type LogLine = Box<dyn FnOnce() + Send>;
 
 thread_local! {
     /// The length of `DEFERRED_LINES` while the thread has a deferral. Unlike that, it needs no destructor.
@@ -74,17 +78,20 @@ thread_local! {
 #[doc(hidden)]
 pub struct LogDeferral<'a> {
     node_name: &'a str,
+    run_line: fn(LogLine),
     not_send: PhantomData<*const ()>,
 }
 
 impl<'a> LogDeferral<'a> {
     #[inline]
-    pub fn start(node_name: &'a str) -> Self {
+    pub fn start(node_name: &'a str, run_line: fn(LogLine)) -> Self {
         DEFERRED_COUNT.set(Some(0));
-        Self { node_name, not_send: PhantomData }
+        Self { node_name, run_line, not_send: PhantomData }
     }
 
-    pub fn submit(write_line: impl FnOnce(Option<&str>) + 'static) {
+    pub fn submit(write_line: impl FnOnce(Option<&str>) + Send + 'static) {
+        // A subscriber can panic, for example if standard error is closed.
+        let write_line = |node: Option<&str>| drop(catch_unwind(AssertUnwindSafe(|| write_line(node))));
         let Some(count) = DEFERRED_COUNT.get() else { return write_line(None) };
         // The queue is gone only while the thread exits.
         if DEFERRED_LINES.try_with(|lines| lines.borrow_mut().push(Box::new(write_line))).is_ok() {
@@ -97,7 +104,10 @@ impl Drop for LogDeferral<'_> {
     #[inline]
     fn drop(&mut self) {
         if DEFERRED_COUNT.take() > Some(0) {
-            DEFERRED_LINES.take().into_iter().for_each(|write_line| write_line(Some(self.node_name)));
+            for write_line in DEFERRED_LINES.take() {
+                let node_name = self.node_name.to_owned();
+                (self.run_line)(Box::new(move || write_line(Some(&node_name))));
+            }
         }
     }
 }

@@ -114,3 +114,16 @@ macro_rules! serde_as_text {
 }
 
 pub(crate) use serde_as_text;
+
+/// Replaces what may be a key or the secret of a URI, for an error that quotes its input.
+#[doc(hidden)]
+pub fn redact_secrets(text: &str) -> String {
+    /// Longer than any word in a name or setting, and shorter than any secret.
+    const MIN_SECRET_LENGTH: usize = 24;
+    let is_delimiter = |character: char| !character.is_ascii_alphanumeric();
+    let redact_word = |part: &str| match part.trim_end_matches(is_delimiter) {
+        word if word.len() >= MIN_SECRET_LENGTH => format!("REDACTED{}", &part[word.len()..]),
+        _ => part.to_owned(),
+    };
+    text.split_inclusive(is_delimiter).map(redact_word).collect()
+}

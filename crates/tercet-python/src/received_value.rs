@@ -51,7 +51,7 @@ impl<'py> Converter<'py> {
     fn convert(&mut self, value: Value) -> PyResult<Bound<'py, PyAny>> {
         let py = self.py;
         match value {
-            Value::Null => Ok(py.None().into_bound(py)),
+            Value::Null | Value::Some(_) => Ok(py.None().into_bound(py)),
             Value::Bool(flag) => flag.into_bound_py_any(py),
             Value::Integer(integer) => match i64::try_from(integer) {
                 Ok(integer) => integer.into_bound_py_any(py),

@@ -78,7 +78,7 @@ impl Node {
 
     /// Starts a node with a new key and the default configuration, which listens on `address`.
     pub async fn bind(address: impl ToSocketAddrs + fmt::Debug) -> Result<Self, StartError> {
-        let text = format!("{address:?}");
+        let text = tercet_proto::redact_secrets(&format!("{address:?}"));
         let resolved = tokio::net::lookup_host(address)
             .await
             .and_then(|mut addresses| addresses.next().ok_or(std::io::ErrorKind::AddrNotAvailable.into()))

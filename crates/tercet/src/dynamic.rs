@@ -56,7 +56,7 @@ pub struct MethodDescription {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ParameterDescription {
-    /// The key in the map. It is empty for an unnamed field.
+    /// The key in the map. It is empty for an unnamed field, and for a parameter whose fields are flattened into the map.
     pub name: String,
     /// The type as written in the source.
     pub type_name: String,

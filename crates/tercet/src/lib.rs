@@ -49,6 +49,7 @@ mod dynamic;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod interceptor;
+mod log_writer;
 mod message_stream;
 mod metadata;
 mod nested_error;
@@ -123,7 +124,7 @@ pub use telemetry::{ParseTraceContextError, TraceContext};
 /// the same order deadlocks until that call times out.
 ///
 /// A handler should not block its thread; use `spawn_blocking`. One that does is logged, and stops the node only if the
-/// runtime has no other thread.
+/// runtime has no other thread. While 33 handlers of one partition block in their first poll, its other calls wait.
 ///
 /// # Evolution
 ///

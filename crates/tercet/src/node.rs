@@ -169,6 +169,12 @@ impl Node {
         self.supervisor().wait_until_stopped().await
     }
 
+    /// Waits until the node has stopped: after a shutdown, the end of its runtime, or a panic of its driver. A server
+    /// can await this beside its signals, so that it does not run on without its node.
+    pub async fn wait_until_stopped(&self) {
+        self.supervisor().wait_until_stopped().await;
+    }
+
     /// Makes a shutdown stop waiting, as its timeout would. For the Python package's response to Ctrl-C.
     #[doc(hidden)]
     pub fn interrupt_shutdown(&self) {

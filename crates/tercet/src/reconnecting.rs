@@ -211,17 +211,17 @@ impl Connector {
             is_unanswered = false;
             self.next_attempt = self.next_attempt.min(add_jitter(self.retry_delay));
             self.retry_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
-            let (node, peer) = (self.node.name(), uri.node_id());
+            let (shared, peer) = (self.node.shared(), uri.node_id());
             let address = Vec::from_iter(uri.addresses().iter().map(ToString::to_string)).join(",");
             match result {
                 Ok(reference) if logged_error.is_none() => return (reference, uri),
                 Ok(reference) => {
-                    log_limited!(INFO, node, %peer, %address, "reconnected");
+                    shared.write_log(|| log_limited!(INFO, %peer, %address, "reconnected"));
                     return (reference, uri);
                 }
                 Err(error) if logged_error.as_ref() == Some(&error) => {}
                 Err(error) => {
-                    log_limited!(INFO, node, %peer, %address, %error, "cannot reconnect");
+                    shared.write_log(|| log_limited!(INFO, %peer, %address, %error, "cannot reconnect"));
                     *self.last_error.lock() = logged_error.insert(error).clone();
                     self.first_attempt_ended.cancel();
                 }

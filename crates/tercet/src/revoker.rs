@@ -61,6 +61,27 @@ impl Revoker {
 
 impl Drop for RevokerHandle {
     fn drop(&mut self) {
-        self.node.shared().update(|state| state.endpoint.release_revoker(self.id));
+        self.node.shared().update(|state| {
+            state.endpoint.release_revoker(self.id);
+            state.revocations.remove(&self.id)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{AdministrationRef, Remote};
+
+    #[tokio::test]
+    async fn revocation_that_nobody_awaits_leaves_no_waiter() -> anyhow::Result<()> {
+        let (host, giver) = (Node::bind("127.0.0.1:0").await?, Node::builder().start().await?);
+        let object: AdministrationRef = giver.connect(&host.publish_administration("object")?).await?;
+        let (revocable, revoker) = object.revocable();
+        revocable.issue_certificate(host.id()).await?;
+        drop((revoker.revoke(), revocable, revoker));
+        object.health().await?;
+        assert!(giver.shared().lock().revocations.is_empty());
+        Ok(())
     }
 }

@@ -5,16 +5,19 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Poll, Waker};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
-use tercet_proto::{ConnectionId, Endpoint, LogDeferral, ReferenceError, ReferenceId, RevokerId, StreamId, Time};
+use tercet_proto::{
+    ConnectionId, Endpoint, LogDeferral, LogLine, ReferenceError, ReferenceId, RevokerId, StreamId, Time,
+};
 use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::driver::{ConnectionState, Executor, Gates, Handlers, Mailbox, ObjectTable, deliver_final_events};
+use crate::log_writer::write_on_thread;
 use crate::node::WeakNode;
 use crate::telemetry::Telemetry;
 use crate::waiters::CallTable;
@@ -27,6 +30,8 @@ pub(crate) struct Shared {
     pub runtime: Executor,
     /// Whether the result of some handler may have to wait for room.
     pub has_reply_backlog: AtomicBool,
+    /// The replaced drivers that have not returned yet.
+    pub blocked_driver_count: AtomicUsize,
     pub gates: Arc<Gates>,
     /// Notified when the connection pool has room again.
     pub accept_ready: Notify,
@@ -60,7 +65,7 @@ impl Shared {
     /// Creates a partition for each of `endpoints`.
     pub(crate) fn create_partitions(endpoints: Vec<Endpoint>, settings: Settings, runtime: Executor) -> Vec<Arc<Self>> {
         let (settings, objects, stopped) = (Arc::new(settings), ObjectTable::default(), CancellationToken::new());
-        let gates = Arc::new(Gates::new(runtime.thread_count));
+        let gates = Arc::new(Gates::new(&runtime));
         let create_partition = |(mailbox, endpoint)| {
             let state = State {
                 endpoint,
@@ -79,6 +84,7 @@ impl Shared {
                 settings: settings.clone(),
                 runtime: runtime.clone(),
                 has_reply_backlog: AtomicBool::default(),
+                blocked_driver_count: AtomicUsize::default(),
                 gates: gates.clone(),
                 accept_ready: Notify::new(),
                 stopped: stopped.clone(),
@@ -90,7 +96,19 @@ impl Shared {
     /// Locks the state without advancing the endpoint's clock or waking the driver.
     #[inline]
     pub(crate) fn lock(&self) -> StateGuard<'_> {
-        StateGuard { state: self.state.lock(), _log_deferral: LogDeferral::start(&self.settings.telemetry.name) }
+        StateGuard { state: self.state.lock(), _log_deferral: self.defer_logs() }
+    }
+
+    /// Runs `log` so that its lines name this node, and a blocked subscriber does not block the caller for long.
+    pub(crate) fn write_log(&self, log: impl FnOnce()) {
+        let _deferral = self.defer_logs();
+        log();
+    }
+
+    #[inline]
+    fn defer_logs(&self) -> LogDeferral<'_> {
+        let run_line = if self.runtime.is_simulated { |line: LogLine| line() } else { write_on_thread };
+        LogDeferral::start(&self.settings.telemetry.name, run_line)
     }
 
     /// Locks the state, advances the endpoint's clock and returns the time.

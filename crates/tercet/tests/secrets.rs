@@ -162,3 +162,19 @@ async fn replace_a_hosts_key_without_a_failed_call() -> Result<()> {
     assert!(worker.connect::<CounterRef>(&old_uri).await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn repeat_no_secret_that_is_given_in_place_of_another_value() -> Result<()> {
+    let key = NodeKey::generate();
+    for text in [key.expose(), Uri::new(&key, "name", ["127.0.0.1:1".parse()?]).expose()] {
+        let errors = [
+            format!("{:?}", text.parse::<tercet::Address>().unwrap_err()),
+            format!("{:?}", Config::load(&text).unwrap_err()),
+            format!("{:?}", Config::from_toml(&text).unwrap_err()),
+            format!("{:?}", Config::from_toml(&format!("paths = '{text}'")).unwrap_err()),
+            format!("{:?}", Node::bind(&text).await.unwrap_err()),
+        ];
+        assert!(errors.iter().all(|error| !error.contains(&text[14..30])), "{errors:#?}");
+    }
+    Ok(())
+}

@@ -12,6 +12,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tokio::sync::Semaphore;
 
+use super::Executor;
+use super::yielded::YieldedTasks;
+
 /// About 0.1 ms of copying and encryption.
 pub(crate) const QUANTUM_BYTES: usize = 256 * 1024;
 /// The bytes that take as long as the system calls and the bookkeeping of one read or write.
@@ -28,11 +31,12 @@ pub(crate) struct Gates {
 }
 
 impl Gates {
-    pub(crate) fn new(thread_count: usize) -> Self {
+    pub(crate) fn new(runtime: &Executor) -> Self {
         let has_handshakes = Arc::<AtomicBool>::default();
         let create_gate = || BulkGate {
             has_handshakes: has_handshakes.clone(),
-            permits: Semaphore::new(2 * thread_count - 1),
+            yielded_tasks: runtime.yielded_tasks.clone(),
+            permits: Semaphore::new(2 * runtime.thread_count - 1),
             byte_count: AtomicUsize::new(0),
             waiter_count: AtomicUsize::new(0),
         };
@@ -56,6 +60,7 @@ impl Gates {
 
 pub(crate) struct BulkGate {
     has_handshakes: Arc<AtomicBool>,
+    yielded_tasks: Arc<YieldedTasks>,
     permits: Semaphore,
     /// The bytes that all connections have moved since one of them last yielded.
     byte_count: AtomicUsize,
@@ -94,7 +99,7 @@ impl Budget<'_> {
         if self.gate.byte_count.load(Relaxed) >= QUANTUM_BYTES {
             self.gate.byte_count.store(0, Relaxed);
             for _ in 0..MAX_YIELDS_TO_HANDSHAKES {
-                tokio::task::yield_now().await;
+                self.gate.yielded_tasks.yield_now().await;
                 if !self.gate.has_handshakes.load(Relaxed) {
                     break;
                 }

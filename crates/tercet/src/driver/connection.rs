@@ -68,7 +68,8 @@ impl Connection {
         let serve = async { self.serve(&*connect.await?, reader).await };
         let Some(result) = self.aborted.run_until_cancelled(serve).await else { return };
         if let Err(error) = &result {
-            tracing::debug!(connection = ?self.id, %error, "connection failed");
+            self.shared
+                .write_log(|| tercet_proto::log_line!(DEBUG, connection = ?self.id, %error, "connection failed"));
         }
         let is_refused = result.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
         self.shared.update(|state| {

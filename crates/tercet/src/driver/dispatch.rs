@@ -29,6 +29,11 @@ const PARALLEL_HANDLER_DURATION: Duration = Duration::from_micros(25);
 /// Calls on a new reference save a round trip if they are made before its handshake is sent. A handler typically
 /// spawns a job that spawns a task for each reference, which takes two passes over the run queue.
 const REFERENCE_YIELD_COUNT: usize = 2;
+/// Each blocked driver keeps a thread. While a partition has this many, user code waits, so that its current driver still
+/// delivers the replies and timeouts that the blocked ones may await.
+const MAX_BLOCKED_DRIVERS: usize = 33;
+/// The same for all partitions together. `block_in_place` takes its threads from tokio's pool of 512.
+const MAX_BLOCKED_DRIVERS_PER_NODE: usize = 448;
 
 pub(super) struct Dispatcher {
     pub node: WeakNode,
@@ -39,6 +44,10 @@ pub(super) struct Dispatcher {
     /// How long the iteration has spent on a backlog of datagrams and on handshakes.
     /// Calls get as long, or a flood would leave them no time.
     pub input_duration: Duration,
+    /// Set while a driver that replaces another only delivers events, because user code may block it at once too.
+    pub is_catching_up: bool,
+    /// The driver has woken a task that may be in this thread's LIFO slot.
+    pub has_woken_task: bool,
     /// The moving average of the time that a handler runs before it first waits.
     mean_handler_duration: Duration,
 }
@@ -54,8 +63,18 @@ pub(super) enum Role {
 
 impl Dispatcher {
     pub fn new(node: WeakNode, role: Role) -> Self {
-        let (notifications, yield_count, input_duration, mean_handler_duration) = Default::default();
-        Self { node, role, notifications, yield_count, input_duration, mean_handler_duration }
+        let (notifications, yield_count, input_duration, is_catching_up, has_woken_task, mean_handler_duration) =
+            Default::default();
+        Self {
+            node,
+            role,
+            notifications,
+            yield_count,
+            input_duration,
+            is_catching_up,
+            has_woken_task,
+            mean_handler_duration,
+        }
     }
 
     /// Returns whether calls or destructors remain. Takes the lock from `guard`, and returns it there unless the slice ends
@@ -70,6 +89,10 @@ impl Dispatcher {
         self.yield_count = 0;
         let (mut state, mut slice_start) = shared.relock(guard.take());
         let mut now = slice_start;
+        let blocked_count = shared.blocked_driver_count.load(Relaxed);
+        let has_thread = blocked_count < MAX_BLOCKED_DRIVERS
+            && blocked_count * shared.mailbox.inboxes.len() < MAX_BLOCKED_DRIVERS_PER_NODE;
+        let starts_work = has_thread && !self.is_catching_up;
         loop {
             let is_current = heartbeat.record_progress();
             if is_current
@@ -83,7 +106,10 @@ impl Dispatcher {
             }
             self.collect_events(&mut state, Endpoint::poll_ready_event);
             let has_reached_limit = matches!(self.role, Role::External) && node.get().is_some();
-            let has_time = is_current && !has_reached_limit && now < slice_start + TIME_SLICE.max(self.input_duration);
+            let has_time = is_current
+                && starts_work
+                && !has_reached_limit
+                && now < slice_start + TIME_SLICE.max(self.input_duration);
             let takes_request =
                 has_time && (state.handlers.released_objects.is_empty() || now >= slice_start + DESTRUCTOR_TIME);
             let mut request = if takes_request { state.endpoint.poll_request() } else { None };
@@ -98,7 +124,8 @@ impl Dispatcher {
             if takes_request && request.is_none() {
                 state.handlers.overload.record_idle();
             }
-            let has_more_work = state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty();
+            let has_more_work =
+                has_thread && (state.endpoint.has_ready_request() || !state.handlers.released_objects.is_empty());
             shared.has_reply_backlog.store(state.endpoint.has_reply_backlog(), Relaxed);
             let (is_finished, wakes_tasks) =
                 (request.is_none() && released_object.is_none(), !self.notifications.is_empty());
@@ -114,7 +141,7 @@ impl Dispatcher {
             if is_finished {
                 return has_more_work;
             }
-            if (has_more_work && self.try_start_helper()) || wakes_tasks {
+            if (has_more_work && self.try_start_helper()) | wakes_tasks | std::mem::take(&mut self.has_woken_task) {
                 shared.runtime.share_woken_task();
             }
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);

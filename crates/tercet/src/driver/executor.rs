@@ -9,6 +9,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::platform::{Platform, System};
+use super::yielded::YieldedTasks;
 
 #[derive(Clone)]
 pub(crate) struct Executor {
@@ -17,6 +18,7 @@ pub(crate) struct Executor {
     pub platform: Arc<dyn Platform>,
     /// The node must not use threads or the system's clock.
     pub is_simulated: bool,
+    pub(super) yielded_tasks: Arc<YieldedTasks>,
     /// The platform's clock at `Time::ZERO`.
     origin: Instant,
 }
@@ -26,13 +28,23 @@ impl Executor {
     pub(crate) fn new(simulated_platform: Option<Arc<dyn Platform>>) -> Self {
         let (handle, is_simulated) = (Handle::current(), simulated_platform.is_some());
         let platform = simulated_platform.unwrap_or_else(|| Arc::new(System::new()));
-        Self { thread_count: handle.metrics().num_workers(), origin: platform.now(), handle, platform, is_simulated }
+        let thread_count = handle.metrics().num_workers();
+        let yielded_tasks = Arc::new(YieldedTasks::new(thread_count > 1 && !is_simulated));
+        Self { thread_count, yielded_tasks, origin: platform.now(), handle, platform, is_simulated }
+    }
+
+    /// Whether another thread can take over the work of a blocked one.
+    pub(super) fn has_watchdog(&self) -> bool {
+        self.yielded_tasks.has_watchdog
     }
 
     pub(crate) fn spawn(&self, task: impl Future + Send + 'static) -> JoinHandle<()> {
         let task = async { _ = task.await };
         if self.is_simulated {
             self.handle.spawn(self.platform.wrap_task(Box::pin(task)))
+        } else if self.has_watchdog() {
+            let (yielded_tasks, task) = (self.yielded_tasks.clone(), Box::pin(task));
+            self.handle.spawn(async move { yielded_tasks.watch_task(task).await })
         } else {
             self.handle.spawn(task)
         }

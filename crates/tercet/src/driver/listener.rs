@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use rustix::io::Errno;
-use tercet_proto::{RecordReader, select_partition};
+use tercet_proto::{RecordReader, log_line, select_partition};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::connection::Connection;
@@ -31,7 +31,7 @@ pub(super) async fn accept_connections(supervisor: Arc<Supervisor>, listener: Bo
     let mut is_failing = false;
     loop {
         // A burst of dials must not delay the driver.
-        tokio::task::yield_now().await;
+        shared.runtime.yielded_tasks.yield_now().await;
         match poll_fn(|context| listener.poll_accept(context)).await {
             Ok((socket, source)) => {
                 is_failing = false;
@@ -45,7 +45,9 @@ pub(super) async fn accept_connections(supervisor: Arc<Supervisor>, listener: Bo
             // The connection stays in the kernel's queue.
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!(%error, "cannot accept connections; the descriptor limit (RLIMIT_NOFILE) may be too low");
+                    shared.write_log(|| {
+                        log_line!(WARN, %error, "cannot accept connections; the descriptor limit (RLIMIT_NOFILE) may be too low");
+                    });
                 }
                 if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
                     supervisor.update_partitions(|state| state.endpoint.handle_descriptor_shortage());

@@ -29,6 +29,7 @@ mod supervisor;
 mod timer;
 mod turn;
 mod watchdog;
+mod yielded;
 
 use std::cell::OnceCell;
 use std::future::poll_fn;
@@ -38,7 +39,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tercet_proto::{IoEvent, Phase, RecordReader, SessionId, Time};
+use tercet_proto::{IoEvent, Phase, RecordReader, SessionId, Time, log_line};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 
@@ -123,7 +124,8 @@ impl Driver {
     }
 
     /// Runs until the endpoint has closed or the watchdog has replaced this driver.
-    async fn run(mut self) {
+    async fn run(mut self, is_replacement: bool) {
+        self.dispatcher.is_catching_up = is_replacement;
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         self.shared.mailbox.set_driver_waker(|| self.heartbeat.record_progress().then_some(waker));
         self.run_iterations().await;
@@ -135,6 +137,9 @@ impl Driver {
 
     async fn run_iterations(&mut self) -> Option<()> {
         let shared = self.shared.clone();
+        // A predecessor has left datagrams unread and timers due.
+        let catch_up_end = shared.runtime.now() + MAX_READ_AFTER_STALL;
+        self.deadline = self.dispatcher.is_catching_up.then_some(Time::ZERO);
         while self.heartbeat.record_progress() {
             self.is_due = self.serve_endpoint(&shared, true).await?;
             if self.has_jobs {
@@ -144,6 +149,11 @@ impl Driver {
                 // The results leave before other tasks run.
                 self.is_due |= self.serve_endpoint(&shared, false).await? || self.has_jobs;
                 self.has_queued_work = true;
+            }
+            if self.dispatcher.is_catching_up {
+                let now = shared.runtime.now();
+                self.dispatcher.is_catching_up =
+                    now < catch_up_end && self.deadline.is_some_and(|due_at| due_at <= now);
             }
             if self.is_due {
                 self.turn.share_thread(&shared.runtime).await;
@@ -210,6 +220,7 @@ impl Driver {
         self.has_jobs = self.offload.poll_jobs(&mut state.endpoint, self.has_jobs);
         let mut has_more_datagrams = self.unsent.fill(&mut state.endpoint, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
+            self.dispatcher.has_woken_task = true;
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
         }
         let is_busy = has_datagrams || self.has_queued_work || self.has_jobs;
@@ -272,6 +283,7 @@ impl Driver {
             false => self.shared.runtime.reschedule_task().await,
             true => self.spin_budget.record_idle_period(start.elapsed()),
         }
+        self.dispatcher.has_woken_task = false;
     }
 
     fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -313,7 +325,8 @@ fn handle_io_event(shared: &Arc<Shared>, state: &mut State, event: IoEvent) -> O
 async fn resolve_host(shared: Arc<Shared>, session: SessionId, host: String, port: u16) {
     let lookup = shared.runtime.platform.resolve(&host);
     let Ok(result) = tokio::time::timeout(shared.settings.config.handoff_timeout, lookup).await else { return };
-    let ips = result.inspect_err(|error| tracing::debug!(?host, %error, "cannot resolve host name"));
+    let ips =
+        result.inspect_err(|error| shared.write_log(|| log_line!(DEBUG, ?host, %error, "cannot resolve host name")));
     let addresses = ips.into_iter().flatten().map(|ip| SocketAddr::new(ip, port)).collect();
     shared.update(|state| state.endpoint.handle_resolved(session, addresses));
 }

@@ -160,14 +160,9 @@ fn finish_request(state: &mut State, id: RequestId, result: HandlerResult) -> Op
 
 #[cold]
 pub(super) fn log_blocking(node: &Node, interface: &str, method: &str, duration: Duration) {
-    log_limited!(
-        WARN,
-        node = node.name(),
-        interface,
-        method,
-        ?duration,
-        "user code blocks its thread; use `spawn_blocking`"
-    );
+    node.shared().write_log(|| {
+        log_limited!(WARN, interface, method, ?duration, "user code blocks its thread; use `spawn_blocking`");
+    });
 }
 
 #[inline(always)]

@@ -1,12 +1,13 @@
 //! Starts the tasks of a node, replaces blocked drivers, and shuts the node down.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::select;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tercet_proto::{Endpoint, Phase};
+use tercet_proto::{Endpoint, Phase, log_line};
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
@@ -22,8 +23,6 @@ use crate::node::WeakNode;
 use crate::shared::{Shared, State};
 use crate::{Node, Statistics};
 
-/// Each blocked driver keeps a thread. While a partition has this many replaced drivers, its current one stays.
-const MAX_REPLACED_DRIVERS: usize = 32;
 /// More than the datagrams that a driver sends between two turns of other tasks.
 const MAX_ERRORS_PER_TURN: usize = 4096;
 
@@ -144,14 +143,16 @@ impl Supervisor {
         report.unacknowledged_session_count =
             self.partitions.iter().map(|shared| shared.lock().endpoint.count_unacknowledged_sessions()).sum();
         if !report.is_clean() {
-            tracing::warn!(
-                node = self.partitions[0].settings.telemetry.name,
-                incoming_call_count = report.incoming_call_count,
-                outgoing_call_count = report.outgoing_call_count,
-                stream_count = report.stream_count,
-                unacknowledged_session_count = report.unacknowledged_session_count,
-                "the shutdown interrupts the work in progress"
-            );
+            self.partitions[0].write_log(|| {
+                log_line!(
+                    WARN,
+                    incoming_call_count = report.incoming_call_count,
+                    outgoing_call_count = report.outgoing_call_count,
+                    stream_count = report.stream_count,
+                    unacknowledged_session_count = report.unacknowledged_session_count,
+                    "the shutdown interrupts the work in progress"
+                )
+            });
         }
         _ = self.report.set(report);
     }
@@ -182,32 +183,36 @@ async fn run_partition(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_p
     let offload = Offload::new(shared.clone(), Arc::downgrade(&socket), thread_permits);
     let mut error_reports = pin!(report_datagram_errors(node.supervisor(), &*socket));
     let mut replaced_drivers = JoinSet::new();
-    loop {
+    for replacement_count in 0_u64.. {
         let heartbeat = Arc::<Heartbeat>::default();
-        let mut driver =
-            shared.runtime.spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run());
-        let retirement = async {
-            if replaced_drivers.len() == MAX_REPLACED_DRIVERS {
-                replaced_drivers.join_next().await;
-            }
-            heartbeat.retire_when_blocked(shared).await;
-        };
+        let mut driver = shared
+            .runtime
+            .spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run(replacement_count > 0));
         tokio::select! {
             biased;
             result = &mut driver => {
                 if result.is_err_and(|error| error.is_panic()) {
-                    tracing::error!("the node's driver panicked; the node stops");
+                    shared.write_log(|| log_line!(ERROR, "the node's driver panicked; the node stops"));
                 }
                 return;
             }
             () = &mut error_reports => return,
-            () = retirement => replaced_drivers.spawn(join_replaced_driver(node.clone(), driver)),
+            () = heartbeat.retire_when_blocked(shared) => {}
+        }
+        shared.blocked_driver_count.fetch_add(1, Relaxed);
+        let node = node.clone();
+        let join_driver = async move {
+            join_replaced_driver(&node, driver).await;
+            node.shared().blocked_driver_count.fetch_sub(1, Relaxed);
+            node.shared().mailbox.notify();
         };
+        while replaced_drivers.try_join_next().is_some() {}
+        replaced_drivers.spawn(join_driver);
     }
 }
 
 /// Logs the handler that `driver` runs if it stays blocked, since it may never return.
-async fn join_replaced_driver(node: WeakNode, mut driver: JoinHandle<()>) {
+async fn join_replaced_driver(node: &WeakNode, mut driver: JoinHandle<()>) {
     let handler = node.shared().lock().handlers.starting.last().cloned();
     if tokio::time::timeout(BLOCKING_THRESHOLD, &mut driver).await.is_ok() {
         return;

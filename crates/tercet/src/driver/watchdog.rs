@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tercet_proto::log_limited;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -48,11 +49,12 @@ impl Heartbeat {
     /// Waits until the driver is blocked, and marks it as replaced. Never returns if no other thread could run a new one.
     pub async fn retire_when_blocked(self: Arc<Self>, shared: &Arc<Shared>) {
         let monitor = Arc::new(Monitor { shared: shared.clone(), heartbeat: self, blocked: Notify::new() });
-        if shared.runtime.thread_count > 1
-            && !shared.runtime.is_simulated
+        if shared.runtime.has_watchdog()
             && let Err(error) = register_monitor(&monitor)
         {
-            tracing::warn!(%error, "cannot start the watchdog thread; a blocking handler will stall the node");
+            shared.write_log(|| {
+                log_limited!(WARN, %error, "cannot start the watchdog thread; a blocking handler will stall the node");
+            });
         }
         monitor.blocked.notified().await;
         monitor.heartbeat.is_replaced.store(true, Relaxed);
@@ -83,6 +85,7 @@ fn run_watchdog() {
                     monitor.blocked.notify_one();
                 }
             }
+            monitor.shared.runtime.yielded_tasks.wake_all();
             let runtime = &monitor.shared.runtime.handle;
             runtimes.entry(runtime.id()).or_insert_with(|| runtime.clone());
         }

@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::fmt;
+use std::mem::ManuallyDrop;
 
 use scopeguard::guard;
 use serde::de::MapAccess;
@@ -17,11 +18,14 @@ use super::Attachments;
 use super::format::{ATTACHMENT_NAME, Error, REFERENCE_TYPE, STREAM_TYPE};
 use crate::{ByteStream, Node, Reference, Value};
 
+// Both are empty outside a conversion. Without a destructor, they also work in that of another thread-local value.
 thread_local! {
     /// Present while a message is being encoded. Its first reference or stream allocates the inner value.
-    static OUTGOING: RefCell<Option<Option<Box<Attachments>>>> = const { RefCell::new(None) };
-    static INCOMING: RefCell<Option<Box<IncomingTables>>> = const { RefCell::new(None) };
+    static OUTGOING: Slot<Option<Box<Attachments>>> = const { ManuallyDrop::new(RefCell::new(None)) };
+    static INCOMING: Slot<Box<IncomingTables>> = const { ManuallyDrop::new(RefCell::new(None)) };
 }
+
+type Slot<T> = ManuallyDrop<RefCell<Option<T>>>;
 
 pub(crate) struct IncomingTables {
     references: Vec<Reference>,
@@ -41,15 +45,16 @@ impl IncomingTables {
 /// Runs `serialize`, and returns the references and streams that it visited.
 #[inline]
 pub(super) fn collect<T>(serialize: impl FnOnce() -> T) -> (T, Option<Box<Attachments>>) {
-    let _scope = guard(OUTGOING.replace(Some(None)), |previous| drop(OUTGOING.replace(previous)));
-    (serialize(), OUTGOING.take().flatten())
+    let replace_tables = |tables| OUTGOING.with(|slot| slot.replace(tables));
+    let _scope = guard(replace_tables(Some(None)), |previous| drop(replace_tables(previous)));
+    (serialize(), replace_tables(None).flatten())
 }
 
 /// Runs `deserialize` with access to `tables`.
 #[inline]
 pub(super) fn provide<T>(tables: Option<Box<IncomingTables>>, deserialize: impl FnOnce() -> T) -> T {
-    let _scope =
-        tables.map(|tables| guard(INCOMING.replace(Some(tables)), |previous| drop(INCOMING.replace(previous))));
+    let replace_tables = |tables| INCOMING.with(|slot| slot.replace(tables));
+    let _scope = tables.map(|tables| guard(replace_tables(Some(tables)), |previous| drop(replace_tables(previous))));
     deserialize()
 }
 
@@ -149,9 +154,9 @@ pub(super) fn visit_attachment<'de, V: de::Visitor<'de>>(
 /// Looks an attachment up in the message that is being decoded.
 pub(crate) fn resolve_attachment<E: de::Error>(Marker(attachment): Marker) -> Result<Value, E> {
     let (extension_type, index) = ((attachment >> 32) as u8, attachment as u32 as usize);
-    let value = INCOMING.with_borrow(|tables| match extension_type {
-        REFERENCE_TYPE => tables.as_ref()?.references.get(index).cloned().map(Value::Reference),
-        STREAM_TYPE => tables.as_ref()?.streams.get(index)?.share_incoming().map(Value::Stream),
+    let value = INCOMING.with(|slot| match extension_type {
+        REFERENCE_TYPE => slot.borrow().as_ref()?.references.get(index).cloned().map(Value::Reference),
+        STREAM_TYPE => slot.borrow().as_ref()?.streams.get(index)?.share_incoming().map(Value::Stream),
         _ => None,
     });
     let explain = || format!("the message has no reference or stream of type {extension_type} at index {index}");
@@ -166,7 +171,7 @@ fn serialize_attachment<S: Serializer>(
     const OUTSIDE_CALL: &str = "a reference or stream can be serialized only as an argument or result of a call, \
         so a message of a `MessageStream` cannot contain a reference or a stream; \
         use `issue_certificate` to store a reference";
-    let index = OUTGOING.with_borrow_mut(|tables| insert(tables.as_mut().ok_or(OUTSIDE_CALL)?.get_or_insert_default()));
+    let index = OUTGOING.with(|slot| insert(slot.borrow_mut().as_mut().ok_or(OUTSIDE_CALL)?.get_or_insert_default()));
     let index = u32::try_from(index.map_err(ser::Error::custom)?).map_err(ser::Error::custom)?;
     let [a, b, c, d] = index.to_be_bytes();
     serializer.serialize_newtype_struct(ATTACHMENT_NAME, serde_bytes::Bytes::new(&[extension_type, a, b, c, d]))

@@ -330,7 +330,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'_> {
     }
 
     deserialize_tokens! { |self, visitor|
-        deserialize_bool(), deserialize_i128(), deserialize_u128(), deserialize_char(), deserialize_unit(), deserialize_map() => {}
+        deserialize_bool(), deserialize_i128(), deserialize_u128(), deserialize_char(), deserialize_unit() => {}
         deserialize_f32() => {
             Token::F64(value) if value.is_finite() && (value as f32).is_infinite() => {
                 Err(Error::custom(format_args!("the number {value:e} exceeds the range of f32")))
@@ -362,7 +362,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'_> {
         deserialize_unit_struct(&str) => {
             Token::Array(0) | Token::Map(0) => visitor.visit_unit(),
         }
-        deserialize_struct(&str, &[&str]) => {
+        deserialize_struct(&str, &[&str]), deserialize_map() => {
+            // A derived visitor would take the fields by position, which is not part of an interface.
+            Token::Array(1..) | Token::Extension(BYTE_SEQUENCE_TYPE, _) => Err(Error::invalid_type(Unexpected::Seq, &visitor)),
             Token::Map(count) => self.visit_container(count, |entries| visitor.visit_map(entries)),
         }
         deserialize_enum(&str, &[&str]) => {

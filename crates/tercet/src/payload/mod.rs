@@ -9,6 +9,7 @@ mod shortcut;
 mod tests;
 
 use std::cell::LazyCell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -88,7 +89,8 @@ pub(crate) struct Attachments {
 impl Attachments {
     pub(crate) fn start_streams(self, shared: &Arc<Shared>) {
         for (id, source) in self.stream_ids.into_iter().zip(self.sources) {
-            spawn_sender(shared, id, source);
+            // The destructor of a chunk is user code. Its panic aborts the stream.
+            _ = catch_unwind(AssertUnwindSafe(|| spawn_sender(shared, id, source)));
         }
     }
 

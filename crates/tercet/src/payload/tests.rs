@@ -277,3 +277,17 @@ fn only_untyped_values_are_limited_in_number() {
     let Ok(Value::Array(elements)) = decode(&encode(&[()])) else { panic!("expected an array") };
     assert_eq!(elements.capacity(), 1);
 }
+
+#[test]
+fn named_fields_are_not_taken_by_position() {
+    #[derive(Debug, Deserialize)]
+    enum Request {
+        Read { _length: u8, _offset: u8 },
+    }
+
+    for payload in [encode(&(1, 2)), encode(&vec![1_u8, 2])] {
+        assert!(decode::<Duration>(&payload).unwrap_err().contains("invalid type: sequence"));
+        let variant = [&b"\x81\xa4Read"[..], &payload].concat();
+        assert!(decode::<Request>(&variant).unwrap_err().contains("invalid type: sequence"));
+    }
+}

@@ -35,9 +35,13 @@ impl BufferAllocator {
             return ReadBuffer { bytes: vec![0; length], length, pool: Weak::new() };
         }
         let pool = self.pool.get_or_insert_with(|| {
-            let pool = POOL.take().upgrade().unwrap_or_default();
-            POOL.set(Arc::downgrade(&pool));
-            pool
+            let share_pool = |slot: &RefCell<Weak<Pool>>| {
+                let pool = slot.take().upgrade().unwrap_or_default();
+                slot.replace(Arc::downgrade(&pool));
+                pool
+            };
+            // `POOL` is gone while the thread exits.
+            POOL.try_with(share_pool).unwrap_or_default()
         });
         let bytes = pool.lock().pop().unwrap_or_else(|| vec![0; MAX_READ_BYTES]);
         ReadBuffer { bytes, length, pool: Arc::downgrade(pool) }

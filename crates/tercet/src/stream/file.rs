@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::MetadataExt;
+use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use std::task::{Context, Poll, ready};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::net::unix::pipe;
 use tokio::task::JoinHandle;
 
 use super::ByteStream;
@@ -26,6 +29,8 @@ pub(crate) struct FileReader {
     initial_version: Option<(u64, Option<SystemTime>)>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
+    /// Present while a pipe, socket or terminal has nothing to read. It is never read, so its mode does not matter.
+    readiness: Option<pipe::Receiver>,
     /// Cleared if the file system cannot read without blocking.
     supports_cached_reads: bool,
 }
@@ -40,6 +45,7 @@ impl FileReader {
             initial_version,
             allocator: BufferAllocator::default(),
             read: None,
+            readiness: None,
             supports_cached_reads: true,
         }
     }
@@ -74,6 +80,9 @@ impl FileReader {
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
+        if self.read.is_none() && !self.is_regular() {
+            ready!(self.poll_readable(context))?;
+        }
         let read = match &mut self.read {
             Some(read) => read,
             None => {
@@ -91,6 +100,28 @@ impl FileReader {
         let result = ready!(Pin::new(read).poll(context));
         self.read = None;
         Poll::Ready(result?.map(|(buffer, length)| self.allocator.create_chunk(buffer, length)))
+    }
+
+    pub(super) fn is_regular(&self) -> bool {
+        self.initial_version.is_some()
+    }
+
+    /// A read that waited on the blocking pool would keep its thread, and would outlive a dropped stream and take its bytes.
+    fn poll_readable(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            if let Some(readiness) = &self.readiness {
+                ready!(readiness.poll_read_ready(context))?;
+            }
+            let mut descriptors = [PollFd::new(&self.file, PollFlags::IN)];
+            let is_readable = rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))? > 0;
+            // Tokio panics in a runtime without I/O.
+            let register_file =
+                || catch_unwind(|| pipe::Receiver::from_file_unchecked(self.file.try_clone()?)).ok()?.ok();
+            self.readiness = if is_readable { None } else { register_file() };
+            if self.readiness.is_none() {
+                return Poll::Ready(Ok(()));
+            }
+        }
     }
 
     fn try_read(&mut self, buffer: &mut [u8]) -> Option<usize> {

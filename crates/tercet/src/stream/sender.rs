@@ -39,9 +39,9 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
     // Bytes that are in memory and fit the initial credit need no task.
-    let can_poll_here = match sender.source {
+    let can_poll_here = match &sender.source {
         Source::Bytes(_) => true,
-        Source::File(_) => Handle::try_current().is_ok(),
+        Source::File(reader) => reader.is_regular() && Handle::try_current().is_ok(),
         _ => false,
     };
     let (context, budget) =

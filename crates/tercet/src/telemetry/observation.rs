@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 
 use futures_util::FutureExt;
+use tercet_proto::log_limited;
 use tracing::field::{Empty, display};
 use tracing::level_filters::LevelFilter;
 use tracing::{Instrument, Span, debug_span};
@@ -112,8 +113,8 @@ impl Observation {
         let interceptors = &node.shared().settings.telemetry.interceptors;
         let result = span.in_scope(|| interceptors.iter().try_for_each(|interceptor| hook(&**interceptor, call)));
         result.inspect_err(|reason| {
-            let (node, caller, method) = (node.name(), call.caller(), call.method());
-            tercet_proto::log_limited!(INFO, node, %caller, ?method, ?reason, "an interceptor refused a call");
+            let (caller, method) = (call.caller(), call.method());
+            node.shared().write_log(|| log_limited!(INFO, %caller, ?method, ?reason, "an interceptor refused a call"));
         })
     }
 

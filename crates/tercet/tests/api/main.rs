@@ -7,6 +7,7 @@ mod deadlines;
 mod dynamic;
 mod evolution;
 mod files;
+mod foreign_code;
 mod grants;
 mod handoff;
 mod interceptors;

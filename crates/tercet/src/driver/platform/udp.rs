@@ -160,7 +160,7 @@ impl DatagramSocket for UdpSocket {
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::MSGSIZE) => {
                     _ = self.size_error_sender.try_send(destination);
                 }
-                Err(error) => tracing::debug!(%destination, %error, "cannot send datagram"),
+                Err(error) => tercet_proto::log_line!(DEBUG, %destination, %error, "cannot send datagram"),
             }
         }
         1

@@ -1,0 +1,7 @@
+# A call from the destructor of a thread-local value aborted the process
+
+- **Found by:** a model that tested a node inside an ordinary program.
+- **Symptom:** "thread local panicked on drop".
+- **Cause:** The encoder's thread-local tables had been destroyed.
+- **Fix:** They have no destructor, and the pool of buffers is optional.
+- **Test:** `tests/api/foreign_code.rs`: `destructor_of_a_thread_local_value_can_make_calls`.
