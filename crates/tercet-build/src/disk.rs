@@ -1,24 +1,87 @@
 //! Whether a node's disk can take more data.
 
 use std::{
+    fs::File,
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    pin::pin,
+    time::Duration,
 };
 
 use crate::{BuildError, Result, run_blocking};
 
-/// Fails unless a file can be written in `directory`, and its file system has `required_bytes` free.
+/// A disk that takes longer for a probe counts as stalled.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the latest probe of a disk has shown.
+#[derive(Debug)]
+pub enum DiskState {
+    Working,
+    Failed(BuildError),
+    Stalled(BuildError),
+}
+
+/// Fails unless a file can be written in `directory` in time, and its file system has `required_bytes` free.
 pub async fn check_disk(directory: PathBuf, required_bytes: u64) -> Result<()> {
-    run_blocking(move || {
-        let probe_disk = || {
-            let usage = rustix::fs::statvfs(&directory)?;
-            // A file system without a size limit reports no blocks.
-            if usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < required_bytes {
-                return Err(io::Error::other(format!("fewer than {required_bytes} bytes are free")));
-            }
-            tempfile::tempfile_in(&directory)?.write_all(&[1; 4096])
+    let probe = run_blocking(move || write_probe(&directory, required_bytes).map(drop));
+    tokio::time::timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(describe_stall()))
+}
+
+/// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
+pub async fn monitor_disk(directory: PathBuf, report_state: impl Fn(DiskState)) {
+    let start_probe = |directory: PathBuf| run_blocking(move || Ok(write_probe(&directory, 0)?.sync_all()?));
+    loop {
+        report_probe(start_probe(directory.clone()), &report_state).await;
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
+}
+
+async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: impl Fn(DiskState)) {
+    let mut probe = pin!(probe);
+    let result = match tokio::time::timeout(PROBE_TIMEOUT, &mut probe).await {
+        Ok(result) => result,
+        Err(_) => {
+            report_state(DiskState::Stalled(describe_stall()));
+            probe.await
+        }
+    };
+    report_state(result.map_or_else(DiskState::Failed, |()| DiskState::Working));
+}
+
+fn write_probe(directory: &Path, required_bytes: u64) -> Result<File> {
+    let write_file = || {
+        let usage = rustix::fs::statvfs(directory)?;
+        // A file system without a size limit reports no blocks.
+        if usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < required_bytes {
+            return Err(io::Error::other(format!("fewer than {required_bytes} bytes are free")));
+        }
+        let mut file = tempfile::tempfile_in(directory)?;
+        file.write_all(&[1; 4096]).map(|()| file)
+    };
+    write_file().map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
+}
+
+/// Returns the error of a disk that does not complete writes.
+pub fn describe_stall() -> BuildError {
+    BuildError::Io(format!("the disk has not completed a write within {PROBE_TIMEOUT:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_probe_is_reported_before_it_ends() {
+        let states = RefCell::new(Vec::new());
+        let probe = async {
+            tokio::time::sleep(2 * PROBE_TIMEOUT).await;
+            assert!(matches!(states.borrow()[..], [DiskState::Stalled(_)]));
+            Ok(())
         };
-        probe_disk().map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
-    })
-    .await
+        report_probe(probe, |state| states.borrow_mut().push(state)).await;
+        assert!(matches!(states.borrow()[..], [_, DiskState::Working]));
+    }
 }

@@ -42,7 +42,7 @@ pub enum BuildError {
     /// A node's disk, descriptors or another of its resources failed.
     #[error("{0}")]
     Io(String),
-    /// A call was not made, because earlier calls fill the buffers. It fits once they have ended.
+    /// A call was not made, because earlier calls fill the session's buffer. It fits once they have ended.
     #[error("{0}")]
     BufferFull(String),
     /// The command produced an output of another type than the action declares.
@@ -68,7 +68,7 @@ impl BuildError {
 impl From<CallError> for BuildError {
     fn from(error: CallError) -> Self {
         if let CallError::NotExecuted(RejectReason::Limit(cause)) = &error
-            && matches!(cause.limit, Limit::BufferedBytes | Limit::BufferedBytesPerPeer)
+            && cause.limit == Limit::BufferedBytesPerPeer
         {
             return Self::BufferFull(error.to_string());
         }

@@ -1,7 +1,7 @@
 //! What a client asks the cluster to run, and what it gets back.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -60,12 +60,8 @@ pub struct JobResult {
 impl JobResult {
     /// Returns about how much memory the list of outputs takes.
     pub(crate) fn estimate_heap_bytes(&self) -> usize {
-        let count_text_bytes = |Entry { path, kind }: &Entry| match kind {
-            EntryKind::Symlink { target } => path.0.len() + target.len(),
-            EntryKind::File { .. } | EntryKind::Directory => path.0.len(),
-        };
         let entry_count = self.outputs.capacity() + self.is_directory_link.capacity();
-        entry_count * size_of::<Entry>() + self.outputs.iter().map(count_text_bytes).sum::<usize>()
+        entry_count * size_of::<Entry>() + self.outputs.iter().map(Entry::count_text_bytes).sum::<usize>()
     }
 }
 
@@ -91,9 +87,19 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names are those of the file system")]
 pub enum EntryKind {
-    File { blob: Blob, is_executable: bool },
-    Symlink { target: String },
+    File {
+        blob: Blob,
+        is_executable: bool,
+    },
+    Symlink {
+        target: String,
+    },
     Directory,
+    /// Stands for all of a job's inputs if their list is too large for a message. `blob` holds that list as JSON.
+    InputList {
+        blob: Blob,
+        shard_ids: BTreeSet<NodeId>,
+    },
 }
 
 impl Entry {
@@ -101,8 +107,13 @@ impl Entry {
     pub fn blob(&self) -> Option<Blob> {
         match self.kind {
             EntryKind::File { blob, .. } => Some(blob),
-            EntryKind::Symlink { .. } | EntryKind::Directory => None,
+            _ => None,
         }
+    }
+
+    /// Returns the length of the path and the link target.
+    pub(crate) fn count_text_bytes(&self) -> usize {
+        self.path.0.len() + if let EntryKind::Symlink { target } = &self.kind { target.len() } else { 0 }
     }
 }
 

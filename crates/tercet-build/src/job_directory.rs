@@ -114,6 +114,9 @@ impl JobDirectory {
                 }
                 EntryKind::Symlink { target } => self.create_entry(path, |path| symlink(target, path))?,
                 EntryKind::Directory => {}
+                EntryKind::InputList { .. } => {
+                    return Err(BuildError::InvalidArgument("an InputList must be the job's only input".into()));
+                }
             }
         }
         inputs.iter().try_for_each(|Entry { path, kind }| match kind {

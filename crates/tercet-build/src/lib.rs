@@ -20,6 +20,7 @@ mod error;
 #[cfg(feature = "gateway")]
 pub mod gateway;
 mod history;
+mod input_list;
 mod job;
 mod job_directory;
 mod member;
@@ -30,6 +31,7 @@ pub mod scheduler;
 pub mod shard;
 mod store;
 mod supervisor;
+mod uri_files;
 pub mod worker;
 
 use futures_util::stream::{self, Buffered, StreamExt, TryCollect, TryStreamExt};

@@ -1,7 +1,7 @@
 //! The process of one node: its options, its files and its life cycle.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     fs::{self, File},
     io,
     net::{Ipv4Addr, SocketAddr},
@@ -13,31 +13,28 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use futures_util::stream;
+use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, ReplicaSet, StartError, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::uri_files::{load_uris, watch_members};
 use crate::{
-    disk::check_disk,
     history::{record_shard, start_history},
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
     supervisor::supervise_command,
+    uri_files::ADMINISTRATION_URI_FILE,
     worker::{CommandWorker, WorkerRef},
 };
 
 /// The file in a node's directory that holds the URI of its object.
 pub const URI_FILE: &str = "node.uri";
-/// The URI for `tercet top` and `tercet health`.
-const ADMINISTRATION_URI_FILE: &str = "administration.uri";
 const KEY_FILE: &str = "node.key";
 /// Below Linux's ephemeral ports, one of which any connection can take while the node restarts.
 const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-/// The interval at which URI files are read again, and a shard tests its disk.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -109,8 +106,9 @@ impl Role {
                 options
                     .serve_object(|node| {
                         record_shard();
-                        tokio::spawn(monitor_disk(node.clone(), options.directory.clone()));
-                        Ok(ShardRef::new(node, DiskShard::open(&options.directory)?))
+                        let shard = DiskShard::open(&options.directory)?;
+                        shard.spawn_disk_monitor(node.clone());
+                        Ok(ShardRef::new(node, shard))
                     })
                     .await
             }
@@ -182,8 +180,13 @@ impl NodeOptions {
         if let Some(port) = self.find_port() {
             return Ok(start_on_port(port).await?);
         }
-        for _ in 0..MAX_PORT_ATTEMPTS {
-            match start_on_port(rand::random_range(DEFAULT_PORTS)).await {
+        // A node in a neighboring directory needs its port again, even if it is not running now.
+        let neighbors = self.directory.join("..").read_dir().into_iter().flatten().flatten();
+        let stored_ports: HashSet<_> = neighbors.filter_map(|entry| load_port(&entry.path())).collect();
+        let ports = Vec::from_iter(DEFAULT_PORTS.filter(|port| !stored_ports.contains(port)));
+        let ports = Vec::from_iter(ports.choose_multiple(&mut rand::rng(), MAX_PORT_ATTEMPTS).copied());
+        for port in ports {
+            match start_on_port(port).await {
                 Err(StartError::Bind { cause, .. }) if cause.kind() == io::ErrorKind::AddrInUse => {}
                 result => return Ok(result?),
             }
@@ -196,11 +199,16 @@ impl NodeOptions {
         if self.listen.port() != 0 {
             return Some(self.listen.port());
         }
-        match Uri::load(self.directory.join(URI_FILE)).ok()?.addresses() {
-            [Address::Ip(address), ..] => Some(address.port()),
-            [Address::Name { port, .. }, ..] => Some(*port),
-            _ => None,
-        }
+        load_port(&self.directory)
+    }
+}
+
+/// Returns the port in the URI file of the node in `directory`.
+fn load_port(directory: &Path) -> Option<u16> {
+    match Uri::load(directory.join(URI_FILE)).ok()?.addresses() {
+        [Address::Ip(address), ..] => Some(address.port()),
+        [Address::Name { port, .. }, ..] => Some(*port),
+        _ => None,
     }
 }
 
@@ -210,68 +218,6 @@ fn update_uri_file(uri: &Uri, path: &Path) -> Result<()> {
         uri.save(path)?;
     }
     Ok(())
-}
-
-/// Reads the URI in each of `paths`, or for a directory, in each of its `*.uri` files. It fails if there is none.
-pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
-    expand_directories(paths)?.iter().map(|path| load_uri(path)).collect()
-}
-
-fn load_uri(path: &Path) -> Result<Uri> {
-    Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))
-}
-
-/// Returns `paths`, with each directory replaced by its `*.uri` files.
-fn expand_directories(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let (directories, mut files): (Vec<_>, Vec<_>) = paths.iter().cloned().partition(|path| path.is_dir());
-    for directory in directories {
-        for entry in directory.read_dir().with_context(|| format!("cannot list {directory:?}"))? {
-            files.extend(Some(entry?.path()).filter(|path| path.extension() == Some("uri".as_ref())));
-        }
-    }
-    anyhow::ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
-    Ok(files)
-}
-
-/// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
-pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
-    let files = expand_directories(&paths)?.into_iter();
-    let uris: HashMap<_, _> = files.map(|file| Ok((file.clone(), load_uri(&file)?))).collect::<Result<_>>()?;
-    let members = ReplicaSet::new(node, uris.values().cloned());
-    members.follow_uris(stream::unfold((paths, uris), |(paths, mut uris)| async move {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let reload = tokio::task::spawn_blocking(move || {
-            if let Err(error) = reload_uris(&paths, &mut uris) {
-                tracing::warn!("cannot update the members: {error:#}");
-            }
-            (uris.values().cloned().collect(), (paths, uris))
-        });
-        reload.await.ok()
-    }));
-    Ok(members)
-}
-
-/// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.
-fn reload_uris(paths: &[PathBuf], uris: &mut HashMap<PathBuf, Uri>) -> Result<()> {
-    let (files, mut result) = (HashSet::<_>::from_iter(expand_directories(paths)?), Ok(()));
-    // A directory that has disappeared is taken for a file.
-    uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
-    for file in files {
-        match load_uri(&file) {
-            Ok(uri) => _ = uris.insert(file, uri),
-            Err(error) => result = Err(error),
-        }
-    }
-    result
-}
-
-/// Fails the health check of `node` while a file cannot be written in `directory`.
-async fn monitor_disk(node: Node, directory: PathBuf) {
-    loop {
-        let error = check_disk(directory.clone(), 0).await.err();
-        node.set_unavailable(error.map(|error| format!("cannot store blobs: {error}")));
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
 }
 
 /// Installs handlers for SIGTERM and SIGINT, and returns a future of the first such signal.

@@ -15,6 +15,7 @@ use crate::{
     BuildError, Digest, Gift, Job, JobId, JobResult, Result,
     error::retry_operation,
     history::GiftRevoker,
+    input_list::list_input_shards,
     member::{abandon_if_suspect, wait_for_member},
     placement::{MemberChooser, SHARD_JOIN_DELAY},
     shard::{OutputRef, ShardRef},
@@ -69,7 +70,7 @@ impl LeastLoadScheduler {
         if context.is_cancelled() {
             return Err(BuildError::Cancelled);
         }
-        let input_shard_ids: BTreeSet<_> = job.inputs.iter().filter_map(|input| input.blob()?.shard).collect();
+        let input_shard_ids = list_input_shards(job);
         let replica = self.workers.choose_by_load(&[]).await?;
         let (worker_id, worker) = (replica.id, replica.reference.clone());
         tracing::debug!(job_id, %worker_id, inputs = job.inputs.len(), input_shards = input_shard_ids.len());

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tercet::{ByteStream, Context, Remote};
+use tercet::{ByteStream, Context, Node, Remote};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::{Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, store::Store};
@@ -86,6 +86,11 @@ impl DiskShard {
     pub fn open(directory: &Path) -> io::Result<Self> {
         let retention_budget = Arc::new(Semaphore::new(MAX_RETAINED_BYTES));
         Ok(Self { store: Store::open(directory)?, jobs: Mutex::default(), retention_budget })
+    }
+
+    /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
+    pub fn spawn_disk_monitor(&self, node: Node) {
+        tokio::spawn(self.store.clone().report_health(node));
     }
 
     fn open_job(&self, job_id: JobId) -> Arc<JobState> {

@@ -6,18 +6,26 @@ use std::{
     io::{self, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
-use tercet::ByteStream;
+use tercet::{ByteStream, Node};
 
-use crate::{BuildError, Digest, HashFunction, Record, RecordCopy, Result, disk::check_disk, run_blocking};
+use crate::{
+    BuildError, Digest, HashFunction, Record, RecordCopy, Result,
+    disk::{DiskState, check_disk, describe_stall, monitor_disk},
+    run_blocking,
+};
 
 /// The prefix of the name of a file that is still being written.
 const UPLOAD_PREFIX: &str = "upload-";
+/// The number of random letters and digits after it.
+const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 
@@ -29,6 +37,8 @@ pub struct Store {
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
     /// The blob files that could not be read, or are corrupt and could not be removed. An upload replaces them.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
+    /// While it is set, writes fail at once, so that they go to other shards.
+    is_stalled: Arc<AtomicBool>,
 }
 
 impl Store {
@@ -37,7 +47,7 @@ impl Store {
         fs::create_dir_all(directory)?;
         for entry in fs::read_dir(directory)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(UPLOAD_PREFIX) {
+            if is_upload_name(&entry.file_name().to_string_lossy()) {
                 // A read-only disk still serves its blobs.
                 _ = fs::remove_file(entry.path());
             }
@@ -49,11 +59,29 @@ impl Store {
                 result => result?,
             }
         }
-        Ok(Self { directory: directory.into(), unsynced_paths: Arc::default(), damaged_paths: Arc::default() })
+        Ok(Self {
+            directory: directory.into(),
+            unsynced_paths: Arc::default(),
+            damaged_paths: Arc::default(),
+            is_stalled: Arc::default(),
+        })
+    }
+
+    /// Fails the health check of `node` while the disk fails or stalls. It never returns.
+    pub async fn report_health(self, node: Node) {
+        let report_state = |state| {
+            self.is_stalled.store(matches!(state, DiskState::Stalled(_)), Ordering::Relaxed);
+            node.set_unavailable(match state {
+                DiskState::Working => None,
+                DiskState::Failed(error) | DiskState::Stalled(error) => Some(format!("cannot store blobs: {error}")),
+            });
+        };
+        monitor_disk(self.directory.to_path_buf(), report_state).await
     }
 
     /// Fails unless the disk can take `size` more bytes.
     pub async fn check_space(&self, size: u64) -> Result<()> {
+        self.check_progress()?;
         check_disk(self.directory.to_path_buf(), size).await
     }
 
@@ -102,6 +130,7 @@ impl Store {
 
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
     pub async fn write_blob(&self, digest: Digest, data: ByteStream) -> Result<()> {
+        self.check_progress()?;
         match self.write_file(self.locate_file(digest), digest.verify_stream(data), |_| Ok(true)).await {
             Err(BuildError::Corrupt(message)) => Err(BuildError::InvalidArgument(message)),
             result => result,
@@ -116,6 +145,7 @@ impl Store {
 
     /// Stores `record` under `key`, unless a later version is there.
     pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
+        self.check_progress()?;
         let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
         let is_replaceable =
             move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
@@ -142,7 +172,13 @@ impl Store {
         is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
     ) -> Result<()> {
         let (store, directory) = (self.clone(), self.directory.clone());
-        let upload = run_blocking(|| Ok(NamedTempFile::with_prefix_in(UPLOAD_PREFIX, directory)?)).await?;
+        let upload = run_blocking(|| {
+            Ok(tempfile::Builder::new()
+                .prefix(UPLOAD_PREFIX)
+                .rand_bytes(UPLOAD_SUFFIX_LENGTH)
+                .tempfile_in(directory)?)
+        })
+        .await?;
         data.write_to_file(upload.as_file().try_clone()?).await?;
         run_blocking(move || {
             upload.as_file().sync_all()?;
@@ -180,6 +216,10 @@ impl Store {
         }
     }
 
+    fn check_progress(&self) -> Result<()> {
+        if self.is_stalled.load(Ordering::Relaxed) { Err(describe_stall()) } else { Ok(()) }
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         File::open(&self.directory)?.sync_all()
     }
@@ -195,6 +235,12 @@ impl Store {
     fn locate_record(&self, key: Digest) -> PathBuf {
         self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size))
     }
+}
+
+fn is_upload_name(name: &str) -> bool {
+    let is_random =
+        |suffix: &str| suffix.len() == UPLOAD_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    name.strip_prefix(UPLOAD_PREFIX).is_some_and(is_random)
 }
 
 fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {

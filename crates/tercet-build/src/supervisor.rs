@@ -5,21 +5,22 @@
 //! the job, or has died.
 
 use std::{
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs::{self, File},
-    io,
+    io::{self, Read, Write},
     os::{fd::AsFd, unix::process::CommandExt},
+    pin::pin,
     process::{Child, Command, Stdio},
     time::Duration,
 };
 
 use rustix::{
-    io::Errno,
+    io::{Errno, ioctl_fionread},
     process::{Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper, wait, waitpid},
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     net::unix::pipe,
     signal::unix::{SignalKind, signal},
 };
@@ -62,18 +63,61 @@ pub async fn supervise_command() -> anyhow::Result<()> {
 }
 
 async fn run_process_tree(request: CommandRequest) -> CommandOutcome {
-    let (timeout, mut child_signals) = (request.timeout, signal(SignalKind::child())?);
+    let mut child_signals = signal(SignalKind::child())?;
+    let ((mut stdout_log, stdout), (mut stderr_log, stderr)) =
+        (Log::create(&request.stdout_path)?, Log::create(&request.stderr_path)?);
     let mut tree = ProcessTree::start()?;
-    let command_id = tree.spawn_command(request)?;
-    let wait_for_exit = async {
-        loop {
-            if let Some(exit_code) = tree.reap_children(command_id)? {
-                return Ok(exit_code);
-            }
-            child_signals.recv().await;
+    let command_id = tree.spawn_command(&request, stdout, stderr)?;
+    let mut timeout = pin!(tokio::time::sleep(request.timeout));
+    let mut has_timed_out = false;
+    // The exit is checked after the timeout too, because this process may have been paused for both.
+    let exit_code = loop {
+        match tree.reap_children(command_id)? {
+            None if !has_timed_out => {}
+            exit_code => break exit_code,
+        }
+        tokio::select! {
+            () = &mut timeout => has_timed_out = true,
+            _ = child_signals.recv() => {}
+            Err(error) = stdout_log.copy_continuously() => return Err(error.into()),
+            Err(error) = stderr_log.copy_continuously() => return Err(error.into()),
         }
     };
-    tokio::time::timeout(timeout, wait_for_exit).await.ok().transpose()
+    drop(tree);
+    stdout_log.copy_remainder()?;
+    stderr_log.copy_remainder()?;
+    Ok(exit_code)
+}
+
+/// Copies a pipe to a file. A command that had the file itself would truncate it by opening `/dev/stderr`.
+struct Log {
+    pipe: pipe::Receiver,
+    file: File,
+}
+
+impl Log {
+    /// Also returns the command's end of the pipe.
+    fn create(path: &OsStr) -> io::Result<(Self, Stdio)> {
+        let (reader, writer) = io::pipe()?;
+        Ok((Self { pipe: pipe::Receiver::from_owned_fd(reader.into())?, file: File::create(path)? }, writer.into()))
+    }
+
+    /// Copies until the pipe ends. Dropping the future loses nothing.
+    async fn copy_continuously(&mut self) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        while let length @ 1.. = self.pipe.read(&mut buffer).await? {
+            self.file.write_all(&buffer[..length])?;
+        }
+        Ok(())
+    }
+
+    /// Copies what the pipe holds now. A process outside the tree could keep it open.
+    fn copy_remainder(mut self) -> io::Result<()> {
+        let pipe = File::from(self.pipe.into_nonblocking_fd()?);
+        let mut remainder = vec![0; ioctl_fionread(&pipe)? as usize];
+        (&pipe).read_exact(&mut remainder)?;
+        self.file.write_all(&remainder)
+    }
 }
 
 /// The descendants of this process. Dropping it kills and reaps them.
@@ -89,13 +133,13 @@ impl ProcessTree {
         Ok(Self { watchdog: Some(watchdog.process_group(0).spawn()?) })
     }
 
-    fn spawn_command(&self, request: CommandRequest) -> Result<Pid> {
+    fn spawn_command(&self, request: &CommandRequest, stdout: Stdio, stderr: Stdio) -> Result<Pid> {
         let Some((program, arguments)) = request.arguments.split_first() else {
             return Err(BuildError::InvalidArgument("the command has no arguments".into()));
         };
         let mut command = Command::new(program);
-        command.args(arguments).env_clear().envs(request.environment).current_dir(request.working_directory);
-        command.stdout(File::create(request.stdout_path)?).stderr(File::create(request.stderr_path)?);
+        command.args(arguments).env_clear().envs(request.environment.iter().cloned());
+        command.current_dir(&request.working_directory).stdout(stdout).stderr(stderr);
         command.stdin(Stdio::null()).process_group(Pid::as_raw(self.watchdog.as_ref().map(Pid::from_child)));
         let child = command.spawn().map_err(|error| {
             let message = format!("cannot start {program:?}: {error}");

@@ -20,6 +20,7 @@ use crate::{
     command::run_command,
     disk::check_disk,
     error::Backoff,
+    input_list::unpack_inputs,
     job_directory::{JobDirectory, remove_tree},
     member::abandon_if_suspect,
     run_transfers,
@@ -74,28 +75,32 @@ impl CommandWorker {
 
     async fn produce_outputs(
         &self,
-        job: Arc<Job>,
+        job: Job,
         inputs: Vec<(NodeId, ShardRef)>,
         giver: &GiverRef,
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
         let _slot = self.slots.acquire().await;
         let check_space = || check_disk(self.directory.clone(), MIN_FREE_BYTES);
-        check_space().await?;
-        let directory = JobDirectory::create(&self.directory, job.clone()).await?;
-        try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
-        // What a command does on a full disk is not the job's result, even if its exit code is 0.
+        let run_job = async {
+            check_space().await?;
+            let job = Arc::new(unpack_inputs(job, &inputs).await?);
+            let directory = JobDirectory::create(&self.directory, job.clone()).await?;
+            try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
+            let exit_code = run_command(&job, &directory).await?;
+            check_space().await?;
+            Ok((directory.describe_result(exit_code).await?, directory))
+        };
+        // What a command does on a full or stalled disk is not the job's result, even if its exit code is 0.
         let monitor_space = async {
             loop {
                 tokio::time::sleep(DISK_CHECK_INTERVAL).await;
                 check_space().await?;
             }
         };
-        let exit_code = tokio::select! {
-            outcome = run_command(&job, &directory) => outcome?,
-            failure = monitor_space => return failure,
-        };
-        check_space().await?;
-        Ok((directory.describe_result(exit_code).await?, directory))
+        tokio::select! {
+            outputs = run_job => outputs,
+            failure = monitor_space => failure,
+        }
     }
 }
 
@@ -105,7 +110,7 @@ impl Worker for CommandWorker {
         let first_output = output.accept();
         let output = Mutex::new(first_output.clone());
         let run_job = async {
-            let (mut result, directory) = self.produce_outputs(Arc::new(job), inputs, &giver).await?;
+            let (mut result, directory) = self.produce_outputs(job, inputs, &giver).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
                 backoff.wait_after(error).await?;

@@ -9,6 +9,7 @@ use super::Client;
 use crate::{
     BuildError, EntryKind, Job, JobId, JobResult, Result,
     error::Backoff,
+    input_list::pack_inputs,
     member::{abandon_if_suspect, get_member},
     scheduler::Execution,
 };
@@ -41,7 +42,7 @@ impl Client {
     }
 
     async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
-        let mut backoff = Backoff::default();
+        let (job, mut backoff) = (pack_inputs(self, job.clone()).await?, Backoff::default());
         loop {
             let scheduler = self.schedulers.choose_by_load().await?;
             let call = scheduler.reference.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone());
@@ -78,7 +79,7 @@ impl Client {
     async fn relocate_inputs(&self, job: &mut Job) -> Result<()> {
         let blobs = Vec::from_iter(job.inputs.iter_mut().filter_map(|input| match &mut input.kind {
             EntryKind::File { blob, .. } => Some(blob),
-            EntryKind::Symlink { .. } | EntryKind::Directory => None,
+            _ => None,
         }));
         let current_blobs = self.confirm_blobs(&Vec::from_iter(blobs.iter().map(|blob| blob.digest))).await?;
         blobs.into_iter().zip(current_blobs).for_each(|(blob, current_blob)| *blob = current_blob);

@@ -52,7 +52,8 @@ impl Client {
         let copies = Vec::from_iter(copies.into_iter().flatten().filter(|copy| *copy != RecordCopy::Absent));
         let latest = copies.iter().filter_map(RecordCopy::as_record).max_by_key(|record| record.version);
         let is_certain = |latest: &&Record| {
-            let is_superseded = |record: &Record| record.version < latest.version || record == *latest;
+            // A record without a version can be the latest, if it was written after a downgrade.
+            let is_superseded = |record: &Record| (1..latest.version).contains(&record.version) || record == *latest;
             copies.iter().all(|copy| copy.as_record().is_some_and(is_superseded))
         };
         Ok(RecordLookup {

@@ -1,27 +1,15 @@
-//! The `Execution` service: an action becomes a job.
+//! Executes an action as a job.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use bazel_remote_apis::google::{
-    longrunning::{Operation, operation},
-    protobuf, rpc,
-};
-use futures_util::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, Shared, WeakShared},
-    stream,
-};
-use parking_lot::Mutex;
+use bazel_remote_apis::google::{protobuf, rpc};
 use prost::Message;
-use tonic::{Code, Request, Response, Status};
+use tonic::Code;
 
 use super::{
-    Reply, ReplyStream,
     action_cache::verify_result,
-    api::{self, command::OutputDirectoryFormat, execution_server::Execution, execution_stage::Value as Stage},
-    convert::{
-        encode_execution_error, format_resource_name, pack_message, parse_digest, parse_function, parse_resource_name,
-    },
+    api::{self, command::OutputDirectoryFormat},
+    convert::{encode_execution_error, parse_digest},
     download_message,
     tree::{OutputIndex, list_inputs},
     upload_message,
@@ -30,73 +18,8 @@ use crate::{BuildError, Client, Digest, EntryKind, Job, JobPath, JobResult, Resu
 
 /// The timeout of an action that names none, and the longest that one can name.
 const MAX_ACTION_TIMEOUT: Duration = Duration::from_hours(6);
-/// Starts the name of an operation with `skip_cache_lookup`.
-const UNCACHED_PREFIX: &str = "operations/uncached/";
 
-type ResponseFuture = BoxFuture<'static, api::ExecuteResponse>;
-
-/// Runs actions. An operation is cancelled and forgotten when its last stream is dropped.
-pub struct Executor {
-    client: Arc<Client>,
-    operations: Mutex<HashMap<String, WeakShared<ResponseFuture>>>,
-}
-
-impl Executor {
-    pub fn new(client: Arc<Client>) -> Self {
-        Self { client, operations: Mutex::default() }
-    }
-
-    /// Starts the operation `name` unless it is running. The name holds the request, so a restarted gateway can too.
-    fn open_operation(&self, name: String) -> Reply<ReplyStream<Operation>> {
-        let mut operations = self.operations.lock();
-        if let Some(response) = operations.get(&name).and_then(WeakShared::upgrade) {
-            return Ok(stream_operation(name, response));
-        }
-        let action = parse_resource_name(&name).map_err(|_| Status::not_found("name is not that of an operation"))?;
-        let response =
-            respond_to_action(self.client.clone(), action, name.starts_with(UNCACHED_PREFIX)).boxed().shared();
-        if operations.len() == operations.capacity() {
-            operations.retain(|_, response| response.upgrade().is_some());
-        }
-        operations.extend(response.downgrade().map(|response| (name.clone(), response)));
-        Ok(stream_operation(name, response))
-    }
-}
-
-#[tonic::async_trait]
-impl Execution for Executor {
-    type ExecuteStream = ReplyStream<Operation>;
-    type WaitExecutionStream = ReplyStream<Operation>;
-
-    async fn execute(&self, request: Request<api::ExecuteRequest>) -> Reply<Self::ExecuteStream> {
-        let api::ExecuteRequest { action_digest, skip_cache_lookup, digest_function, .. } = request.into_inner();
-        let action = parse_digest(parse_function(digest_function)?, action_digest.as_ref())?;
-        let prefix = if skip_cache_lookup { UNCACHED_PREFIX } else { "operations/" };
-        self.open_operation(format!("{prefix}{:032x}/{}", rand::random::<u128>(), format_resource_name(action)))
-    }
-
-    async fn wait_execution(&self, request: Request<api::WaitExecutionRequest>) -> Reply<Self::WaitExecutionStream> {
-        self.open_operation(request.into_inner().name)
-    }
-}
-
-fn stream_operation(name: String, response: Shared<ResponseFuture>) -> Response<ReplyStream<Operation>> {
-    let describe_operation = move |response: Option<api::ExecuteResponse>| {
-        let stage = if response.is_some() { Stage::Completed } else { Stage::Executing };
-        let metadata = api::ExecuteOperationMetadata { stage: stage.into(), ..Default::default() };
-        let response =
-            response.map(|response| pack_message("build.bazel.remote.execution.v2.ExecuteResponse", &response));
-        Ok(Operation {
-            name: name.clone(),
-            metadata: Some(pack_message("build.bazel.remote.execution.v2.ExecuteOperationMetadata", &metadata)),
-            done: response.is_some(),
-            result: response.map(operation::Result::Response),
-        })
-    };
-    Response::new(stream::iter([None]).chain(stream::once(response.map(Some))).map(describe_operation).boxed())
-}
-
-async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_lookup: bool) -> api::ExecuteResponse {
+pub async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_lookup: bool) -> api::ExecuteResponse {
     let describe_error =
         |error| api::ExecuteResponse { status: Some(encode_execution_error(error)), ..Default::default() };
     run_action(&client, action, skip_cache_lookup).await.unwrap_or_else(describe_error)
@@ -197,7 +120,7 @@ async fn convert_result(
                 }
                 result.output_directories.push(directory);
             }
-            None => {}
+            Some(EntryKind::InputList { .. }) | None => {}
         }
     }
     Ok(result)

@@ -6,6 +6,7 @@ mod action_cache;
 mod byte_stream;
 mod convert;
 mod execution;
+mod operation;
 mod storage;
 mod tree;
 
@@ -49,7 +50,7 @@ pub async fn serve_gateway(listener: TcpListener, client: Client) -> Result<(), 
         .add_service(ContentAddressableStorageServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ByteStreamServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(ActionCacheServer::new(gateway.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(ExecutionServer::new(execution::Executor::new(gateway.client)))
+        .add_service(ExecutionServer::new(operation::Executor::new(gateway.client)))
         .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
         .await
 }

@@ -129,6 +129,7 @@ impl<'a> OutputIndex<'a> {
                     descendants.insert(digest.hash, child);
                     directory.directories.push(api::DirectoryNode { name, digest: Some(digest.into()) });
                 }
+                EntryKind::InputList { .. } => {}
             }
         }
         directory

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use bazel_remote_apis::{
@@ -304,4 +305,24 @@ async fn requests_can_exceed_the_default_limit_of_grpc() {
     let resource_name = format!("uploads/id/blobs/{}", hash_text(&text));
     let request = WriteRequest { resource_name, write_offset: 0, finish_write: true, data: text.into() };
     ByteStreamClient::new(gateway.channel.clone()).write(stream::iter([request])).await.unwrap();
+}
+
+#[tokio::test]
+async fn operation_continues_between_streams_that_reach_their_deadlines() {
+    let (gateway, blocked) = (GatewayFixture::start().await, BlockedJob::new());
+    let command = api::Command { arguments: blocked.job.arguments.clone(), ..Default::default() };
+    let action_digest = gateway.upload_action(command, Default::default()).await;
+    let (mut client, timeout) = (ExecutionClient::new(gateway.channel.clone()), Duration::from_secs(3));
+    let mut request = tonic::Request::new(api::ExecuteRequest { action_digest, ..Default::default() });
+    request.set_timeout(timeout);
+    let mut operations = client.execute(request).await.unwrap().into_inner();
+    let name = operations.message().await.unwrap().unwrap().name;
+    tokio::join!(blocked.wait_for_start(), tokio::time::sleep(timeout));
+    drop(operations);
+    blocked.unblock();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let operations = client.wait_execution(api::WaitExecutionRequest { name }).await.unwrap().into_inner();
+    let response = read_response(operations).await;
+    assert_eq!((response.cached_result, get_code(response), blocked.list_starts().len()), (false, Code::Ok, 1));
 }

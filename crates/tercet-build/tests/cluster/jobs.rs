@@ -147,3 +147,14 @@ async fn shard_keeps_a_bounded_size_of_results() {
     let wait_for_release = async { while shard.has_worker(11).await.unwrap().unwrap() {} };
     tokio::time::timeout(Duration::from_secs(30), wait_for_release).await.unwrap();
 }
+
+#[tokio::test]
+async fn list_of_inputs_can_exceed_the_message_limit() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let directory = vec!["d".repeat(200); 17].join("/");
+    let create_directory = |index| create_entry(&format!("{directory}/{index}"), EntryKind::Directory);
+    let mut inputs = Vec::from_iter((0..5000).map(create_directory));
+    inputs.push(upload_input(client, "input", "content").await);
+    let job = create_job(&format!("cat input; ls {directory} | wc -l"), inputs, &[]);
+    assert_eq!(client.execute_job(&job).await.unwrap().result.stdout.digest, hash_text("content5000\n"));
+}

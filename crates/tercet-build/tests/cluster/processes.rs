@@ -57,3 +57,20 @@ async fn daemon_ends_when_its_job_is_cancelled_or_its_worker_is_killed() {
         wait_until(|| !is_running(&pid_path)).await;
     }
 }
+
+#[tokio::test]
+async fn command_that_ends_in_time_succeeds_if_its_parent_is_paused() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let script = "(sleep 4; kill -s CONT $PPID) & sleep 0.2; kill -s STOP $PPID";
+    let job = Job { timeout: Duration::from_secs(3), ..create_job(script, Vec::new(), &[]) };
+    let result = client.execute_job(&job).await.unwrap().result;
+    assert_eq!((result.exit_code, result.has_timed_out), (0, false));
+}
+
+#[tokio::test]
+async fn logs_are_complete_if_a_command_reopens_them() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let job = create_job("echo 1 >&2; echo 2 >/dev/stderr; echo 3 >&2; head -c 3000000 /dev/zero", Vec::new(), &[]);
+    let result = client.execute_job(&job).await.unwrap().result;
+    assert_eq!((result.stderr.digest, result.stdout.digest.size), (hash_text("1\n2\n3\n"), 3_000_000));
+}

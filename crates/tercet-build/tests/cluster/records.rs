@@ -66,4 +66,9 @@ async fn conflicting_records_without_versions_are_a_miss() {
     fs::write(locate_record(&fixture, 0, key), "one").unwrap();
     fs::write(locate_record(&fixture, 1, key), "other").unwrap();
     assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
+
+    fixture.client.write_record(key, "after the upgrade".into()).await.unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "after the upgrade");
+    fs::write(locate_record(&fixture, 0, key), "after a downgrade").unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
 }

@@ -1,8 +1,12 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tercet::ByteStream;
-use tercet_build::{BuildError, Client, Digest, HashFunction, cluster::list_uri_files, role::watch_members};
+use tercet::{Address, ByteStream, Reference};
+use tercet_build::{
+    BuildError, Client, Digest, HashFunction,
+    cluster::list_uri_files,
+    role::{load_uris, watch_members},
+};
 use tokio::io::AsyncWriteExt;
 
 use crate::fixture::*;
@@ -16,10 +20,12 @@ async fn shard_directory_of_the_first_release_opens() {
     fs::create_dir(&shard_directory).unwrap();
     fs::write(shard_directory.join(FILE_NAME), "abc").unwrap();
     fs::write(shard_directory.join("upload-Ab12Cd"), "interrupted").unwrap();
+    fs::write(shard_directory.join("upload-to-backup.sh"), "the operator's").unwrap();
 
     let Fixture { client, .. } = &Fixture::start_in(directory).await;
     assert_eq!(client.download_bytes(Digest::hash_bytes(HashFunction::Blake3, b"abc")).await.unwrap(), "abc");
     assert!(!shard_directory.join("upload-Ab12Cd").exists());
+    assert!(shard_directory.join("upload-to-backup.sh").exists());
 }
 
 #[tokio::test]
@@ -88,4 +94,34 @@ async fn shard_joins_through_a_directory_of_uri_files() {
     fs::copy(&list_uri_files(&second.cluster.shards)[0], directory.path().join("second.uri")).unwrap();
     wait_until(|| shards.list_ids().into_iter().filter_map(|id| shards.get_handle(id)?.current()).count() == 2).await;
     assert_eq!(client.download_bytes(hash_text("content")).await.unwrap(), "content");
+}
+
+#[tokio::test]
+async fn directory_of_a_node_names_that_node_until_its_uri_file_is_removed() {
+    let (Fixture { cluster, directory, .. }, node) =
+        (&Fixture::start().await, tercet::Node::builder().start().await.unwrap());
+    let (first_directory, uri_files) = (directory.path().join("worker-0"), list_uri_files(&cluster.workers));
+    assert_eq!(load_uris(std::slice::from_ref(&first_directory)).unwrap(), load_uris(&uri_files[..1]).unwrap());
+    let conflicting_files = vec![uri_files[0].clone(), first_directory.join("administration.uri")];
+    let error = watch_members::<Reference>(&node, conflicting_files).unwrap_err();
+    assert!(error.to_string().contains("different URIs"), "{error}");
+
+    let members = watch_members::<Reference>(&node, uri_files.clone()).unwrap();
+    fs::remove_file(&uri_files[0]).unwrap();
+    wait_until(|| members.list_ids().len() == 1).await;
+}
+
+#[tokio::test]
+async fn new_node_leaves_its_stopped_neighbors_their_ports() {
+    let (directory, node) = (tempfile::tempdir().unwrap(), tercet::Node::bind("127.0.0.1:0").await.unwrap());
+    let uri = node.publish_administration("administration").unwrap();
+    for port in 20_000..32_000 {
+        let (neighbor, address) = (directory.path().join(port.to_string()), Address::Ip(([127, 0, 0, 1], port).into()));
+        fs::create_dir(&neighbor).unwrap();
+        fs::write(neighbor.join("node.uri"), uri.with_addresses([address]).expose()).unwrap();
+    }
+    let Fixture { cluster, .. } = &Fixture::start_in(directory).await;
+    for uri in load_uris(&list_uri_files(&cluster.workers)).unwrap() {
+        assert!(matches!(uri.addresses(), [Address::Ip(address)] if address.port() >= 32_000), "{uri:?}");
+    }
 }

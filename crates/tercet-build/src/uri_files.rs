@@ -1,0 +1,86 @@
+//! The files through which nodes learn of each other.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::stream;
+use tercet::{Node, Remote, ReplicaSet, Uri};
+
+/// The URI for `tercet top` and `tercet health`.
+pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+type UrisByFile = BTreeMap<PathBuf, Uri>;
+
+/// Reads the URI in each of `paths`, or for a directory, in each of its `*.uri` files. It fails if there is none.
+pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
+    expand_directories(paths)?.iter().map(|path| load_uri(path)).collect()
+}
+
+/// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
+pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
+    let files = expand_directories(&paths)?.into_iter();
+    let uris = files.map(|file| Ok((file.clone(), load_uri(&file)?))).collect::<Result<_>>()?;
+    check_conflicts(&uris)?;
+    let members = ReplicaSet::new(node, uris.values().cloned());
+    members.follow_uris(stream::unfold((paths, uris), |(paths, mut uris)| async move {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let reload = tokio::task::spawn_blocking(move || {
+            if let Err(error) = reload_uris(&paths, &mut uris) {
+                tracing::warn!("cannot update the members: {error:#}");
+            }
+            (uris.values().cloned().collect(), (paths, uris))
+        });
+        reload.await.ok()
+    }));
+    Ok(members)
+}
+
+/// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.
+fn reload_uris(paths: &[PathBuf], uris: &mut UrisByFile) -> Result<()> {
+    let (mut files, mut result) = (BTreeSet::from_iter(expand_directories(paths)?), Ok(()));
+    // A directory that has disappeared is taken for a file. Its members stay.
+    let directories = BTreeSet::from_iter(uris.keys().filter_map(|file| file.parent()).map(Path::to_owned));
+    files.retain(|file| directories.contains(file) || !matches!(file.try_exists(), Ok(false)));
+    ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
+    uris.retain(|file, _| files.contains(file) || file.parent().is_some_and(|parent| files.contains(parent)));
+    for file in files {
+        match load_uri(&file) {
+            Ok(uri) => _ = uris.insert(file, uri),
+            Err(error) => result = Err(error),
+        }
+    }
+    result.and(check_conflicts(uris))
+}
+
+/// A set uses only one URI of a node, so one of two different ones is a mistake.
+fn check_conflicts(uris: &UrisByFile) -> Result<()> {
+    let mut files_by_id = HashMap::new();
+    for (file, uri) in uris {
+        let other_file = *files_by_id.entry(uri.node_id()).or_insert(file);
+        ensure!(uris[other_file] == *uri, "{other_file:?} and {file:?} hold different URIs of one node");
+    }
+    Ok(())
+}
+
+fn load_uri(path: &Path) -> Result<Uri> {
+    Uri::load(path).with_context(|| format!("cannot load a URI from {path:?}"))
+}
+
+/// Returns `paths`, with each directory replaced by its `*.uri` files other than [`ADMINISTRATION_URI_FILE`].
+fn expand_directories(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let (directories, mut files): (Vec<_>, Vec<_>) = paths.iter().cloned().partition(|path| path.is_dir());
+    let is_member_file =
+        |path: &PathBuf| path.extension() == Some("uri".as_ref()) && !path.ends_with(ADMINISTRATION_URI_FILE);
+    for directory in directories {
+        for entry in directory.read_dir().with_context(|| format!("cannot list {directory:?}"))? {
+            files.extend(Some(entry?.path()).filter(is_member_file));
+        }
+    }
+    ensure!(!files.is_empty(), "there is no URI file in {paths:?}");
+    Ok(files)
+}
