@@ -12,6 +12,7 @@
 mod address;
 mod config;
 mod crypto;
+mod deficit;
 mod dial_policy;
 mod error;
 mod handshake;

@@ -50,10 +50,7 @@ impl Link {
         let has_data = if self.sender.messages.has_data() {
             !self.sends_messages_on_connection()
         } else {
-            self.sender.has_stream_data()
-                && self.uses_datagrams()
-                && !self.connection.carries_bulk()
-                && (!self.has_bulk_streams() || self.connection.is_unavailable() || is_repair_due)
+            self.has_datagram_streams()
         };
         has_data && (self.sender.backlog().in_datagrams < self.recovery.window || is_repair_due)
     }
@@ -63,8 +60,11 @@ impl Link {
     pub(super) fn take_datagram_segment(&mut self, max_length: usize, is_paced: bool) -> Option<SegmentHeader> {
         // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
         let is_stream_first = self.sender.is_stream_repair_next() && !self.connection.carries_bulk();
-        let segment =
-            if is_stream_first { None } else { self.sender.take_message_segment(PathKind::Datagram, max_length) };
+        let segment = match is_stream_first {
+            true => None,
+            false if self.has_datagram_streams() => self.sender.take_shared_segment(PathKind::Datagram, max_length),
+            false => self.sender.take_message_segment(PathKind::Datagram, max_length),
+        };
         let segment = segment.or_else(|| self.sender.take_stream_segment(PathKind::Datagram, max_length))?;
         if (segment.channel != ChannelId::MESSAGES && !is_paced) || self.sender.has_message_backlog() {
             self.tokens.consume(segment.length);
@@ -73,14 +73,14 @@ impl Link {
     }
 
     pub(super) fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
-        if self.has_connection_messages() {
-            self.sender.take_message_segment(PathKind::Connection, max_length)
-        } else if self.connection.carries_bulk() {
-            let segment = self.sender.take_stream_segment(PathKind::Connection, max_length);
-            segment.inspect(|_| self.connection.activity_mut().has_new_stream_bytes = true)
-        } else {
-            None
-        }
+        let segment = match (self.has_connection_messages(), self.connection.carries_bulk()) {
+            (true, true) => self.sender.take_shared_segment(PathKind::Connection, max_length),
+            (true, false) => self.sender.take_message_segment(PathKind::Connection, max_length),
+            (false, true) => self.sender.take_stream_segment(PathKind::Connection, max_length),
+            (false, false) => None,
+        }?;
+        self.connection.activity_mut().has_new_stream_bytes |= segment.channel != ChannelId::MESSAGES;
+        Some(segment)
     }
 
     #[inline]
@@ -114,6 +114,13 @@ impl Link {
                 || self.has_connection_messages()
                 || (self.connection.carries_bulk() && self.sender.has_stream_data())
                 || self.is_ack_due(now, PathKind::Connection))
+    }
+
+    fn has_datagram_streams(&self) -> bool {
+        self.sender.has_stream_data()
+            && self.uses_datagrams()
+            && !self.connection.carries_bulk()
+            && (!self.has_bulk_streams() || self.connection.is_unavailable() || self.recovery.is_repair_due)
     }
 
     fn has_bulk_streams(&self) -> bool {

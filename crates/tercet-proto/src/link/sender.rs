@@ -1,4 +1,4 @@
-//! The outgoing channels of a session: messages first, then mostly the oldest payload, and the rest in round-robin order.
+//! The outgoing channels of a session: mostly messages, then mostly the oldest payload, and the rest in round-robin order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +9,7 @@ use super::recovery::Retransmission;
 use super::send_channel::{Backlog, SendChannel};
 use crate::Time;
 use crate::config::KIB;
+use crate::deficit::Deficit;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{Ack, ChannelId, PathKind, SegmentHeader};
 
@@ -34,6 +35,10 @@ struct Streams {
     payloads: BTreeSet<ChannelId>,
     payload_turn_count: u8,
     backlog: Backlog,
+    /// The bytes that were sent and have left the backlog.
+    delivered_bytes: u64,
+    /// What the streams are owed of the bytes that messages have taken on their path.
+    deficit: Deficit,
     /// The message offset by which every open stream was announced.
     announcement_end: u64,
     /// When to look for stalled channels.
@@ -51,6 +56,8 @@ impl Empty for Streams {
         payloads: BTreeSet::new(),
         payload_turn_count: 0,
         backlog: Backlog { unacknowledged: 0, unsent: 0, in_datagrams: 0 },
+        delivered_bytes: 0,
+        deficit: Deficit::ZERO,
         announcement_end: 0,
         message_backlog_end: 0,
         next_scan_at: Time::ZERO,
@@ -64,6 +71,8 @@ struct Stream {
     /// Its position in the round-robin order.
     turn: u64,
     is_payload: bool,
+    /// The message offset by which it was announced.
+    announcement_end: u64,
     stall: StallDetector,
 }
 
@@ -99,8 +108,9 @@ impl StallDetector {
 impl Sender {
     /// Opens a channel whose announcement was just written.
     pub fn open(&mut self, channel: ChannelId) {
-        self.streams.channels.insert(channel, Box::default());
-        self.streams.announcement_end = self.messages.end();
+        let announcement_end = self.messages.end();
+        self.streams.channels.insert(channel, Box::new(Stream { announcement_end, ..Stream::default() }));
+        self.streams.announcement_end = announcement_end;
     }
 
     pub fn write(&mut self, channel: ChannelId, bytes: Bytes) {
@@ -112,13 +122,21 @@ impl Sender {
     }
 
     pub fn close(&mut self, channel: ChannelId) {
-        if self.update_stream(channel, std::mem::take).is_some() {
+        if let Some(stream) = self.update_stream(channel, std::mem::take) {
             self.streams.channels.remove(&channel);
+            // The receiver closes a complete channel instead of acknowledging its last bytes.
+            let backlog = stream.channel.backlog();
+            self.streams.delivered_bytes += (backlog.unacknowledged - backlog.unsent) as u64;
         }
     }
 
     pub fn stream_backlog(&self) -> Backlog {
         self.streams.backlog
+    }
+
+    /// Changes whenever the peer has received bytes of any stream.
+    pub fn delivered_bytes(&self) -> u64 {
+        self.streams.delivered_bytes
     }
 
     pub fn channel_backlog(&self, channel: ChannelId) -> Backlog {
@@ -157,7 +175,12 @@ impl Sender {
         if channel == ChannelId::MESSAGES {
             return self.messages.acknowledge(offset, gap);
         }
-        self.update_stream(channel, |stream| stream.channel.acknowledge(offset, gap)) == Some(true)
+        let before = self.streams.backlog.unacknowledged;
+        let is_loss = self.update_stream(channel, |stream| stream.channel.acknowledge(offset, gap));
+        if let byte_count @ 1.. = before - self.streams.backlog.unacknowledged {
+            self.streams.delivered_bytes += byte_count as u64;
+        }
+        is_loss == Some(true)
     }
 
     pub(super) fn take_message_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
@@ -167,13 +190,31 @@ impl Sender {
         self.messages.take(ChannelId::MESSAGES, path, max_length)
     }
 
+    /// Takes a segment for a path that messages and streams share. Messages go first, unless it is the turn of the streams.
+    pub(super) fn take_shared_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
+        let sent_messages = match path {
+            PathKind::Connection => self.messages.reliable(),
+            PathKind::Datagram => self.messages.end() - self.messages.backlog().unsent as u64,
+        };
+        if let Some(due_bytes) = self.streams.deficit.find_due_bytes().filter(|_| !self.messages.has_repair())
+            && let Some((channel, _)) = self.select_stream()
+            && self.streams.channels[&channel].announcement_end <= sent_messages
+        {
+            return self.take_stream_segment(path, max_length.min(due_bytes));
+        }
+        let segment = self.take_message_segment(path, max_length)?;
+        if self.has_stream_data() {
+            self.streams.deficit.record_overtaking(segment.length);
+        }
+        Some(segment)
+    }
+
     pub(super) fn take_stream_segment(&mut self, path: PathKind, max_length: usize) -> Option<SegmentHeader> {
-        let &(rank, next) = self.streams.schedule.first()?;
-        let is_payload_turn = rank > 0 && self.streams.payload_turn_count < PAYLOAD_TURNS;
-        let payload = self.streams.payloads.first().copied().filter(|_| is_payload_turn);
-        self.streams.payload_turn_count = payload.map_or(0, |_| self.streams.payload_turn_count + 1);
-        let channel = payload.unwrap_or(next);
-        self.streams.update(channel, payload.is_none(), |stream| stream.channel.take(channel, path, max_length))?
+        let (channel, is_out_of_turn) = self.select_stream()?;
+        let streams = &mut *self.streams;
+        streams.payload_turn_count = if is_out_of_turn { streams.payload_turn_count + 1 } else { 0 };
+        let segment = streams.update(channel, !is_out_of_turn, |stream| stream.channel.take(channel, path, max_length));
+        segment?.inspect(|segment| streams.deficit.record_service(segment.length))
     }
 
     /// Returns the bytes of a segment that was just taken.
@@ -226,6 +267,14 @@ impl Sender {
         if !self.has_streams() && self.messages.acknowledged() >= self.streams.message_backlog_end {
             self.streams = LazyBox::default();
         }
+    }
+
+    /// Returns the channel of the next stream segment, and whether it is a payload that passes the round-robin order.
+    fn select_stream(&self) -> Option<(ChannelId, bool)> {
+        let &(rank, next) = self.streams.schedule.first()?;
+        let is_payload_turn = rank > 0 && self.streams.payload_turn_count < PAYLOAD_TURNS;
+        let payload = self.streams.payloads.first().filter(|_| is_payload_turn);
+        Some(payload.map_or((next, false), |&payload| (payload, true)))
     }
 
     fn update_all(&mut self, change: impl Fn(&mut SendChannel)) {

@@ -5,6 +5,9 @@
 //! - Up to three quarters, streams may grow their windows and read ahead. They work with less, so they yield first.
 //! - Up to seven eighths, a session may grow while more is free than it holds, so the largest holder waits first.
 //! - The rest is reserved for sessions within their guaranteed share, which are never refused.
+//!
+//! What a node sends may wait for its peers' memory, which may be full of what they send. A complete result leaves the
+//! account at once, so results break such a cycle: they may use the reserve, and one at a time may exceed the limit.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -38,11 +41,21 @@ pub(crate) struct MemoryAccount {
     promised_bytes: usize,
 }
 
+/// The right to receive the node's one result beyond the limit, until it is dropped.
+pub(crate) struct Overdraft(Quota);
+
+impl Drop for Overdraft {
+    fn drop(&mut self) {
+        self.0.root().has_overdraft.store(false, Relaxed);
+    }
+}
+
 /// What the tree sees of an account.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Charge {
     held_bytes: usize,
     promised_bytes: usize,
+    is_sending: bool,
 }
 
 impl MemoryAccount {
@@ -86,6 +99,19 @@ impl MemoryAccount {
     #[inline]
     pub fn check(&self, byte_count: usize) -> Result<(), LimitError> {
         self.check_with_reserve(byte_count, 1)
+    }
+
+    /// Like [`Self::check`], for a result while the session receives no other payload.
+    pub fn admit_result(&self, byte_count: usize) -> Result<Option<Overdraft>, LimitError> {
+        let (Err(error), root) = (self.check(byte_count), self.quota.root()) else { return Ok(None) };
+        if root.sender_count.load(Relaxed) == 0 {
+            return Err(error);
+        }
+        match self.quota.check(Resource::Bytes, byte_count.saturating_add(self.maximum() / GUARANTEE_DIVISOR)) {
+            Ok(()) => Ok(None),
+            Err(_) if root.has_overdraft.swap(true, Relaxed) => Err(error),
+            Err(_) => Ok(Some(Overdraft(self.quota.clone()))),
+        }
     }
 
     /// Checks that a suspect peer may keep what it holds. It yields while streams still have memory.
@@ -141,7 +167,8 @@ impl MemoryAccount {
 
     fn compute_charge(&self) -> Charge {
         let round_down = |byte_count| byte_count / GRANULE_BYTES * GRANULE_BYTES;
-        Charge { held_bytes: round_down(self.total()), promised_bytes: round_down(self.promised_bytes) }
+        let is_sending = self.get(Category::OutgoingCalls) + self.get(Category::SendStreams) >= GRANULE_BYTES;
+        Charge { held_bytes: round_down(self.total()), promised_bytes: round_down(self.promised_bytes), is_sending }
     }
 
     #[inline]
@@ -159,6 +186,9 @@ impl MemoryAccount {
         if before.promised_bytes != after.promised_bytes {
             let change = after.promised_bytes.wrapping_sub(before.promised_bytes);
             self.quota.root().promised_bytes.fetch_add(change, Relaxed);
+        }
+        if before.is_sending != after.is_sending {
+            self.quota.root().sender_count.fetch_add(if after.is_sending { 1 } else { -1 }, Relaxed);
         }
         let is_holding = after != Charge::default();
         if is_holding != (before != Charge::default()) {

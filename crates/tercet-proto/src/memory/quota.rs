@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicIsize, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::lazy_box::LazyBox;
@@ -48,6 +48,10 @@ pub(super) struct Root {
     pub promised_bytes: AtomicUsize,
     /// How many waits for memory have succeeded.
     pub served_wait_count: AtomicUsize,
+    /// The sessions that hold bytes for their peer.
+    pub sender_count: AtomicIsize,
+    /// A session receives a result beyond the limit.
+    pub has_overdraft: AtomicBool,
 }
 
 impl Quota {
@@ -58,8 +62,9 @@ impl Quota {
             (Limit::BufferedBytes, config.max_buffered_bytes),
             (Limit::Sessions, config.max_sessions),
         ];
-        let (promised_bytes, served_wait_count) = Default::default();
-        Self::create_branch(Position::Root(Box::new(Root { limits, promised_bytes, served_wait_count })))
+        let (promised_bytes, served_wait_count, sender_count, has_overdraft) = Default::default();
+        let root = Root { limits, promised_bytes, served_wait_count, sender_count, has_overdraft };
+        Self::create_branch(Position::Root(Box::new(root)))
     }
 
     /// Returns the quota of `node_id` for gifts from this quota's holder.

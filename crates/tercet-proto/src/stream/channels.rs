@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::ChannelKey::{self, Recv, Send};
-use super::progress::ProgressTracker;
+use super::progress::{MAX_QUEUED_RUN_LENGTH, ProgressTracker};
 use super::recv::Receivers;
 use super::send::Senders;
 use super::{StreamContext, StreamEvent, StreamFrame, StreamId, Streams};
@@ -63,7 +63,12 @@ impl<T: 'static> Streams<T> {
             }
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),
-            StreamFrame::TransfersQueued(is_queued) => channels.progress.is_queued_at_peer = is_queued,
+            StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender } => {
+                let create_key = |number| if is_sender { Recv(ChannelId(number)) } else { Send(ChannelId(number)) };
+                for number in first..first.saturating_add(count.min(MAX_QUEUED_RUN_LENGTH as u64)) {
+                    channels.progress.record_wait(create_key(number), now);
+                }
+            }
             StreamFrame::SetTimeout { channel, is_upload, timeout } => {
                 let key = if is_upload { Recv(channel) } else { Send(channel) };
                 if channels.progress.is_at_host(key) {
@@ -83,7 +88,7 @@ impl<T: 'static> Streams<T> {
     pub fn handle_timeout(&mut self, context: &mut StreamContext) {
         let Some(channels) = self.channels.as_deref_mut() else { return };
         channels.grant_payloads(context);
-        channels.progress.advance(context);
+        channels.advance_progress(context);
         while let Some((key, error)) = channels.progress.pop_expired(context.link, |key| match key {
             Send(channel) => channels.send.find_queue_limit(channel),
             Recv(channel) => channels.recv.find_queue_limit(channel),
@@ -111,7 +116,7 @@ impl<T: 'static> Streams<T> {
         {
             transfers.remove_session(now, key);
         }
-        channels.progress.advance(context);
+        channels.advance_progress(context);
         let has_extra_credit = channels.send.extra_credit > 0 || channels.recv.next_deadline().is_some();
         if channels.owners.is_empty() && channels.events.is_empty() && !has_extra_credit {
             self.channels = None;
@@ -157,11 +162,20 @@ impl<T: 'static> Channels<T> {
         self.events.push_back(StreamEvent { id, owner, payload, progress_at, error });
     }
 
+    fn advance_progress(&mut self, context: &mut StreamContext) {
+        if self.progress.poll_wait_report(context.link.now()) && !context.link.is_suspect() {
+            let (senders, receivers) = (self.send.list_waiters(context), self.recv.list_waiters());
+            self.progress.report_waits(context, senders.into_iter().map(Send).chain(receivers.map(Recv)).collect());
+        }
+        self.progress.advance(context, self.send.has_waiters(context) || self.recv.has_waiters());
+    }
+
     /// The calls behind a payload can hold the memory for which it waits, so a wait ends once the node serves none.
     fn grant_payloads(&mut self, context: &mut StreamContext) {
         let (now, call_timeout) = (context.link.now(), context.link.config().call_timeout);
+        self.recv.serve_overtaken_streams(context);
         loop {
-            while let Some(channel) = self.recv.grant_payload(context) {
+            while let Some(channel) = self.recv.grant_payload(context, &self.progress) {
                 self.progress.record_consumption(Recv(channel), now);
             }
             let Some((channel, limit, stalled_since)) = self.recv.find_stalled_payload() else { return };

@@ -1,17 +1,30 @@
 //! The progress timeouts of a session's channels, and the reports that the peer needs for its own.
 //!
-//! A channel that is queued cannot progress, so its timeout is suspended for up to `stream_queue_timeout`.
+//! A channel that is queued cannot progress. The end at which it waits therefore restarts the timeouts of both ends at
+//! regular intervals, for up to `stream_queue_timeout`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{ChannelKey, StreamContext, StreamFrame, StreamTerms};
+use super::ChannelKey::{self, Recv, Send};
+use super::{StreamContext, StreamFrame, StreamTerms};
 use crate::link::LinkHandle;
 use crate::memory::RETRY_INTERVAL;
 use crate::packet::ChannelId;
 use crate::small_map::SmallMap;
 use crate::time::{Timer, TimerSet};
+use crate::timers::TIMER_GRANULARITY;
 use crate::{LimitError, QueueTimeout, StreamError, Time};
+
+/// Progress is reported within this part of a timeout.
+const PROGRESS_REPORT_DIVISOR: u32 = 8;
+const MAX_PROGRESS_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A wait is reported this many times in a timeout.
+const WAIT_REPORT_COUNT: u32 = 4;
+/// The most channels in one `Queued` frame, which bounds the work that it causes.
+pub(super) const MAX_QUEUED_RUN_LENGTH: usize = 16;
+/// The peer chooses the timeouts, and must not make this node visit each of its channels at that rate.
+const MIN_WAIT_REPORT_INTERVAL_PER_CHANNEL: Duration = Duration::from_micros(20);
 
 #[derive(smart_default::SmartDefault)]
 pub(super) struct ProgressTracker {
@@ -19,31 +32,22 @@ pub(super) struct ProgressTracker {
     /// By [`StreamTerms::queue`].
     queues: SmallMap<u64, Queue>,
     timers: TimerSet<ChannelKey>,
-    /// The length of the session's past waits for a transfer scheduler, and the start of the current one.
-    wait_total: Duration,
-    wait_start: Option<Time>,
-    /// The values of the last `TransfersQueued` frames that were received and sent.
-    pub is_queued_at_peer: bool,
-    is_wait_reported: bool,
     /// The incoming channels with progress that their sender cannot see.
     unreported: BTreeSet<ChannelId>,
-    /// Since when there has been progress or a wait to report.
+    /// Since when there has been progress to report.
     unreported_since: Option<Time>,
-    /// It follows the shortest timeout of the session, since queued channels depend on the reports of the others.
-    #[default(Duration::from_secs(2))]
-    report_interval: Duration,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Progress {
-    time: Time,
-    /// How long the session had waited until `time`.
-    wait: Duration,
+    /// Since when channels have waited at this end without a report.
+    waiting_since: Option<Time>,
+    /// Reports follow the shortest timeout of the session, since queued channels depend on the reports of the others.
+    #[default(Duration::from_secs(30))]
+    shortest_timeout: Duration,
 }
 
 struct Channel {
     terms: StreamTerms,
-    progress: Progress,
+    progress_at: Time,
+    /// When its timeout was last restarted, by progress or by a wait.
+    restarted_at: Time,
     /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
     is_started: bool,
     timer: Timer,
@@ -51,15 +55,15 @@ struct Channel {
 
 #[derive(Default)]
 struct Queue {
-    /// The last progress of a started channel.
-    progress: Progress,
+    /// The last progress of a started channel, or the last wait of any.
+    restarted_at: Time,
     channel_count: usize,
 }
 
 impl ProgressTracker {
     pub fn insert(&mut self, key: ChannelKey, terms: StreamTerms, now: Time) {
         let channel =
-            Channel { terms, progress: self.create_progress(now), is_started: false, timer: Timer::default() };
+            Channel { terms, progress_at: now, restarted_at: now, is_started: false, timer: Timer::default() };
         self.channels.insert(key, channel);
         let queue = self.queues.remove(&terms.queue).unwrap_or_default();
         self.queues.insert(terms.queue, Queue { channel_count: queue.channel_count + 1, ..queue });
@@ -68,10 +72,10 @@ impl ProgressTracker {
 
     /// Returns the time from which the channel's timeout was running.
     pub fn remove(&mut self, key: ChannelKey) -> Option<Time> {
-        let progress = self.find_progress(key)?;
+        let restarted_at = self.find_restart_time(key)?;
         let mut channel = self.channels.remove(&key)?;
         self.timers.disarm(&mut channel.timer, key);
-        if let ChannelKey::Recv(channel) = key {
+        if let Recv(channel) = key {
             self.unreported.remove(&channel);
         }
         let queue = self.queues.get_mut(&channel.terms.queue)?;
@@ -79,7 +83,7 @@ impl ProgressTracker {
         if queue.channel_count == 0 {
             self.queues.remove(&channel.terms.queue);
         }
-        Some(progress.time)
+        Some(restarted_at)
     }
 
     pub fn terms(&self, key: ChannelKey) -> Option<StreamTerms> {
@@ -92,8 +96,8 @@ impl ProgressTracker {
 
     pub fn set_timeout(&mut self, key: ChannelKey, timeout: Duration) {
         let Some(channel) = self.channels.get_mut(&key) else { return };
-        (channel.terms.timeout, self.report_interval) = (timeout, self.report_interval.min(timeout / 8));
-        self.timers.arm(&mut channel.timer, key, channel.progress.time + timeout);
+        (channel.terms.timeout, self.shortest_timeout) = (timeout, self.shortest_timeout.min(timeout));
+        self.timers.arm(&mut channel.timer, key, channel.restarted_at + timeout);
     }
 
     /// Records that the receiver reads the channel.
@@ -102,16 +106,24 @@ impl ProgressTracker {
             && let Some(queue) = self.queues.get(&channel.terms.queue)
         {
             channel.is_started = true;
-            channel.progress = channel.progress.max(queue.progress);
+            channel.restarted_at = channel.restarted_at.max(queue.restarted_at);
         }
     }
 
     pub fn record_progress(&mut self, key: ChannelKey, now: Time) {
-        let progress = self.create_progress(now);
         let Some(channel) = self.channels.get_mut(&key) else { return };
-        channel.progress = progress.max(channel.progress);
+        (channel.progress_at, channel.restarted_at) = (channel.progress_at.max(now), channel.restarted_at.max(now));
         if let Some(queue) = self.queues.get_mut(&channel.terms.queue).filter(|_| channel.is_started) {
-            queue.progress = progress.max(queue.progress);
+            queue.restarted_at = queue.restarted_at.max(now);
+        }
+    }
+
+    /// Records that the channel waits at either end.
+    pub fn record_wait(&mut self, key: ChannelKey, now: Time) {
+        if let Some(channel) = self.channels.get_mut(&key)
+            && let Some(queue) = self.queues.get_mut(&channel.terms.queue)
+        {
+            (channel.restarted_at, queue.restarted_at) = (now, now);
         }
     }
 
@@ -119,31 +131,46 @@ impl ProgressTracker {
     pub fn record_consumption(&mut self, key: ChannelKey, now: Time) {
         self.record_start(key);
         self.record_progress(key, now);
-        if let ChannelKey::Recv(channel) = key {
+        if let Recv(channel) = key {
             self.unreported.insert(channel);
         }
     }
 
-    /// Records whether the session waits for a transfer scheduler, and sends the reports that are due.
-    pub fn advance(&mut self, context: &mut StreamContext) {
-        let (now, key) = (context.link.now(), context.link.key());
-        let is_queued = context.link.transfers().is_some_and(|transfers| transfers.is_queued(key));
-        self.wait_total = self.create_progress(now).wait;
-        self.wait_start = ((is_queued || self.is_queued_at_peer) && !context.link.is_suspect()).then_some(now);
-        let has_report = !self.unreported.is_empty() || (is_queued && !self.is_wait_reported);
-        self.unreported_since = has_report.then(|| self.unreported_since.unwrap_or(now));
-        let is_due = self.unreported_since.take_if(|since| *since + self.report_interval <= now).is_some();
-        while is_due && let Some(channel) = self.unreported.pop_first() {
-            context.send_frame(StreamFrame::Progress { channel, time: now });
+    /// Sends the reports of progress that are due. `has_waiters` tells whether any channel may wait at this end.
+    pub fn advance(&mut self, context: &mut StreamContext, has_waiters: bool) {
+        let now = context.link.now();
+        self.waiting_since = self.waiting_since.or(has_waiters.then_some(now));
+        self.unreported_since = (!self.unreported.is_empty()).then(|| self.unreported_since.unwrap_or(now));
+        if self.find_progress_report_time().is_some_and(|time| time <= now) {
+            self.unreported_since = None;
+            while let Some(channel) = self.unreported.pop_first() {
+                context.send_frame(StreamFrame::Progress { channel, time: now });
+            }
         }
-        if (is_due || !is_queued) && std::mem::replace(&mut self.is_wait_reported, is_queued) != is_queued {
-            context.send_frame(StreamFrame::TransfersQueued(is_queued));
+    }
+
+    /// Returns whether [`Self::report_waits`] must be called.
+    pub fn poll_wait_report(&mut self, now: Time) -> bool {
+        self.find_wait_report_time().is_some_and(|time| time <= now) && self.waiting_since.take().is_some()
+    }
+
+    /// Restarts the timeouts of the channels that wait at this end, and tells the peer.
+    pub fn report_waits(&mut self, context: &mut StreamContext, mut keys: Vec<ChannelKey>) {
+        keys.sort_unstable();
+        keys.iter().for_each(|&key| self.record_wait(key, context.link.now()));
+        let is_next = |key: &ChannelKey, next: &ChannelKey| match (key, next) {
+            (Send(channel), Send(next)) | (Recv(channel), Recv(next)) => channel.0 + 1 == next.0,
+            _ => false,
+        };
+        for run in keys.chunk_by(is_next).flat_map(|run| run.chunks(MAX_QUEUED_RUN_LENGTH)) {
+            let (key @ (Send(first_channel) | Recv(first_channel)), count) = (run[0], run.len() as u64);
+            context.send_frame(StreamFrame::Queued { first_channel, count, is_sender: key == Send(first_channel) });
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let report_time = self.unreported_since.map(|since| since + self.report_interval);
-        self.timers.next_deadline().into_iter().chain(report_time).min()
+        let deadlines = [self.timers.next_deadline(), self.find_progress_report_time(), self.find_wait_report_time()];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Returns a channel that has timed out. `find_memory_limit` tells whether a channel waits for memory.
@@ -156,12 +183,11 @@ impl ProgressTracker {
         loop {
             let key = self.timers.pop_expired(now)?;
             let limit = find_memory_limit(key).filter(|_| !link.is_suspect());
-            let progress = if limit.is_some() { self.create_progress(now) } else { self.find_progress(key)? };
-            let resumed_at = progress.time + (self.create_progress(now).wait - progress.wait);
+            let restarted_at = if limit.is_some() { now } else { self.find_restart_time(key)? };
             let channel = self.channels.get_mut(&key)?;
             self.timers.disarm(&mut channel.timer, key);
             let timeout = channel.terms.timeout;
-            let (deadline, queue_deadline) = (resumed_at + timeout, channel.progress.time + queue_timeout.max(timeout));
+            let (deadline, queue_deadline) = (restarted_at + timeout, channel.progress_at + queue_timeout.max(timeout));
             if deadline <= now {
                 return Some((key, StreamError::Timeout { timeout }));
             }
@@ -174,13 +200,20 @@ impl ProgressTracker {
         }
     }
 
-    /// Returns the last progress of the channel, or of the channels behind which it is queued.
-    fn find_progress(&self, key: ChannelKey) -> Option<Progress> {
-        let Channel { terms, progress, is_started, .. } = *self.channels.get(&key)?;
-        Some(if is_started { progress } else { progress.max(self.queues.get(&terms.queue)?.progress) })
+    /// Returns the last restart of the channel, or of the channels behind which it is queued.
+    fn find_restart_time(&self, key: ChannelKey) -> Option<Time> {
+        let Channel { terms, restarted_at, is_started, .. } = *self.channels.get(&key)?;
+        Some(if is_started { restarted_at } else { restarted_at.max(self.queues.get(&terms.queue)?.restarted_at) })
     }
 
-    fn create_progress(&self, now: Time) -> Progress {
-        Progress { time: now, wait: self.wait_total + (now - self.wait_start.unwrap_or(now)) }
+    fn find_progress_report_time(&self) -> Option<Time> {
+        let since = self.unreported_since?;
+        Some(since + MAX_PROGRESS_REPORT_INTERVAL.min(self.shortest_timeout / PROGRESS_REPORT_DIVISOR))
+    }
+
+    fn find_wait_report_time(&self) -> Option<Time> {
+        let since = self.waiting_since?;
+        let min_interval = TIMER_GRANULARITY + MIN_WAIT_REPORT_INTERVAL_PER_CHANNEL * self.channels.len() as u32;
+        Some(since + min_interval.max(self.shortest_timeout / WAIT_REPORT_COUNT))
     }
 }

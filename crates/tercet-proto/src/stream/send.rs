@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::usage::{ChannelMap, Metered, Usage};
 use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId, rank_payload};
 use crate::config::KIB;
+use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
 use crate::packet::ChannelId;
@@ -35,6 +36,10 @@ pub(super) struct Senders {
     pub extra_credit: usize,
     /// Why the receiver lets blocked payloads wait.
     pub queue_limit: Option<LimitError>,
+    /// What the streams are owed of the allowance that payloads have taken.
+    deficit: Deficit,
+    /// The link's count of delivered bytes at the last [`Self::list_waiters`].
+    delivered_bytes: u64,
 }
 
 struct Sender {
@@ -183,8 +188,11 @@ impl Senders {
         is_added == Some(true)
     }
 
-    /// Gives the session's allowance to its payloads, and then its room to the waiting streams, in order.
+    /// Gives the session's allowance to its payloads, and then its room to the waiting streams, unless it is their turn.
     pub fn advance(&mut self, context: &mut StreamContext) {
+        if self.deficit.find_due_bytes().is_some() {
+            self.wake_streams(context, self.compute_stream_backlog(context));
+        }
         self.write_payloads(context);
         let mut backlog = context.link.sender().map(|sender| sender.stream_backlog()).unwrap_or_default();
         let held = self.compute_stream_backlog(context);
@@ -192,24 +200,30 @@ impl Senders {
         if held.unacknowledged > MIN_WINDOW_BYTES / 2 && compute_free_share(context, 2 * held.unacknowledged) == 0 {
             _ = context.link.schedule().map(|(link, _)| link.request_ack());
         }
-        while let Some(&channel) = self.waiters.front()
-            && let room @ 1.. = self.compute_room(context, held)
-            && context.poll_allowance(Outgoing, self.find_shortest_remainder()) > 0
-        {
-            self.waiters.pop_front();
-            let Some(stream) = self.channels.get(channel).filter(|stream| stream.source == Source::Queued) else {
-                continue;
-            };
-            let demand = room.min(self.count_credit(context, stream));
-            let source = match context.table.wake(stream.id) {
-                true => Source::Claimed(stream.take_allowance(context, demand)),
-                false => Source::Idle,
-            };
-            self.channels.update(channel, |stream, _| stream.source = source);
-        }
+        self.wake_streams(context, held);
         // A payload overtakes the unsent bytes of streams, so those must not lower its priority.
         backlog.unsent -= if self.writable_payloads.is_empty() { 0 } else { held.unsent };
         context.report_usage(Outgoing, self.usage().expected, backlog);
+    }
+
+    pub fn has_waiters(&self, context: &StreamContext) -> bool {
+        !(self.waiters.is_empty() && self.writable_payloads.is_empty())
+            || context.link.sender().is_some_and(|sender| sender.stream_backlog().unacknowledged > 0)
+    }
+
+    /// Returns the channels that wait for an allowance, or for their turn on a link that delivers the bytes of others.
+    pub fn list_waiters(&mut self, context: &mut StreamContext) -> Vec<ChannelId> {
+        let key = context.link.key();
+        let is_queued = context.link.transfers().is_some_and(|transfers| transfers.is_queued(key));
+        let Some(link) = context.link.sender() else { return Vec::new() };
+        let is_moving = std::mem::replace(&mut self.delivered_bytes, link.delivered_bytes()) != link.delivered_bytes();
+        let mut ids = self.channels.list_ids();
+        ids.retain(|&id| {
+            let needs_room = self.writable_payloads.contains(&id)
+                || self.channels.get(id).is_some_and(|stream| stream.source == Source::Queued);
+            (needs_room && (is_queued || is_moving)) || (is_moving && link.channel_backlog(id).unacknowledged > 0)
+        });
+        ids
     }
 
     /// Returns the newest result if a suspect peer holds too much. One payload may exceed the peer's limit by itself.
@@ -226,6 +240,23 @@ impl Senders {
         self.queue_limit.filter(|_| is_blocked)
     }
 
+    /// Lets the waiting streams write, in order. `held` is what the link holds for all of the streams.
+    fn wake_streams(&mut self, context: &mut StreamContext, held: Backlog) {
+        while let Some(&channel) = self.waiters.front()
+            && let room @ 1.. = self.compute_room(context, held)
+            && context.poll_allowance(Outgoing, self.find_shortest_remainder()) > 0
+        {
+            self.waiters.pop_front();
+            let Some(stream) = self.channels.get(channel).filter(|stream| stream.source == Source::Queued) else {
+                continue;
+            };
+            let demand = room.min(self.count_credit(context, stream));
+            let capacity = context.table.wake(stream.id).then(|| stream.take_allowance(context, demand));
+            self.deficit.record_service(capacity.unwrap_or(0));
+            self.channels.update(channel, |stream, _| stream.source = capacity.map_or(Source::Idle, Source::Claimed));
+        }
+    }
+
     /// Writes the bytes of payloads that have credit, as far as the session's allowance covers them.
     fn write_payloads(&mut self, context: &mut StreamContext) {
         while let Some(&channel) = self.writable_payloads.first()
@@ -235,6 +266,9 @@ impl Senders {
         {
             let bytes = bytes.slice(start..start + length);
             self.channels.update(channel, |payload, _| payload.write(context, channel, bytes));
+            if !self.waiters.is_empty() {
+                self.deficit.record_overtaking(length);
+            }
             if start + length == end {
                 self.writable_payloads.remove(&channel);
             }

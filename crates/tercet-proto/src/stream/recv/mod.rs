@@ -12,6 +12,7 @@ use super::buffer::RecvBuffer;
 use super::usage::{ChannelMap, Metered, Usage};
 use super::window::{BULK_WINDOW_BYTES, Window};
 use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, StreamContext, StreamFrame, StreamId};
+use crate::deficit::Deficit;
 use crate::link::Backlog;
 use crate::memory::Category;
 use crate::packet::ChannelId;
@@ -32,6 +33,8 @@ pub(super) struct Receivers {
     /// The latest window if it was large. A stream that follows before the next sweep starts with it.
     bulk_window: usize,
     payloads: PayloadQueue,
+    /// What the streams are owed of the allowance that payloads have taken.
+    deficit: Deficit,
 }
 
 /// The offsets satisfy `consumed <= received <= max_limit`.
@@ -164,6 +167,26 @@ impl Receivers {
         context.report_usage(Incoming, expected, Backlog::default());
     }
 
+    /// Grants credit before any payload gets some, if it is the turn of the streams.
+    pub fn serve_overtaken_streams(&mut self, context: &mut StreamContext) {
+        if self.deficit.find_due_bytes().is_some() {
+            self.budget_deadline = self.grant_credit(context);
+        }
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !(self.credit_queue.is_empty() && self.payloads.blocked.is_empty())
+    }
+
+    /// Returns the channels that can progress only with further credit.
+    pub fn list_waiters(&self) -> impl Iterator<Item = ChannelId> {
+        let is_exhausted = |stream: &Receiver| {
+            (stream.limit > 0 || stream.initial_end.is_some()) && stream.consumed == stream.compute_admitted_end()
+        };
+        let streams = self.credit_queue.iter().filter(move |&&id| self.channels.get(id).is_some_and(is_exhausted));
+        streams.chain(&self.payloads.blocked).copied()
+    }
+
     /// Returns the length of the streams' buffers, which must equal `Usage::buffered`.
     pub fn measure_buffers(&self) -> usize {
         self.channels.list_ids().into_iter().filter_map(|id| Some(self.channels.get(id)?.buffer.count_bytes())).sum()
@@ -189,7 +212,7 @@ impl Receivers {
                 self.channels.update(channel, |stream, _| {
                     let size = stream.resize_window(context, others, if is_new_bulk { self.bulk_window } else { 0 });
                     self.bulk_window = if size >= BULK_WINDOW_BYTES { size } else { 0 };
-                    stream.raise_limit(context, channel, stream.consumed + size as u64);
+                    self.deficit.record_service(stream.raise_limit(context, channel, stream.consumed + size as u64));
                 });
             }
             self.credit_queue.pop_front();
@@ -276,14 +299,16 @@ impl Receiver {
         window.size
     }
 
-    /// Raises the limit toward `limit`, as far as the session's allowance covers it.
-    fn raise_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) {
+    /// Raises the limit toward `limit`, as far as the session's allowance covers it. Returns what it took of that.
+    fn raise_limit(&mut self, context: &mut StreamContext, channel: ChannelId, limit: u64) -> usize {
         let limit = limit.min(self.compute_useful_limit());
         let start = self.compute_admitted_end().min(limit);
-        let limit = start + context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder()) as u64;
+        let byte_count = context.take_allowance(Incoming, (limit - start) as usize, self.find_remainder());
+        let limit = start + byte_count as u64;
         if limit > self.limit {
             self.send_limit(context, channel, limit);
         }
+        byte_count
     }
 
     fn shrink_window(&mut self, context: &mut StreamContext, channel: ChannelId, others: Usage) {

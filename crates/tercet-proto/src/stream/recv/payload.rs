@@ -6,8 +6,10 @@
 use std::collections::BTreeSet;
 
 use super::{Receiver, Receivers};
-use crate::memory::RETRY_INTERVAL;
+use crate::memory::{Overdraft, RETRY_INTERVAL};
 use crate::packet::ChannelId;
+use crate::stream::ChannelKey::Recv;
+use crate::stream::progress::ProgressTracker;
 use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame, rank_payload};
 use crate::transfer::Direction::Incoming;
 use crate::{Limit, LimitError, StreamError, Time};
@@ -15,8 +17,9 @@ use crate::{Limit, LimitError, StreamError, Time};
 #[derive(Default)]
 pub(super) struct PayloadQueue {
     /// The payloads that need more credit.
-    blocked: BTreeSet<ChannelId>,
+    pub blocked: BTreeSet<ChannelId>,
     wait: Option<Box<MemoryWait>>,
+    overdraft: Option<Overdraft>,
     /// What was added to the initial credit, and until when.
     pub extra_credit: usize,
     credit_expiry: Time,
@@ -47,9 +50,17 @@ impl PayloadQueue {
     }
 
     /// Returns whether `length` bytes may be allocated beside `allocated` ones. If not, starts or continues a wait.
-    fn poll_memory(&mut self, context: &mut StreamContext, allocated: usize, length: usize) -> bool {
+    fn poll_memory(&mut self, context: &mut StreamContext, allocated: usize, length: usize, is_result: bool) -> bool {
         // One payload may exceed the peer's limit by itself.
-        let Err(limit) = context.check_memory(if allocated == 0 { 0 } else { allocated + length }, length) else {
+        let result = match allocated {
+            0 if is_result && !context.link.is_suspect() => {
+                self.overdraft = None;
+                context.account.admit_result(length).map(|overdraft| self.overdraft = overdraft)
+            }
+            0 => context.account.check(length),
+            _ => context.check_memory(allocated + length, length),
+        };
+        let Err(limit) = result else {
             if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
                 context.account.record_served_wait();
             }
@@ -83,11 +94,12 @@ impl Receivers {
     }
 
     /// Grants credit to the next payload if there is memory and an allowance for it, and returns its channel.
-    pub fn grant_payload(&mut self, context: &mut StreamContext) -> Option<ChannelId> {
+    pub fn grant_payload(&mut self, context: &mut StreamContext, progress: &ProgressTracker) -> Option<ChannelId> {
         let channel = *self.payloads.blocked.first()?;
         let Receiver { expected_length, limit, .. } = *self.channels.get(channel)?;
         let (length, remainder) = (expected_length? as usize, (expected_length? - limit) as usize);
-        if limit == 0 && !self.payloads.poll_memory(context, self.usage().payloads, length) {
+        let is_result = !progress.is_at_host(Recv(channel));
+        if limit == 0 && !self.payloads.poll_memory(context, self.usage().payloads, length, is_result) {
             return None;
         }
         let byte_count @ 1.. = context.take_allowance(Incoming, remainder, rank_payload(remainder)) else {
@@ -100,6 +112,9 @@ impl Receivers {
             receiver.send_limit(context, channel, limit + byte_count as u64);
         });
         self.update_account(context);
+        if !self.credit_queue.is_empty() {
+            self.deficit.record_overtaking(byte_count);
+        }
         if byte_count == remainder {
             self.payloads.remove(channel);
         }
@@ -114,6 +129,9 @@ impl Receivers {
     pub fn release_unused_memory(&mut self, context: &mut StreamContext) {
         if self.payloads.extra_credit > 0 && self.payloads.credit_expiry <= context.link.now() {
             self.payloads.send_extra_credit(context, 0);
+        }
+        if context.link.is_suspect() || self.usage().payloads == 0 {
+            self.payloads.overdraft = None;
         }
         if context.link.is_suspect() && self.usage().payloads > 0 && context.account.check_retention().is_err() {
             for channel in self.channels.list_ids() {

@@ -2,6 +2,7 @@
 
 mod scheduling;
 mod support;
+mod waiting;
 
 use std::task::Poll::{Pending, Ready};
 
@@ -10,7 +11,7 @@ use super::*;
 use crate::config::MIB;
 use crate::memory::{Category, MemoryAccount};
 use crate::packet::ChannelId;
-use crate::{Config, Limit, QueueTimeout};
+use crate::{Config, QueueTimeout};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -204,22 +205,20 @@ fn suspend_the_timeout_during_a_wait_at_the_peer_and_then_name_the_limit() {
     let (timeout, limit) = (200 * SECOND, None);
     let mut pair = Pair::new(&Config { stream_queue_timeout: timeout, ..Config::default() });
     pair.open_stream(TIMEOUT);
-    pair.report_wait(true);
-    pair.advance_time(timeout - SECOND);
+    pair.report_wait(timeout - SECOND);
     assert_eq!(pair.sender.errors, []);
     pair.advance_time(SECOND);
     assert_eq!(pair.sender.errors, [StreamError::Queued(QueueTimeout { timeout, limit })]);
 }
 
 #[test]
-fn extend_the_timeout_only_by_the_length_of_a_wait_at_the_peer() {
+fn time_out_one_timeout_after_the_last_report_of_a_wait() {
     let mut pair = Pair::new(&Config::default());
     pair.open_stream(TIMEOUT);
-    for (limit, seconds) in [(None, 20), (Limit::Connections.check(2, 1).err(), 50), (None, 9), (None, 1)] {
-        assert_eq!(pair.sender.errors, []);
-        pair.report_wait(limit.is_some());
-        pair.advance_time(seconds * SECOND);
-    }
+    pair.report_wait(50 * SECOND);
+    pair.advance_time(TIMEOUT - 2 * SECOND);
+    assert_eq!(pair.sender.errors, []);
+    pair.advance_time(SECOND);
     assert_eq!(pair.sender.errors, [StreamError::Timeout { timeout: TIMEOUT }]);
 }
 

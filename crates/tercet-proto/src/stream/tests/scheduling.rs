@@ -9,7 +9,7 @@ use crate::transfer::Direction::{self, Incoming, Outgoing};
 use crate::transfer::Usage;
 use crate::transfer::tests::{create_keys, fill_link, wait_for_grant};
 
-fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
+pub fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
     match direction {
         Outgoing => &mut pair.sender,
         Incoming => &mut pair.receiver,
@@ -17,7 +17,7 @@ fn select_end(pair: &mut Pair, direction: Direction) -> &mut End {
 }
 
 /// Returns a pair in which other sessions use the whole limit of `direction`.
-fn create_congested_pair(direction: Direction) -> Pair {
+pub fn create_congested_pair(direction: Direction) -> Pair {
     let mut pair = Pair::new(&Config::default());
     pair.sender.link.is_peer_congested = matches!(direction, Incoming);
     fill_link(&mut select_end(&mut pair, direction).link.transfers, direction);
@@ -48,6 +48,20 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
     }
 }
 
+/// Returns whether the pair got the next grant. Another session uses its grant, and then has `other_remainder` bytes left.
+fn serve_grant(pair: &mut Pair, direction: Direction, other_remainder: u64) -> bool {
+    let link = &mut select_end(pair, direction).link;
+    let key = wait_for_grant(&mut link.transfers, &mut link.now);
+    let (scheduler, is_own) = (&mut link.transfers[direction], key == link.key);
+    if !is_own {
+        scheduler.record_delivery(link.now, key, KIB);
+        scheduler.report_usage(link.now, key, Usage::default());
+        scheduler.poll_allowance(link.now, key, Some(other_remainder));
+    }
+    pair.exchange_frames();
+    is_own
+}
+
 /// Sends a payload of 1 MiB beside sessions that always have `other_remainder` bytes left. Returns the number of its grants,
 /// and of theirs.
 fn count_grants(direction: Direction, other_remainder: u64) -> (usize, usize) {
@@ -56,18 +70,7 @@ fn count_grants(direction: Direction, other_remainder: u64) -> (usize, usize) {
     pair.exchange_frames();
     let (mut grant_count, mut other_count) = (0, 0);
     while pair.receiver.payload_lengths.is_empty() && other_count < 10_000 {
-        let link = &mut select_end(&mut pair, direction).link;
-        let transfers = &mut link.transfers;
-        match wait_for_grant(transfers, &mut link.now) {
-            key if key == link.key => grant_count += 1,
-            key => {
-                other_count += 1;
-                transfers[direction].record_delivery(link.now, key, KIB);
-                transfers[direction].report_usage(link.now, key, Usage::default());
-                transfers[direction].poll_allowance(link.now, key, Some(other_remainder));
-            }
-        }
-        pair.exchange_frames();
+        *if serve_grant(&mut pair, direction, other_remainder) { &mut grant_count } else { &mut other_count } += 1;
     }
     assert_eq!(pair.receiver.payload_lengths, [MIB]);
     (grant_count, other_count)
@@ -119,5 +122,23 @@ fn send_few_unscheduled_bytes_of_a_stream_that_needs_credit() {
         let mut pair = Pair::new(&Config::default());
         let (writer, _) = pair.open_sized_stream(TIMEOUT, length);
         assert_eq!(pair.sender.write(writer, 60_000), expected);
+    }
+}
+
+#[test]
+fn give_a_stream_a_part_of_the_grants_of_a_session_that_always_has_payloads() {
+    for direction in [Outgoing, Incoming] {
+        let mut pair = create_congested_pair(direction);
+        let ((writer, reader), mut stream_bytes) = (pair.open_stream(TIMEOUT), 0);
+        (0..40).for_each(|_| pair.send_result(200 * KIB));
+        while pair.receiver.payload_lengths.len() < 30 {
+            pair.sender.write(writer, MIB);
+            while let Ready(length) = pair.receiver.read(reader) {
+                stream_bytes += length.unwrap();
+            }
+            pair.exchange_frames();
+            serve_grant(&mut pair, direction, u64::MAX);
+        }
+        assert!((400 * KIB..2 * MIB).contains(&stream_bytes), "stream_bytes={stream_bytes}");
     }
 }

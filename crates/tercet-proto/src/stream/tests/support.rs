@@ -59,13 +59,16 @@ pub struct End {
     pub payload_lengths: Vec<usize>,
     /// The errors of closed channels, other than a normal end.
     pub errors: Vec<StreamError>,
+    /// How many more segments of streams and payloads its link delivers.
+    pub segment_budget: usize,
 }
 
 impl End {
     fn new(config: &Config) -> Self {
         let (quota, link) = (Quota::new(config), TestLink::new(config));
         let (table, streams, payload_lengths, errors) = Default::default();
-        Self { link, account: MemoryAccount::new(&quota), quota, table, streams, payload_lengths, errors }
+        let account = MemoryAccount::new(&quota);
+        Self { link, account, quota, table, streams, payload_lengths, errors, segment_budget: usize::MAX }
     }
 
     pub fn apply<R>(&mut self, operation: impl FnOnce(&mut Streams<()>, &mut StreamContext) -> R) -> R {
@@ -90,6 +93,13 @@ impl End {
         self.apply(|streams, context| streams.read(context, id)).map_ok(|chunk| chunk.unwrap_or_default().len())
     }
 
+    /// `queue` is the receiver's [`StreamTerms::queue`].
+    pub fn send_payload(&mut self, peer: &mut Self, kind: PayloadKind, queue: u64, length: usize) {
+        let (payload, terms) = (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue });
+        self.apply(|streams, context| streams.open(context, SendPayload(payload, kind), terms, ()));
+        peer.apply(|streams, context| streams.open(context, RecvPayload(length), terms, ()));
+    }
+
     fn advance(&mut self) {
         self.apply(|streams, context| {
             streams.advance(context);
@@ -107,7 +117,14 @@ impl End {
     /// Returns whether there was anything to deliver.
     pub fn deliver_to(&mut self, peer: &mut Self) -> bool {
         self.advance();
-        let output = self.link.apply(|link| Vec::from_iter(std::iter::from_fn(|| link.get_mut()?.0.take_output())));
+        let output = self.link.apply(|link| {
+            Vec::from_iter(std::iter::from_fn(|| {
+                (self.segment_budget > 0 || link.count_message_bytes() > 0).then_some(())?;
+                let (channel, bytes) = link.get_mut()?.0.take_output()?;
+                self.segment_budget -= usize::from(channel != ChannelId::MESSAGES);
+                Some((channel, bytes))
+            }))
+        });
         let has_output = !output.is_empty();
         for (channel, bytes) in output {
             if channel != ChannelId::MESSAGES {
@@ -152,17 +169,17 @@ impl Pair {
     }
 
     pub fn send_result(&mut self, length: usize) {
-        let (payload, terms) = (Bytes::from_static(&ZEROS[..length]), StreamTerms { timeout: TIMEOUT, queue: 0 });
-        self.sender
-            .apply(|streams, context| streams.open(context, SendPayload(payload, PayloadKind::Result), terms, ()));
-        self.receiver.apply(|streams, context| streams.open(context, RecvPayload(length), terms, ()));
+        self.sender.send_payload(&mut self.receiver, PayloadKind::Result, 0, length);
     }
 
-    /// Tells each end whether the session waits at the other.
-    pub fn report_wait(&mut self, is_queued: bool) {
-        for side in [&mut self.sender, &mut self.receiver] {
-            side.apply(|streams, context| streams.handle_frame(context, StreamFrame::TransfersQueued(is_queued)))
-                .unwrap();
+    /// Lets `duration` pass while each end is told that the first channel waits at the other.
+    pub fn report_wait(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() {
+            for (side, is_sender) in [(&mut self.sender, false), (&mut self.receiver, true)] {
+                let frame = StreamFrame::Queued { first_channel: ChannelId(1), count: 1, is_sender };
+                side.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
+            }
+            self.advance_time(Duration::from_secs(1));
         }
     }
 

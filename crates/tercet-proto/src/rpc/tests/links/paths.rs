@@ -144,3 +144,19 @@ fn move_a_download_to_a_connection_once_dials_succeed() {
     network.nodes[HOST].tcp = Firewall::Accept;
     assert!(network.run_until(|network| network.peer_statistics(HOST, CLIENT).has_connection) < 250);
 }
+
+#[test]
+fn give_a_stream_a_part_of_a_path_that_messages_fill() {
+    for tcp in [Firewall::Accept, Firewall::Reject] {
+        let mut network = Network::create_pair(0);
+        network.nodes.iter_mut().for_each(|node| node.tcp = tcp);
+        network.max_read_bytes = Some(100 * KIB);
+        network.start_stream(HOST, CLIENT, 8 * MIB);
+        network.send_message(HOST, CLIENT, 16 * MIB);
+        // This one must not overtake its announcement, or hold up the earlier one for good.
+        network.start_stream(HOST, CLIENT, 0);
+        network.run_until(|network| network.nodes[CLIENT].message_bytes >= 8 * MIB);
+        let stream_bytes = network.nodes[CLIENT].stream_bytes;
+        assert!((MIB / 2..3 * MIB).contains(&stream_bytes), "stream_bytes={stream_bytes}");
+    }
+}

@@ -1,0 +1,112 @@
+//! A timeout is suspended for the channels that wait, and for no others.
+
+use std::task::Poll::{Pending, Ready};
+
+use super::SECOND;
+use super::scheduling::create_congested_pair;
+use super::support::{Pair, TIMEOUT};
+use crate::config::{KIB, MIB};
+use crate::memory::{Category, MemoryAccount, Quota};
+use crate::stream::PayloadKind;
+use crate::transfer::Direction::{Incoming, Outgoing};
+use crate::{Config, StreamError};
+
+#[test]
+fn time_out_a_stream_without_data_while_another_transfer_is_queued() {
+    for direction in [Outgoing, Incoming] {
+        let mut pair = create_congested_pair(direction);
+        pair.sender.send_payload(&mut pair.receiver, PayloadKind::Result, 2, 100_000);
+        let (_, reader) = pair.open_stream(2 * SECOND);
+        assert_eq!(pair.receiver.read(reader), Pending);
+        pair.advance_time(2 * SECOND);
+        assert_eq!(pair.receiver.read(reader), Ready(Err(StreamError::Timeout { timeout: 2 * SECOND })));
+        pair.advance_time(3 * TIMEOUT);
+        assert_eq!((pair.sender.errors.len(), pair.receiver.errors.len()), (1, 1));
+    }
+}
+
+#[test]
+fn keep_a_queued_stream_that_directly_replaces_another() {
+    let mut pair = create_congested_pair(Outgoing);
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    assert_eq!(pair.sender.write(writer, 1000), 0);
+    pair.advance_time(10 * SECOND);
+    pair.receiver.apply(|streams, context| {
+        streams.close(context, reader);
+        streams.advance(context);
+        streams.poll_event();
+        streams.advance(context);
+    });
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    assert_eq!((pair.sender.write(writer, 1000), pair.receiver.read(reader)), (0, Pending));
+    pair.advance_time(3 * TIMEOUT);
+    assert_eq!(pair.receiver.read(reader), Pending);
+}
+
+#[test]
+fn keep_the_channels_that_wait_for_their_turn_on_a_slow_link() {
+    let mut pair = Pair::new(&Config::default());
+    pair.sender.segment_budget = 0;
+    let streams = [(); 50].map(|()| pair.open_stream(TIMEOUT));
+    (1..=50).for_each(|index| pair.sender.send_payload(&mut pair.receiver, PayloadKind::Result, 2 * index, 100 * KIB));
+    let mut lengths = [(0, 0); 50];
+    for _ in 0..400 {
+        for ((writer, reader), (written, read)) in streams.into_iter().zip(&mut lengths) {
+            if *read < 24_000 {
+                *written += pair.sender.write(writer, 24_000 - *written);
+                if let Ready(length) = pair.receiver.read(reader) {
+                    *read += length.unwrap();
+                }
+            }
+        }
+        pair.sender.segment_budget = 1;
+        pair.advance_time(SECOND);
+    }
+    assert_eq!((lengths, pair.receiver.payload_lengths.len()), ([(24_000, 24_000); 50], 50));
+}
+
+#[test]
+fn time_out_a_stream_whose_link_delivers_only_messages() {
+    let mut pair = Pair::new(&Config::default());
+    pair.sender.segment_budget = 0;
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    assert_eq!((pair.sender.write(writer, 1000), pair.receiver.read(reader)), (1000, Pending));
+    pair.advance_time(TIMEOUT);
+    assert_eq!(pair.receiver.read(reader), Ready(Err(StreamError::Timeout { timeout: TIMEOUT })));
+}
+
+#[test]
+fn receive_a_result_while_arguments_wait_for_the_memory_that_it_holds() {
+    for (length, unsent_bytes) in [(320 * KIB, 0), (800 * KIB, 0), (400 * KIB, 100 * KIB)] {
+        let mut pair = Pair::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
+        pair.receiver.account.set(Category::OutgoingCalls, unsent_bytes);
+        pair.send_result(length);
+        pair.receiver.send_payload(&mut pair.sender, PayloadKind::Arguments, 1, length);
+        pair.advance_time(SECOND);
+        assert_eq!([pair.receiver.payload_lengths, pair.sender.payload_lengths], [[length]; 2]);
+    }
+}
+
+#[test]
+fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
+    let config = Config { max_buffered_bytes: 8 * MIB, ..Config::default() };
+    let mut pairs = [(); 3].map(|()| Pair::new(&config));
+    let quota = Quota::new(&config);
+    let mut other_account = MemoryAccount::new(&quota);
+    other_account.set(Category::SendStreams, 8 * MIB);
+    for pair in &mut pairs {
+        pair.receiver.account.set_quota(&quota);
+        pair.sender.segment_budget = 0;
+        pair.send_result(MIB);
+        pair.advance_time(SECOND);
+    }
+    assert_eq!(pairs.each_ref().map(|pair| pair.receiver.account.total()), [MIB, 0, 0]);
+    // A peer that stops answering does not hold up the others.
+    pairs[0].receiver.link.is_suspect = true;
+    pairs[0].advance_time(SECOND);
+    for pair in &mut pairs[1..] {
+        pair.sender.segment_budget = usize::MAX;
+        pair.advance_time(SECOND);
+        assert_eq!(pair.receiver.payload_lengths, [MIB]);
+    }
+}

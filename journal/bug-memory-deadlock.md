@@ -1,0 +1,20 @@
+# Large payloads waited for each other's memory
+
+**Found by** models that tested the operator's tools: first with a low limit, then with the defaults.
+
+**Symptom.** With `max_buffered_bytes` at 32 MiB on both nodes, two calls with 10 MB of argument and of result stopped for 30 s. With the defaults,
+33 nodes that had built results of 16 MB for each other during a short partition stopped too, and then lost half of those results.
+
+**Cause.** What a node sends and what it receives draw on one account. Each node's outgoing payloads left no room for an incoming one, and were
+freed only once a peer that was equally full had received them.
+
+**Fix.** A complete result leaves the account at once, so results are where the cycle is safe to break. While a node holds bytes for any peer,
+each session's first result may use three quarters of the reserve. Beyond that the node receives one result at a time, from a peer that is not suspect.
+
+**Failed attempt.** Only using the reserve, and not counting the session's own outgoing bytes. Results exist before they are charged, so they can
+fill the whole limit.
+
+**Cost.** A full node can exceed `max_buffered_bytes` by one result.
+
+**Tests.** `receive_a_result_while_arguments_wait_for_the_memory_that_it_holds` and
+`receive_one_result_at_a_time_while_outgoing_results_fill_the_node` in `stream/tests/waiting.rs`.
