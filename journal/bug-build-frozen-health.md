@@ -10,4 +10,7 @@ elsewhere. A worker whose probe takes that long gives its jobs back.
 
 **Cost.** One `fsync` a second on each shard.
 
-**Test.** `slow_probe_is_reported_before_it_ends`. A failing write-back needs a loop device, so no test of the suite has one.
+Refusing only new writes left those in progress hanging for over 45 s, so they fail too.
+
+**Tests.** `slow_probe_is_reported_before_it_ends` and `write_in_progress_fails_when_the_disk_stalls`.
+A failing write-back needs a loop device, so no test of the suite has one.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use futures_util::future::{select_all, try_join_all};
+use futures_util::future::{join_all, select_all, try_join_all};
 use rustix::process::{Signal, kill_process};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -72,10 +72,11 @@ impl Cluster {
 
     /// Stops every process gracefully.
     pub async fn stop(mut self) -> Result<()> {
+        let mut results = Vec::new();
         for processes in [&mut self.schedulers, &mut self.workers, &mut self.shards] {
-            try_join_all(processes.iter_mut().map(Process::stop)).await?;
+            results.extend(join_all(processes.iter_mut().map(Process::stop)).await);
         }
-        Ok(())
+        results.into_iter().collect()
     }
 }
 

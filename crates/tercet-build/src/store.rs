@@ -6,15 +6,13 @@ use std::{
     io::{self, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
 };
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tercet::{ByteStream, Node};
+use tokio::sync::watch;
 
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
@@ -38,7 +36,7 @@ pub struct Store {
     /// The blob files that could not be read, or are corrupt and could not be removed. An upload replaces them.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// While it is set, writes fail at once, so that they go to other shards.
-    is_stalled: Arc<AtomicBool>,
+    is_stalled: watch::Sender<bool>,
 }
 
 impl Store {
@@ -63,14 +61,14 @@ impl Store {
             directory: directory.into(),
             unsynced_paths: Arc::default(),
             damaged_paths: Arc::default(),
-            is_stalled: Arc::default(),
+            is_stalled: watch::Sender::new(false),
         })
     }
 
     /// Fails the health check of `node` while the disk fails or stalls. It never returns.
     pub async fn report_health(self, node: Node) {
         let report_state = |state| {
-            self.is_stalled.store(matches!(state, DiskState::Stalled(_)), Ordering::Relaxed);
+            self.is_stalled.send_replace(matches!(state, DiskState::Stalled(_)));
             node.set_unavailable(match state {
                 DiskState::Working => None,
                 DiskState::Failed(error) | DiskState::Stalled(error) => Some(format!("cannot store blobs: {error}")),
@@ -81,8 +79,7 @@ impl Store {
 
     /// Fails unless the disk can take `size` more bytes.
     pub async fn check_space(&self, size: u64) -> Result<()> {
-        self.check_progress()?;
-        check_disk(self.directory.to_path_buf(), size).await
+        self.abandon_if_stalled(check_disk(self.directory.to_path_buf(), size)).await
     }
 
     /// Returns those of `digests` that are stored durably.
@@ -130,8 +127,9 @@ impl Store {
 
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
     pub async fn write_blob(&self, digest: Digest, data: ByteStream) -> Result<()> {
-        self.check_progress()?;
-        match self.write_file(self.locate_file(digest), digest.verify_stream(data), |_| Ok(true)).await {
+        let (store, path) = (self.clone(), self.locate_file(digest));
+        let write = async move { store.write_file(path, digest.verify_stream(data), |_| Ok(true)).await };
+        match self.abandon_if_stalled(write).await {
             Err(BuildError::Corrupt(message)) => Err(BuildError::InvalidArgument(message)),
             result => result,
         }
@@ -145,7 +143,10 @@ impl Store {
 
     /// Stores `record` under `key`, unless a later version is there.
     pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        self.check_progress()?;
+        self.abandon_if_stalled(self.clone().replace_record(key, record)).await
+    }
+
+    async fn replace_record(self, key: Digest, record: Record) -> Result<()> {
         let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
         let is_replaceable =
             move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
@@ -216,8 +217,14 @@ impl Store {
         }
     }
 
-    fn check_progress(&self) -> Result<()> {
-        if self.is_stalled.load(Ordering::Relaxed) { Err(describe_stall()) } else { Ok(()) }
+    /// Awaits `write` unless the disk stalls. It has a task of its own, because dropping it would block on the disk.
+    async fn abandon_if_stalled(&self, write: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+        let mut is_stalled = self.is_stalled.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_stalled.wait_for(|&is_stalled| is_stalled) => Err(describe_stall()),
+            result = async { tokio::spawn(write).await } => result.map_err(io::Error::from)?,
+        }
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -260,4 +267,18 @@ fn is_media_error(error: &io::Error) -> bool {
 /// Returns whether `error` from reading a file is the file's fault, unlike a lack of descriptors or memory.
 fn is_file_unreadable(error: &io::Error) -> bool {
     is_media_error(error) || matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::IsADirectory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn write_in_progress_fails_when_the_disk_stalls() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, (_writer, data)) = (Store::open(directory.path()).unwrap(), ByteStream::pipe());
+        let write = store.write_blob(Digest::hash_bytes(HashFunction::Sha256, b"content"), data);
+        let (result, _) = tokio::join!(biased; write, async { store.is_stalled.send_replace(true) });
+        assert!(matches!(result, Err(BuildError::Io(_))), "{result:?}");
+    }
 }

@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use rustix::{
     io::{Errno, ioctl_fionread},
     process::{Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper, wait, waitpid},
@@ -47,15 +48,17 @@ pub type CommandOutcome = Result<Option<i32>>;
 
 /// The main function of a supervisor.
 pub async fn supervise_command() -> anyhow::Result<()> {
-    // A signal to all of a service's processes must not end this one before its descendants.
-    let _termination = watch_termination()?;
+    let termination = watch_termination()?;
     set_child_subreaper(Some(getpid()))?;
     let mut input = BufReader::new(pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?).lines();
     let Some(Ok(request)) = input.next_line().await?.map(|line| serde_json::from_str(&line)) else { return Ok(()) };
     let outcome = tokio::select! {
         biased;
         _ = input.next_line() => return Ok(()),
-        outcome = run_process_tree(request) => outcome,
+        // A service manager signals the command's processes too, so what they do next is not the job's result.
+        () = termination => Err(BuildError::Unavailable("the command's supervisor was told to terminate".into())),
+        // Yielding lets the runtime deliver a signal that arrived before the command's end.
+        outcome = run_process_tree(request).then(|outcome| tokio::task::yield_now().map(|()| outcome)) => outcome,
     };
     // This fails if the worker no longer needs the outcome.
     _ = serde_json::to_writer(io::stdout(), &outcome);

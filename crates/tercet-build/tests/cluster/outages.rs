@@ -1,6 +1,6 @@
 //! An error is not absence, and one node's failure costs only that node.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Stdio, time::Duration};
 
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
@@ -121,7 +121,6 @@ async fn exit_code_on_a_failed_disk_is_not_the_result() {
 
 #[tokio::test]
 async fn restart_does_not_write_the_uri_files() {
-    use std::os::unix::fs::MetadataExt;
     let Fixture { cluster, directory, .. } = &mut Fixture::start().await;
     let read_inodes = || {
         ["node.uri", "administration.uri"]
@@ -169,4 +168,13 @@ async fn unreadable_uri_file_keeps_its_member_and_lets_others_join() {
 fn replace_with_file(directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
     fs::write(directory, "").unwrap();
+}
+
+#[tokio::test]
+async fn cluster_stops_after_one_of_its_processes_has_ended() {
+    let Fixture { mut cluster, directory, .. } = Fixture::start().await;
+    fs::write(directory.path().join("worker-0/node.key"), "not a key").unwrap();
+    cluster.workers[0].send_signal(Signal::TERM).unwrap();
+    cluster.workers[0].restart().await.unwrap_err();
+    cluster.stop().await.unwrap();
 }

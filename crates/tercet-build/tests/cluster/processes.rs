@@ -74,3 +74,11 @@ async fn logs_are_complete_if_a_command_reopens_them() {
     let result = client.execute_job(&job).await.unwrap().result;
     assert_eq!((result.stderr.digest, result.stdout.digest.size), (hash_text("1\n2\n3\n"), 3_000_000));
 }
+
+#[tokio::test]
+async fn command_that_a_service_manager_terminates_runs_again() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    let script = format!("mkdir {:?} || exit 0; kill -s TERM $PPID $$", directory.path().join("first"));
+    let execution = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap();
+    assert_eq!((execution.result.exit_code, execution.attempt_count), (0, Some(2)));
+}
