@@ -11,4 +11,7 @@ that had started.
 calls unanswered. The holder ends a running call without a timeout when its reference breaks; one with a timeout still gets its
 result. An export grows to 232 bytes, with its truncation.
 
+The host's timer at first let the cancelled handler's reply overtake the caller's own timer, so a call returned `Ok` at its deadline.
+`Overdue` now precedes that reply.
+
 **Test.** `rpc/tests/cancellation.rs`

@@ -40,8 +40,8 @@ impl<R: Remote> Gift<R> {
         history.recorder.record(Event::Receive { gift, reference: ReferenceId(gift.0) });
         let reference = self.reference.clone();
         tokio::spawn(async move {
-            let state = reference.wait_for_state(|state| *state != ReferenceState::Pending).await;
-            history.recorder.record(Event::Settle { gift, confirmed: !matches!(state, ReferenceState::Failed(_)) });
+            reference.wait_for_state(|state| *state != ReferenceState::Pending).await;
+            history.recorder.record(Event::Settle { gift, confirmed: !reference.has_failed_handoff() });
         });
         self.reference.with_metadata(REFERENCE_KEY, gift.0.to_string())
     }

@@ -77,6 +77,8 @@ pub struct Ledger {
     pub has_unnamed_refusal: bool,
     /// The references whose call or lease timed out while their holder could not reach their host.
     pub unreachable_references: Vec<ReferenceId>,
+    /// The references that were `Failed`. No call starts through them, whatever the clocks do.
+    pub failed_references: FxHashSet<ReferenceId>,
     pub terminated_nodes: Vec<usize>,
     pub faulted_nodes: Vec<usize>,
     pub clock_stops: Vec<tercet_check::Outage>,

@@ -172,6 +172,7 @@ enum Stage {
 struct Refusal {
     target: Reference,
     reason: RejectReason,
+    position: tercet_proto::Refusal,
     is_reported: AtomicBool,
 }
 
@@ -180,7 +181,7 @@ impl Refusal {
     fn report_end(&self, is_read: bool) {
         self.target.node().shared().update(|state| {
             if !self.is_reported.swap(true, Relaxed) {
-                state.endpoint.reference(self.target.id()).end_refusal(is_read);
+                state.endpoint.reference(self.target.id()).end_refusal(self.position, is_read);
             }
         });
     }
@@ -201,8 +202,8 @@ impl UntypedCall {
             cancels_on_drop: false,
         };
         call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| {
-            call.node.shared().lock().endpoint.reference(target.id()).start_refusal();
-            Stage::Refused(Box::new(Refusal { target: target.clone(), reason, is_reported: false.into() }))
+            let position = call.node.shared().lock().endpoint.reference(target.id()).start_refusal();
+            Stage::Refused(Box::new(Refusal { target: target.clone(), reason, position, is_reported: false.into() }))
         });
         call
     }

@@ -68,6 +68,13 @@ pub trait Remote: Clone + Send + Sync + 'static {
         self.as_reference().inspect(|mut handle| handle.watch_state())
     }
 
+    /// Returns whether the handoff has ended without a confirmation, and its host starts no more of its calls.
+    ///
+    /// If calls were under way, that relies on the host's clock, so the [`state`](Self::state) is `Broken`, not `Failed`.
+    fn has_failed_handoff(&self) -> bool {
+        self.as_reference().inspect(|handle| handle.has_failed_handoff())
+    }
+
     /// Waits until `condition` holds for the [`state`](Self::state), or the reference has failed or is broken, and
     /// returns that state. It can miss a state that lasts only briefly.
     ///

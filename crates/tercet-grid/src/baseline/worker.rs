@@ -42,7 +42,7 @@ impl<T: Transport> Worker<T> {
         let (mut job, mut first_calls) = (RunningJob::new(self.driver, job), Vec::new());
         for gift in gifts {
             let reference = self.create_reference(&job.group, gift.token, vec![gift.giver]);
-            let is_confirmed = reference.recorded.history.record_settle(gift.id, ReferenceState::Healthy);
+            let is_confirmed = reference.recorded.history.record_settle(gift.id, ReferenceState::Healthy, true);
             self.driver.meter().settle_reference(reference.token, is_confirmed);
             first_calls.extend(job.add_reference(reference.into(), gift.is_used));
         }

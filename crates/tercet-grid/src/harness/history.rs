@@ -90,14 +90,13 @@ impl ReferenceHistory {
         verdict.map_err(|error| self.driver.meter().record_wrong_answer(format!("call {}: {error}", call.id))).is_ok()
     }
 
-    /// Records the end of the handoff `gift`. Returns whether it was confirmed.
-    pub fn record_settle(&self, gift: GiftId, state: ReferenceState) -> bool {
+    /// Records the end of the handoff `gift`. Returns `confirmed`.
+    pub fn record_settle(&self, gift: GiftId, state: ReferenceState, confirmed: bool) -> bool {
         if let ReferenceState::Failed(error) | ReferenceState::Broken(error) = &state {
             self.log_failure(error);
             let mut state = self.state.lock();
             state.broken_position = Some(state.call_count);
         }
-        let confirmed = !matches!(state, ReferenceState::Failed(_));
         self.driver.record(Event::Settle { gift, confirmed });
         confirmed
     }

@@ -51,7 +51,10 @@ impl RecordedReference {
     /// Waits for the end of the handoff `gift`. Returns whether it was confirmed.
     pub fn settle(&self, gift: GiftId) -> impl Future<Output = bool> + use<> {
         let (remote, history) = (self.remote.clone(), self.history.clone());
-        async move { history.record_settle(gift, remote.wait_for_state(|state| *state != ReferenceState::Pending).await) }
+        async move {
+            let state = remote.wait_for_state(|state| *state != ReferenceState::Pending).await;
+            history.record_settle(gift, state, !remote.has_failed_handoff())
+        }
     }
 
     /// Creates a gift for `recipient`. The caller must send it before it yields.

@@ -43,7 +43,7 @@ pub enum ReferenceState {
     /// The handoff failed, so the reference was never confirmed. No call starts through it from now on.
     Failed(ReferenceError),
     /// The reference broke after calls could start through it, and those may still run. It was confirmed, or is the
-    /// pipelined result of a call with an unknown outcome, or its own node shut down during the handoff.
+    /// pipelined result of a call with an unknown outcome, or its handoff ended while calls were under way.
     Broken(ReferenceError),
 }
 

@@ -136,11 +136,13 @@ define_wire_enum! {
         25 => Draining,
         /// Precedes the first `Confirm` of a host that has a name.
         26 => Name(name: String),
+        /// The handler was cancelled because `timeout` has passed. Its reply must not overtake the caller's timer.
+        27 => Overdue { call: CallName, timeout: Duration },
     }
 }
 
 impl ImportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 16..=26;
+    const TAGS: RangeInclusive<u8> = 16..=27;
 }
 
 pub(super) struct RedeemFrame {

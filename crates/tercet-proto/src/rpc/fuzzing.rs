@@ -62,7 +62,7 @@ pub fn resolve_promise_gifts(recipient: &mut Endpoint, certificate: &Certificate
         let certificate = Box::new(certificate.clone());
         let descriptor = match is_placeholder {
             true => Descriptor::Placeholder { number: placeholder, certificate: Some(certificate) },
-            false => Descriptor::Certificate { certificate, is_lazy: false },
+            false => Descriptor::Certificate { certificate, lazy_since: None },
         };
         let frame = ImportFrame::Resolve { placeholder, descriptor };
         recipient.0.update_context(giver, |context| imports::handle_frame(context, frame));

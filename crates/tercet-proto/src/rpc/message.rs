@@ -7,7 +7,7 @@ use crate::error::MAX_ERROR_BYTES;
 use crate::stream::STREAM_OVERHEAD_BYTES;
 use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::wire::{Wire, define_wire_enum, wire_struct};
-use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError};
+use crate::{Certificate, Config, Limit, LimitError, OutgoingMessage, ReferenceError, Time};
 
 /// A larger payload travels on a channel of its own, so that it delays no other reference.
 pub(super) const MAX_INLINE_BYTES: usize = 66 * KIB;
@@ -73,8 +73,8 @@ impl<'a> Payload<'a> {
 define_wire_enum! {
     /// A reference inside a message.
     pub(super) enum Descriptor {
-        /// The host is a third node, or the recipient.
-        0 => Certificate { certificate: Box<Certificate>, is_lazy: bool },
+        /// The host is a third node, or the recipient. A lazy gift has the time of its issue, in the giver's clock.
+        0 => Certificate { certificate: Box<Certificate>, lazy_since: Option<Time> },
         /// The host is the sender, which has created the export.
         1 => Hosted { reference: ReferenceNumber, object_number: u64 },
         /// The sender's reference is unconfirmed, and a `Resolve` frame follows. If that reference is a promise,
@@ -90,6 +90,12 @@ define_wire_enum! {
 pub(super) fn compute_charge(byte_count: usize, reference_count: usize, stream_count: usize) -> usize {
     let attachment_bytes = reference_count * REFERENCE_OVERHEAD_BYTES + stream_count * STREAM_OVERHEAD_BYTES;
     byte_count.saturating_add(CALL_OVERHEAD_BYTES + attachment_bytes)
+}
+
+/// Returns whether a call with `charge` may join `used_bytes` of a `credit`, in a session whose credit is `limit`.
+#[inline]
+pub(super) fn fits_credit(used_bytes: usize, charge: usize, credit: usize, limit: usize) -> bool {
+    used_bytes + charge <= credit || used_bytes <= limit / 8
 }
 
 /// Returns the size of the fields of variable length, which a caller knows only when it sends the call.

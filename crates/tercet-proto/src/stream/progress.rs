@@ -201,7 +201,7 @@ impl ProgressTracker {
     }
 
     /// Returns the last restart of the channel, or of the channels behind which it is queued.
-    fn find_restart_time(&self, key: ChannelKey) -> Option<Time> {
+    pub fn find_restart_time(&self, key: ChannelKey) -> Option<Time> {
         let Channel { terms, restarted_at, is_started, .. } = *self.channels.get(&key)?;
         Some(if is_started { restarted_at } else { restarted_at.max(self.queues.get(&terms.queue)?.restarted_at) })
     }

@@ -9,8 +9,8 @@ use super::ChannelKey::{self, Recv, Send};
 use super::ChannelKind::{self, RecvPayload, RecvStream, SendPayload, SendStream};
 use super::channels::Channels;
 use super::{StreamContext, StreamEvent, StreamFrame, StreamId, StreamTerms};
-use crate::StreamError;
 use crate::packet::ChannelId;
+use crate::{StreamError, Time};
 
 /// Each channel has an owner of type `T`. [`Self::advance`] must follow any batch of other operations.
 #[derive(smart_default::SmartDefault)]
@@ -156,6 +156,16 @@ impl<T: 'static> Streams<T> {
     /// Counts streams and payloads of both directions.
     pub fn len(&self) -> usize {
         self.channels.as_ref().map_or(0, |channels| channels.owners.len())
+    }
+
+    /// Returns the time from which the timeout of an open channel counts, which is now while it waits for memory.
+    pub fn find_timeout_start(&mut self, context: &StreamContext, id: StreamId) -> Option<Time> {
+        let ((channels, key), now) = (self.find(context, id)?, context.link.now());
+        let memory_limit = match key {
+            Send(channel) => channels.send.find_queue_limit(channel),
+            Recv(channel) => channels.recv.find_queue_limit(channel),
+        };
+        if memory_limit.is_some() { Some(now) } else { channels.progress.find_restart_time(key) }
     }
 
     pub fn send_count(&self) -> usize {

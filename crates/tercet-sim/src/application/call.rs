@@ -163,7 +163,7 @@ impl Application {
             world.record_event(self.node, Event::Abandon { call });
             world.ledger.permit_failure(Operation::Handoff(call.reference));
         }
-        self.endpoint.reference(target).end_refusal_at(refusal, is_read);
+        self.endpoint.reference(target).end_refusal(refusal, is_read);
         self.record_end(world, call, Err(&CallError::NotExecuted(RejectReason::Refused(String::new()))));
     }
 

@@ -56,6 +56,7 @@ impl Application {
     fn start_handler(&mut self, world: &mut World, request: Request) {
         let (description, program) = (find_description(world, &request.message.payload), world.scenario.program);
         let call = description.call;
+        assert!(!world.ledger.failed_references.contains(&call.reference), "{call} starts through a failed reference");
         let object = *self.shared.borrow().objects.get(&request.object).expect("no call starts on a released object");
         let caller = world.scenario.find_node(request.caller);
         // An application error leaves the pipelined reference without a target.

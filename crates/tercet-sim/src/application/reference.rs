@@ -149,7 +149,10 @@ impl Application {
         reference.state = if result.is_ok() { State::Confirmed } else { State::Broken };
         match (previous, reference.state) {
             (State::Pending, _) => {
-                let confirmed = !matches!(self.endpoint.reference(id).watch_state(), ReferenceState::Failed(_));
+                let confirmed = !self.endpoint.reference(id).has_failed_handoff();
+                if let ReferenceState::Failed(_) = self.endpoint.reference(id).watch_state() {
+                    world.ledger.failed_references.insert(name);
+                }
                 // A promise whose call has an unknown outcome is broken, but neither confirmed nor definitely failed.
                 // So is a handoff that the holder's shutdown interrupts.
                 let may_be_indefinite =

@@ -179,7 +179,7 @@ impl Holder {
     async fn observe_handoff(self: Arc<Self>, gift: GiftId, certificate: Option<Certificate>) {
         let operation = self.start_operation(OperationKind::Handoff);
         let result = self.service.ready().await;
-        let confirmed = !matches!(self.service.state(), ReferenceState::Failed(_));
+        let confirmed = !self.service.has_failed_handoff();
         self.application.environment.record_event(Event::Settle { gift, confirmed });
         if finish_operation(&self.application, operation, result).is_some() {
             // A confirmed reference does not depend on its givers.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tercet::{Bytes, CallError, Config, Context, Paths, ReferenceState, RejectReason, Remote, Revoker};
+use tercet::{Bytes, CallError, Config, Context, Paths, RejectReason, Remote, Revoker};
 use tercet_check::{CallId, Event, GiftId, NodeName, ObjectId, Options, Outcome, Recorder, ReferenceId, Verdict};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -156,7 +156,7 @@ impl<'a> Workload<'a> {
         self.recorders[holder].record(Event::Receive { gift, reference: id });
         self.spawn_operation(holder, async move {
             _ = reference.ready().await;
-            let confirmed = !matches!(reference.state(), ReferenceState::Failed(_));
+            let confirmed = !reference.has_failed_handoff();
             Some(Event::Settle { gift, confirmed })
         });
         self.holdings.push(holding);

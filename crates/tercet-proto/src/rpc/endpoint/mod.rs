@@ -191,7 +191,7 @@ impl Endpoint {
     /// Starts the redemption of a certificate.
     pub fn redeem(&mut self, certificate: Certificate) -> ReferenceId {
         let id = self.0.tables.create_reference(SessionKey::LOOPBACK, State::Promised);
-        self.0.tables.set_certificate(id, Box::new(certificate), false);
+        self.0.tables.set_certificate(id, Box::new(certificate), None);
         id
     }
 

@@ -66,12 +66,19 @@ impl<'a> ReferenceHandle<'a> {
         reference.is_watched = true;
         match (reference.poll_ready(), self.partition.sessions.get(reference.peer)) {
             (Poll::Ready(Ok(())), Some(session)) => session.imports.host_state(),
-            (Poll::Ready(Err(error)), _) if matches!(reference.state, State::Failed(_)) => {
+            (Poll::Ready(Err(error)), _)
+                if matches!(reference.state, State::Failed(_)) && !reference.relies_on_clock =>
+            {
                 ReferenceState::Failed(error)
             }
             (Poll::Ready(Err(error)), _) => ReferenceState::Broken(error),
             _ => ReferenceState::Pending,
         }
+    }
+
+    /// Whether the handoff has ended without a confirmation, and no call starts any more unless a clock has stopped.
+    pub fn has_failed_handoff(&self) -> bool {
+        matches!(self.partition.tables.references[self.id].state, State::Failed(_))
     }
 
     /// Returns the object's identity, which a placeholder, a lookup or a promise learns only later.
@@ -99,13 +106,7 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Declares that the program has read such a refusal, or else has discarded it, which breaks the reference from
     /// the refused call on.
-    pub fn end_refusal(&mut self, is_read: bool) {
-        let list = self.partition.tables.references.get(self.id).map(|reference| &reference.calls);
-        self.end_refusal_at(Refusal(list.map(|list| list.next_position).unwrap_or_default()), is_read);
-    }
-
-    /// Like [`ReferenceHandle::end_refusal`], and also stops the calls that were made since the refusal.
-    pub fn end_refusal_at(&mut self, Refusal(position): Refusal, is_read: bool) {
+    pub fn end_refusal(&mut self, Refusal(position): Refusal, is_read: bool) {
         match self.partition.tables.references.get_mut(self.id) {
             Some(reference) if is_read => reference.calls.unread_drop_count -= 1,
             _ => self.partition.tables.truncate_reference(self.id, position, ReferenceError::CallDropped),

@@ -59,6 +59,8 @@ impl RequestHandle<'_> {
                 result = Err(RequestError::InvalidResult(cause.to_string()));
             } else if !message.references.is_empty() {
                 let gifts = message.references.drain(..).map(|gift| self.partition.tables.fence_gift(gift)).collect();
+                // The handler's calls enter the message channel first, so that the wormholes can carry them.
+                self.partition.run_tasks();
                 offers = giving::create_offers(self.partition, self.id.session, gifts);
             }
         }

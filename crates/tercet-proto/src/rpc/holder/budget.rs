@@ -60,7 +60,8 @@ impl CallBudgets {
     #[inline]
     pub fn check_call(&self, config: &Config, reference: &Reference, charge: usize) -> Result<(), LimitError> {
         let (maximum, reference_bytes) = (config.max_buffered_bytes_per_peer, reference.calls.byte_count);
-        let total_bytes = self.usage(reference.peer).total_bytes.max(reference_bytes);
+        let peer_bytes = if reference.is_local() { 0 } else { self.usage(reference.peer).total_bytes };
+        let total_bytes = peer_bytes.max(reference_bytes);
         let requested = total_bytes + charge;
         let has_room = match reference_bytes {
             0 => total_bytes <= maximum || requested <= maximum + 2 * maximum / HEADROOM_DIVISOR,
@@ -74,8 +75,17 @@ impl CallBudgets {
 
     /// Whether a call of up to half of the limit passes [`Self::check_call`].
     fn has_capacity(&self, config: &Config, reference: &Reference) -> bool {
-        self.check_call(config, reference, config.max_buffered_bytes_per_peer / 2 + KIB).is_ok()
+        self.check_call(config, reference, compute_capacity_charge(config)).is_ok()
     }
+}
+
+fn compute_capacity_charge(config: &Config) -> usize {
+    config.max_buffered_bytes_per_peer / 2 + KIB
+}
+
+/// Whether `reference` would have capacity if its peer had no other calls.
+fn has_own_capacity(config: &Config, reference: &Reference) -> bool {
+    reference.calls.byte_count + compute_capacity_charge(config) <= config.max_buffered_bytes_per_peer
 }
 
 impl Tables {
@@ -85,9 +95,9 @@ impl Tables {
         let has_capacity = (has_memory || self.budgets.usage(reference.peer).total_bytes == 0)
             && self.budgets.has_capacity(&self.config, reference);
         if !has_capacity && reference.capacity_wait != Some(CapacityWait::Peer) {
-            let is_idle = reference.calls.is_empty();
-            reference.capacity_wait = Some(if is_idle { CapacityWait::Peer } else { CapacityWait::Reference });
-            if let Some(budget) = self.budgets.0.get_mut(reference.peer).filter(|_| is_idle) {
+            let waits_for_peer = has_own_capacity(&self.config, reference);
+            reference.capacity_wait = Some(if waits_for_peer { CapacityWait::Peer } else { CapacityWait::Reference });
+            if let Some(budget) = self.budgets.0.get_mut(reference.peer).filter(|_| waits_for_peer) {
                 budget.waiters.push_back(id);
             }
         }
@@ -98,21 +108,20 @@ impl Tables {
     #[inline]
     pub fn wake_reference_waiter(&mut self, id: ReferenceId) {
         let reference = &mut self.references[id];
-        if reference.capacity_wait == Some(CapacityWait::Reference)
-            && (reference.calls.is_empty() || self.budgets.has_capacity(&self.config, reference))
-        {
+        if reference.capacity_wait == Some(CapacityWait::Reference) && has_own_capacity(&self.config, reference) {
             reference.capacity_wait = None;
             self.outbox.emit(Event::ReferenceChanged(id));
         }
     }
 
-    /// Wakes the holders of idle references that wait for the calls on other references of `peer`. Returns whether
+    /// Wakes the holders of references that wait for the calls on other references of `peer`. Returns whether
     /// others may have capacity too, which must be woken later even if these make no call.
     #[inline]
     pub fn wake_peer_waiters(&mut self, peer: SessionKey) -> bool {
         let Some(budget) = self.budgets.0.get_mut(peer) else { return false };
         let count = match budget.usage.total_bytes {
-            byte_count if budget.waiters.is_empty() || byte_count > self.config.max_buffered_bytes_per_peer => {
+            _ if budget.waiters.is_empty() => return false,
+            byte_count if byte_count > self.config.max_buffered_bytes_per_peer && peer != SessionKey::LOOPBACK => {
                 return false;
             }
             0 => budget.waiters.len(),

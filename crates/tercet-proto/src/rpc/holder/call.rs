@@ -20,8 +20,8 @@ pub(in crate::rpc) struct Call {
     pub peer: SessionKey,
     pub charge: usize,
     pub(super) delivery: Delivery,
-    /// It has let the earlier calls on its gifts go first, so that the wormhole can carry them.
-    pub(super) has_yielded: bool,
+    /// How often it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
+    pub(super) yield_count: u8,
     pub(super) outcome: Outcome,
     /// The program has polled it.
     pub(super) is_awaited: bool,
@@ -41,6 +41,8 @@ pub(in crate::rpc) struct Call {
     pub(super) has_own_timeout: bool,
     /// The timeout changed after the call was sent, so the host may have answered with the earlier one.
     pub(super) has_late_timeout: bool,
+    /// Its deadline has passed while it was unsent. The host still runs it if it is detached, or a gift waits for it.
+    pub(super) is_expired: bool,
     pub progress_at: Time,
     pub(super) timer: Timer,
 }
@@ -98,7 +100,7 @@ impl Call {
         self.outcome == Outcome::Pending
     }
 
-    /// Whether the call must outlast its deadline: it is ignored, or it has expired unsent before a gift.
+    /// Whether the call must outlast its deadline, because nobody reads its outcome.
     pub fn is_detached(&self) -> bool {
         self.flags.contains(CallFlags::DETACHED)
     }
@@ -146,7 +148,7 @@ impl Call {
 
     /// Whether the progress of its streams or payload restarts its timeout.
     pub fn counts_progress(&self) -> bool {
-        self.has_channels && !self.has_fixed_deadline()
+        self.has_channels && !self.has_fixed_deadline() && (self.is_ignored || !self.is_expired)
     }
 
     pub fn deadline(&self) -> Time {

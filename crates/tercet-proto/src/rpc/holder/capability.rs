@@ -77,6 +77,20 @@ pub(in crate::rpc) struct Dial {
 }
 
 impl Dial {
+    /// Returns why the host that has refused this credential would refuse `other` too, if that follows.
+    pub fn infer_refusal(&self, other: &Capability, host: Incarnation, host_time: Time) -> Option<ReferenceError> {
+        let (Capability::Certificate(other), Origin::Certificate { incarnation, .. }) = (other, self.origin) else {
+            return None;
+        };
+        // Any other incarnation may have started since the refusal.
+        match other.object_id().incarnation {
+            named if named == host => {
+                (other.claims.expiry() <= host_time).then_some(ReferenceError::CertificateExpired)
+            }
+            named => (named == incarnation).then_some(ReferenceError::HostRestarted),
+        }
+    }
+
     /// Returns why a host with this incarnation and clock has refused the credential.
     pub fn explain_refusal(&self, host_incarnation: Incarnation, host_time: Time) -> ReferenceError {
         match self.origin {

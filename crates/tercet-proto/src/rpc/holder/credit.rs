@@ -7,6 +7,7 @@ use crate::ReferenceId;
 use crate::config::KIB;
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
+use crate::rpc::message::fits_credit;
 
 /// The credit of an import that is not open, and half that of a session in its handshake. It is small, so that calls
 /// which wait for a fence cannot starve the calls of that fence.
@@ -39,7 +40,8 @@ impl SessionCredit {
         self.used_bytes
     }
 
-    /// Returns whether a call on reference `id` can be sent now. A call that exceeds a credit by itself is sent alone.
+    /// Returns whether a call on reference `id` can be sent now. A call of any size fits a credit that is mostly free,
+    /// since a concurrent call can keep its part for ever.
     #[inline]
     pub fn request(
         &mut self,
@@ -48,18 +50,20 @@ impl SessionCredit {
         held: &mut Reference,
         charge: usize,
     ) -> bool {
+        let is_local = held.is_local();
         let (is_unopened, import) = (!matches!(held.state, State::Confirmed { is_open: true }), &mut held.import);
         let limit = info.map_or(2 * UNOPENED_CREDIT_BYTES, |info| info.limits.max_buffered_bytes_per_peer);
-        let fits = |used_bytes: usize, credit: usize| used_bytes == 0 || used_bytes + charge <= credit;
         let has_own_credit = match is_unopened {
             true => import.used_bytes + charge <= UNOPENED_CREDIT_BYTES,
-            false => fits(import.used_bytes, limit / 4),
+            false => fits_credit(import.used_bytes, charge, limit / 4, limit),
         };
         let (is_heavy, size_class) = (import.used_bytes > limit / HEAVY_DIVISOR, charge.ilog2());
         let sequence = import.rank.map_or(self.wait_count, |rank| rank.sequence);
         let rank = Rank { is_unopened, is_heavy, size_class, sequence };
-        let has_session_credit = fits(self.used_bytes, if is_unopened { limit / 2 } else { limit })
-            && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == id));
+        let session_credit = if is_unopened { limit / 2 } else { limit };
+        let has_session_credit = is_local
+            || (fits_credit(self.used_bytes, charge, session_credit, limit)
+                && (self.waiters.is_empty() || self.waiters.range(..rank).all(|(_, &waiter)| waiter == id)));
         if has_session_credit || !has_own_credit {
             self.cancel_request(import);
             return has_own_credit;

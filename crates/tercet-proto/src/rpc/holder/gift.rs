@@ -11,6 +11,8 @@ use crate::{CallId, Certificate, Gift, Limit, NodeId, ReferenceError, RevokerId,
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.
 const PREPARED_AGE_DIVISOR: u32 = 64;
+/// A chain of calls that each carry a gift of the previous one's reference would otherwise take quadratic time.
+const MAX_YIELD_COUNT: u8 = 16;
 
 /// A gift whose position in the order is fixed. It holds a handle to its reference and to each of its revokers.
 #[derive(Clone)]
@@ -44,7 +46,7 @@ impl ForeignGift {
             certificate.wormhole = Vec::new();
         }
         (certificate.recipient() == to && now < issued_at + certificate.ttl() / PREPARED_AGE_DIVISOR)
-            .then_some(Descriptor::Certificate { certificate, is_lazy: self.gift.gift.is_lazy })
+            .then_some(Descriptor::Certificate { certificate, lazy_since: self.gift.gift.is_lazy.then_some(issued_at) })
     }
 }
 
@@ -140,12 +142,19 @@ impl Tables {
         }
     }
 
-    /// Returns the gifts of a call that is about to be sent. Returns `None` once if their own references have calls to
+    /// Returns the gifts of a call that is about to be sent. Returns `None` if their own references have calls to
     /// send, so that those go first and the wormholes can carry them.
     pub fn take_gifts(&mut self, id: CallId) -> Option<Vec<FencedGift>> {
+        let call = &self.calls[id];
+        let is_waiting = |FencedGift { gift, fence, .. }: &FencedGift| {
+            let next_call = self.references[gift.reference].calls.first_unsent();
+            let has_earlier_call = next_call.is_some_and(|next_call| self.calls[next_call].position < fence.end);
+            self.outbox.references.contains(gift.reference) && (call.yield_count == 0 || has_earlier_call)
+        };
+        let must_yield = call.yield_count < MAX_YIELD_COUNT && call.gifts().iter().any(is_waiting);
         let call = &mut self.calls.entries[id];
-        if !call.has_yielded && call.gifts().iter().any(|gift| self.outbox.references.contains(gift.gift.reference)) {
-            call.has_yielded = true;
+        if must_yield {
+            call.yield_count += 1;
             self.outbox.schedule_reference(call.reference);
             return None;
         }

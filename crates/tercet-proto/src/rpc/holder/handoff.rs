@@ -1,5 +1,7 @@
 //! The changes of a held reference's state, from its creation through its handoff to its removal.
 
+use std::time::Duration;
+
 use super::{Capability, HolderTimer, Reference, Speculation, State};
 use crate::io::SessionKey;
 use crate::rpc::ids::Route;
@@ -53,15 +55,19 @@ impl Tables {
         }
     }
 
-    /// Starts the redemption of `certificate`. A lazy one waits for its first use, or for half of its TTL.
-    pub fn set_certificate(&mut self, id: ReferenceId, certificate: Box<Certificate>, is_lazy: bool) {
+    /// Starts the redemption of `certificate`. A lazy one waits for its first use, or until its age is half of its TTL.
+    pub fn set_certificate(&mut self, id: ReferenceId, certificate: Box<Certificate>, lazy_age: Option<Duration>) {
         let (reference, ttl) = (&mut self.references[id], certificate.ttl().min(self.config.certificate_ttl));
         reference.object = Some(certificate.object_id()).filter(|_| !certificate.claims.names_promise());
         reference.handoff.capability = Some(Capability::Certificate(certificate));
-        if is_lazy && !reference.is_used {
+        if let Some(age) = lazy_age.filter(|_| !reference.is_used) {
             reference.state = State::Lazy;
             self.holder_timers.disarm(&mut reference.timer, HolderTimer::Reference(id));
-            self.holder_timers.arm(&mut reference.timer, HolderTimer::Reference(id), self.now + ttl / 2);
+            self.holder_timers.arm(
+                &mut reference.timer,
+                HolderTimer::Reference(id),
+                self.now + (ttl / 2).saturating_sub(age),
+            );
         } else {
             self.start_handoff(id);
         }

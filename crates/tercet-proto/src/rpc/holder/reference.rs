@@ -38,6 +38,8 @@ pub(in crate::rpc) struct Reference {
     pub(super) is_used: bool,
     /// The application awaits an event for the next change of the host's state.
     pub is_watched: bool,
+    /// Its handoff has ended with calls under way, and only the host's clock keeps those from starting.
+    pub relies_on_clock: bool,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }
@@ -132,6 +134,12 @@ impl Reference {
 
     pub fn is_confirmed(&self) -> bool {
         matches!(self.state, State::Confirmed { .. })
+    }
+
+    /// Whether this node hosts it. Nested local calls wait for one another, so such references share no limit.
+    #[inline]
+    pub fn is_local(&self) -> bool {
+        self.route.is_some_and(|route| route.session == SessionKey::LOOPBACK)
     }
 
     pub fn is_promise(&self) -> bool {

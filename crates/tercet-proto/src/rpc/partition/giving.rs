@@ -78,7 +78,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
 
 #[inline(never)]
 fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
-    let (tables, is_lazy) = (&mut partition.tables, gift.gift.is_lazy);
+    let (lazy_since, tables) = (gift.gift.is_lazy.then_some(partition.tables.now), &mut partition.tables);
     let (route, reference) = (tables.poll_gift(&gift), &mut tables.references[gift.gift.reference]);
     // A host reads its own session in order.
     let is_to_host = |route: Route| tables.outbox.create_address(route.session) == recipient.session;
@@ -90,7 +90,8 @@ fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipien
             None => return Offer::Deferred { gift, promise: None },
         },
         (Poll::Pending, ..) => {
-            let route = reference.route.filter(|_| reference.is_promise());
+            // The recipient would redeem the certificate of a promise at once.
+            let route = reference.route.filter(|_| reference.is_promise() && lazy_since.is_none());
             let promise = route.and_then(|route| Some((route, issue(partition).ok()?)));
             return Offer::Deferred { gift, promise };
         }
@@ -98,7 +99,7 @@ fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipien
             return Offer::Fork { gift: ForeignGift::new(tables.outbox.partition, gift), object_number: object.number };
         }
         (Poll::Ready(Ok(_)), ..) => {
-            issue(partition).map(|certificate| Descriptor::Certificate { certificate, is_lazy })
+            issue(partition).map(|certificate| Descriptor::Certificate { certificate, lazy_since })
         }
         (Poll::Ready(Err(error)), ..) => Err(error),
     };

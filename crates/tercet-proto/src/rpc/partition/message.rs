@@ -10,7 +10,7 @@ use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
-use crate::{NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
+use crate::{CallId, NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
 pub struct PartitionMessage(pub(in crate::rpc) Task);
@@ -31,6 +31,8 @@ pub(in crate::rpc) enum Task {
         id: ReferenceId,
         fallback: ReferenceId,
     },
+    /// The deadline of an unsent call has come, unless the transfers before it have made progress.
+    CheckQueuedTransfer(CallId),
     UpdateCall(ReferenceId, Position, CallUpdate),
     FailStream(StreamId, Box<StreamError>),
     CloseStream(StreamId),

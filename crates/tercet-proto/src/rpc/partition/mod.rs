@@ -185,6 +185,13 @@ impl Partition {
                 let frame = ExportFrame::UpdateCall { call: CallName { reference: route.number, position }, update };
                 self.update_context(route.session, |context| context.send(&frame));
             }
+            Task::CheckQueuedTransfer(id) => {
+                let Some(channels) = self.tables.list_earlier_channels(id) else { return };
+                let find_start =
+                    |id| self.update_stream(id, |streams, context| streams.find_timeout_start(context, id));
+                let progress_at = channels.into_iter().filter_map(find_start).max();
+                self.tables.check_queued_transfer(id, progress_at.unwrap_or(Time::ZERO));
+            }
             Task::FailStream(id, error) => self.fail_stream(id, *error),
             Task::CloseStream(id) => self.update_stream(id, |streams, context| streams.close(context, id)),
             Task::SetStreamTimeout(id, timeout) => {

@@ -48,7 +48,9 @@ impl ActiveSession<'_> {
                 LinkEvent::PortClosed(peer) => imports::handle_closed_port(&mut self.context, &peer),
                 LinkEvent::Refused(incarnation, host_time) => {
                     let Some(dial) = &self.context.peer.dial else { continue };
-                    self.end_link(&dial.explain_refusal(incarnation, host_time));
+                    let error = dial.explain_refusal(incarnation, host_time);
+                    imports::refuse_waiters(&mut self.context, incarnation, host_time);
+                    self.end_link(&error);
                 }
                 LinkEvent::Closed(error) => self.end_link(&ReferenceError::Session(error)),
             }

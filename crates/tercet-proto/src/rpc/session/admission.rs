@@ -9,7 +9,7 @@ use super::{Context, Exports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
 use crate::rpc::ids::{CallName, Position, Waiver};
-use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes};
+use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
 use crate::wire::Violation;
@@ -78,8 +78,9 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
     let byte_count = method.len() + metadata.len() + message.payload.len();
     let credit = compute_charge(byte_count, message.references.len(), message.stream_count);
     // The caller asks for credit before it knows the descriptors, so only later calls are refused for their size.
-    if usage.charged_bytes > 0 {
-        Limit::BufferedBytesPerPeer.check(usage.charged_bytes + credit, config.max_buffered_bytes_per_peer)?;
+    let limit = config.max_buffered_bytes_per_peer;
+    if !fits_credit(usage.charged_bytes, credit, limit, limit) && !context.is_loopback() {
+        Limit::BufferedBytesPerPeer.check(usage.charged_bytes + credit, limit)?;
     }
     let charge = credit + count_descriptor_bytes(&message.references);
     // A large payload waits for memory by itself.

@@ -43,7 +43,7 @@ fn stop_the_calls_behind_a_discarded_refusal_that_have_not_started() {
         if is_sent {
             network.run_for(SECOND);
         }
-        network.endpoints[CALLER].reference(reference).end_refusal_at(refusal, false);
+        network.endpoints[CALLER].reference(reference).end_refusal(refusal, false);
         network.run_for(SECOND);
         assert_eq!(list_payload_lengths(&network.answer_requests(HOST)), [1]);
         let error = CallError::NotExecuted(RejectReason::BrokenReference(ReferenceError::CallDropped));

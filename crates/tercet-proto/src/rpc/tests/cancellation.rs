@@ -80,3 +80,22 @@ fn start_no_call_through_an_expired_gift_whose_timer_has_not_fired() {
     network.set_time(network.now + SECOND);
     assert!(network.endpoints[HOST].poll_request().is_none());
 }
+
+#[test]
+fn report_a_timeout_in_place_of_the_result_of_a_handler_that_its_deadline_has_cancelled() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let id = network.start_call(reference, create_call_with_timeout(SECOND));
+    let request = network.take_request(HOST).unwrap();
+    network.set_time(network.now + SECOND);
+    network.endpoints[HOST].handle_timeout();
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    // The caller reads the reply before it fires its timer.
+    network.poll_endpoint(HOST);
+    network.run_for(SECOND);
+    assert!(is_cancelled(&network, &request));
+    assert_eq!(
+        network.find_outcome(id),
+        Some(Err(CallError::OutcomeUnknown(UnknownReason::Timeout { timeout: SECOND })))
+    );
+}

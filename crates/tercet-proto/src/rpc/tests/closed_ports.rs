@@ -72,9 +72,7 @@ fn start_no_call_after_a_closed_port_has_failed_its_handoff() {
         network.endpoints[CALLEE].run_handshakes();
         network.endpoints[CALLEE].poll_datagram(&mut datagram, 1).unwrap();
         network.rejected = Some(HOST);
-        network.run_until(|network| {
-            matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Failed(_))
-        });
+        network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready().is_ready());
 
         network.rejected = None;
         network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut datagram);

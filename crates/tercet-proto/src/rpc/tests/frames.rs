@@ -122,7 +122,7 @@ fn accept_the_largest_frames_that_a_node_can_send() {
     certificate.claims.revokers = vec![super::super::ids::RevokerId(u64::MAX); RevokerId::MAX_DEPTH];
     let create_certificate = |wormhole_bytes| {
         let certificate = Box::new(Certificate { wormhole: vec![0; wormhole_bytes], ..certificate.clone() });
-        Descriptor::Certificate { certificate, is_lazy: false }
+        Descriptor::Certificate { certificate, lazy_since: None }
     };
     for create_other in [&create_long_error as &dyn Fn() -> Descriptor, &|| create_certificate(0)] {
         let create_descriptor = |index| if index < MAX_WORMHOLES { create_certificate(65_562) } else { create_other() };

@@ -208,3 +208,42 @@ fn keep_exports_and_sessions_within_their_size_classes() {
     assert!(size_of::<Export>() <= 256, "an export takes {} bytes", size_of::<Export>());
     assert!(size_of::<Session>() <= 640, "a session takes {} bytes", size_of::<Session>());
 }
+
+#[test]
+fn send_a_call_of_any_size_beside_a_concurrent_call() {
+    for length in [(64 << 10) - 1000, 200_000, 400_000] {
+        let host_config = Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() };
+        let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, create_call(vec![0; 1000]));
+        let long_poll = network.take_request(HOST).unwrap();
+        network.endpoints[HOST].request(long_poll.id).unblock_queue();
+        network.start_call(reference, create_call(vec![0; length]));
+        network.run_for(Duration::from_secs(5));
+        assert!(network.take_request(HOST).is_some(), "length={length}");
+    }
+}
+
+#[test]
+fn wake_a_reference_with_a_long_call_when_other_references_free_their_capacity() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() });
+    let [reference, other] = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    network.start_call(reference, OutgoingCall::default());
+    network.take_request(HOST).unwrap();
+    (0..4).for_each(|_| _ = network.start_call(other, create_call(vec![0; 50_000])));
+    assert!(network.endpoints[CALLER].reference(reference).poll_capacity().is_pending());
+    network.answer_requests(HOST);
+    assert!(
+        network.events[CALLER].iter().any(|event| matches!(event, Event::ReferenceChanged(id) if *id == reference))
+    );
+}
+
+#[test]
+fn start_nested_local_calls_that_together_exceed_the_limit_of_a_peer() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() });
+    for depth in 0..8 {
+        let (_, object) = network.endpoints[CALLER].create_object(Default::default());
+        network.start_call(object, create_call(vec![0; 100_000]));
+        assert!(network.take_request(CALLER).is_some(), "depth={depth}");
+    }
+}

@@ -262,3 +262,50 @@ fn drain_until_a_gift_that_has_no_certificate_yet_is_redeemed() {
     network.redeem_and_release(certificate);
     assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
 }
+
+/// Stops the host's clock for `pause`, and gives its object away before the giver has noticed.
+fn give_after_clock_stop(pause: Duration) -> (Network, ReferenceId) {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.obtain_reference(CALLEE, HOST);
+    (network.isolated, network.clock_lags[HOST]) = (Some(HOST), pause);
+    network.run_for(pause);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![1])).unwrap();
+    (network, gift)
+}
+
+#[test]
+fn report_no_failed_handoff_whose_call_a_stopped_clock_lets_start() {
+    let (mut network, gift) = give_after_clock_stop(Duration::ZERO);
+    let (recipient, mut datagram) = (&mut network.endpoints[CALLEE], Vec::new());
+    while recipient.poll_event().is_some() {}
+    recipient.poll_datagram(&mut datagram, 1).unwrap();
+    network.clock_lags[HOST] = 14 * SECOND;
+    network.run_for(14 * SECOND);
+    let state = network.endpoints[CALLEE].reference(gift).watch_state();
+
+    network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut datagram);
+    assert!(network.endpoints[HOST].poll_request().is_some(), "the host's clock does not show the pause");
+    assert!(matches!(state, ReferenceState::Broken(ReferenceError::HandoffTimeout { .. })), "{state:?}");
+}
+
+#[test]
+fn report_a_failed_handoff_that_has_sent_no_call() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.isolated = Some(HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(Config::default().handoff_timeout);
+    assert!(matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Failed(_)));
+}
+
+#[test]
+fn accept_a_certificate_whose_giver_has_not_noticed_that_the_hosts_clock_was_stopped() {
+    let (mut network, gift) = give_after_clock_stop(50 * SECOND);
+    network.isolated = None;
+    network.run_for(3 * SECOND);
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+}

@@ -66,8 +66,8 @@ fn run_a_call_once_whatever_the_giver_resolves_its_promise_to() {
         let descriptor = match index {
             0 => Descriptor::Placeholder { number, certificate: Some(same_host) },
             1 => Descriptor::Placeholder { number, certificate: None },
-            2 => Descriptor::Certificate { certificate: same_host, is_lazy: false },
-            3 => Descriptor::Certificate { certificate: third_host, is_lazy: false },
+            2 => Descriptor::Certificate { certificate: same_host, lazy_since: None },
+            3 => Descriptor::Certificate { certificate: third_host, lazy_since: None },
             4 => Descriptor::Hosted { reference: ReferenceNumber(9), object_number: 1 },
             5 => Descriptor::Broken(ReferenceError::Revoked),
             _ => Descriptor::Promise,

@@ -232,7 +232,7 @@ impl Network {
     /// Drops a call unread that its own node has refused.
     fn discard_refusal(&mut self, holder: usize, reference: ReferenceId) {
         let refusal = self.endpoints[holder].reference(reference).start_refusal();
-        self.endpoints[holder].reference(reference).end_refusal_at(refusal, false);
+        self.endpoints[holder].reference(reference).end_refusal(refusal, false);
     }
 
     /// Makes a call from `CALLER` to `CALLEE`, and returns its pipelined reference and its request.

@@ -361,3 +361,40 @@ fn fail_a_gift_whose_certificate_is_issued_long_after_the_drop() {
     network.run_for(3 * SECOND);
     assert_eq!(count_drop_records(&network), 0);
 }
+
+#[test]
+fn carry_a_handlers_call_in_the_wormhole_of_its_result() {
+    let mut network = Network::new(&Config::default());
+    let (reference, scheduler) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLEE, CALLER));
+    network.endpoints[CALLEE].reference(scheduler).start_call(OutgoingCall::default()).unwrap();
+    let request = network.take_request(CALLER).unwrap();
+    network.cut = Some([CALLER, HOST]);
+    network.start_call(reference, OutgoingCall::default());
+    network.endpoints[CALLER].request(request.id).finish(Ok(create_gift_call(reference.into()).message));
+    assert!(network.take_request(HOST).is_some());
+}
+
+#[test]
+fn carry_an_earlier_call_with_a_gift_of_its_own_in_a_wormhole() {
+    let mut network = Network::new(&Config::default());
+    let [inbox, reference, other] = [CALLEE, HOST, CALLEE].map(|host| network.obtain_reference(CALLER, host));
+    network.cut = Some([CALLER, HOST]);
+    [inbox, reference, other].into_iter().for_each(|target| _ = network.start_call(target, OutgoingCall::default()));
+    network.start_call(reference, create_gift_call(other.into()));
+    network.start_call(inbox, create_gift_call(reference.into()));
+    assert_eq!(network.answer_requests(HOST).len(), 2);
+}
+
+#[test]
+fn drop_a_call_that_expired_unsent_before_a_gift_which_is_never_redeemed() {
+    for length in [40_000, 100_000] {
+        let host_config = Config { max_buffered_bytes_per_peer: 256 << 10, ..Config::default() };
+        let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall { timeout: Some(60 * SECOND), ..create_call(vec![0; 60_000]) });
+        network.start_call(reference, create_call(vec![0; length]));
+        network.issue_certificate(reference);
+        network.run_for(40 * SECOND);
+        assert_eq!(network.answer_requests(HOST).len(), 1, "length={length}");
+    }
+}

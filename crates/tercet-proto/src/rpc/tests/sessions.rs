@@ -249,7 +249,7 @@ fn apply_earlier_operations_before_the_next_datagram() {
     host.close();
     host.poll_datagram(&mut datagram, 1).unwrap();
     let refusal = caller.reference(reference).start_refusal();
-    caller.reference(reference).end_refusal_at(refusal, false);
+    caller.reference(reference).end_refusal(refusal, false);
     caller.handle_datagram(create_address(HOST), &mut datagram);
     assert_eq!(caller.reference(reference).watch_state(), ReferenceState::Broken(ReferenceError::CallDropped));
 }
@@ -302,4 +302,53 @@ fn stay_within_the_hosts_session_limit_with_lookups_during_its_silence() {
     network.run_for(Duration::from_secs(5));
     let states = references.map(|id| network.endpoints[CALLER].reference(id).poll_ready());
     assert_eq!(states, [const { Poll::Ready(Ok(())) }; 12]);
+}
+
+#[test]
+fn refuse_all_waiting_certificates_that_one_refusal_shows_to_be_stale() {
+    for is_restarted in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificates = [(); 50].map(|()| network.issue_certificate(reference));
+        network.endpoints[CALLER].reference(reference).release();
+        network.run_for(Duration::from_secs(60));
+        if is_restarted {
+            let (key, addresses) = (NodeKey::from_bytes([HOST as u8; 32]), vec![create_address(HOST).into()]);
+            network.endpoints[HOST] = Endpoint::new(key, addresses, Config::default(), [9; 32], network.now).unwrap();
+        }
+        let (uri, recipient) = (network.publish_object(HOST), &mut network.endpoints[CALLEE]);
+        let (gifts, lookup) = (certificates.map(|certificate| recipient.redeem(certificate)), recipient.connect(&uri));
+        // These are three round trips.
+        [CALLEE, HOST].repeat(4).into_iter().for_each(|index| network.poll_endpoint(index));
+        let error = if is_restarted { ReferenceError::HostRestarted } else { ReferenceError::CertificateExpired };
+        assert_eq!(network.endpoints[CALLEE].reference(gifts[49]).poll_ready(), Poll::Ready(Err(error)));
+        assert_eq!(network.endpoints[CALLEE].reference(lookup).poll_ready(), Poll::Ready(Ok(())));
+    }
+}
+
+#[test]
+fn redeem_a_delayed_lazy_gift_before_it_expires() {
+    let mut network = Network::new(&Config::default());
+    let (store, inbox) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLER, CALLEE));
+    network.cut = Some([CALLER, CALLEE]);
+    network.start_call(inbox, create_gift_call(Gift { is_lazy: true, ..store.into() }));
+    network.run_for(Duration::from_secs(18));
+    network.cut = None;
+    network.run_for(Duration::from_secs(20));
+    let gift = network.take_request(CALLEE).unwrap().message.references[0];
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+}
+
+#[test]
+fn start_no_handshake_for_the_unused_lazy_gift_of_a_promise() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(inbox, create_gift_call(Gift { is_lazy: true, ..promise.into() }));
+    let gift = network.take_request(HOST).unwrap().message.references[0];
+    network.return_new_object(CALLEE, &creation);
+    network.run_for(Duration::from_secs(12));
+    assert_eq!(network.endpoints[HOST].statistics().session_count, 1);
+    network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    assert!(network.take_request(CALLEE).is_some());
 }

@@ -181,3 +181,23 @@ fn start_the_lifetime_of_a_publication_at_each_lookup() {
     network.run_for(SECOND);
     assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Ok(())));
 }
+
+#[test]
+fn end_a_call_that_waits_for_credit_behind_a_stream_once_that_is_quiet() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 1 << 20, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    let mut call = OutgoingCall { timeout: Some(Duration::MAX), ..create_stream_call(&mut network.endpoints[CALLER]) };
+    let stream = call.message.streams[0];
+    call.message.payload = vec![0; PAYLOAD_BYTES];
+    network.start_call(reference, call);
+    let received_stream = network.take_request(HOST).unwrap().message.streams[0];
+    let id = network.start_call(reference, create_call(vec![0; PAYLOAD_BYTES]));
+    for _ in 0..5 {
+        network.run_for(20 * SECOND);
+        assert_eq!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+        network.run_for(SECOND);
+        assert!(network.endpoints[HOST].stream(received_stream).read().is_ready());
+    }
+    let duration = network.run_until(|network| network.find_outcome(id).is_some());
+    assert!(duration.abs_diff(Config::default().call_timeout) <= 3 * SECOND, "the call ended after {duration:?}");
+}

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use crate::memory::RETRY_INTERVAL;
-use crate::rpc::frame::{CallFlags, CallUpdate};
+use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery};
 use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
-use crate::{CallId, Config, RejectReason, StreamError, Time, UnknownReason};
+use crate::{CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
 
 const CHECKS_PER_RETENTION: u32 = 16;
 
@@ -23,7 +22,37 @@ impl Tables {
     }
 
     pub fn handle_call_timeout(&mut self, id: CallId) {
-        self.calls.entries[id].timer = Timer::default();
+        let call = &mut self.calls.entries[id];
+        call.timer = Timer::default();
+        match call.is_unsent() && call.counts_progress() {
+            true => self.outbox.push(Task::CheckQueuedTransfer(id)),
+            false => self.apply_deadline(id),
+        }
+    }
+
+    /// Returns the open channels of the calls before call `id`, unless that has ended.
+    pub fn list_earlier_channels(&self, id: CallId) -> Option<Vec<StreamId>> {
+        let list = &self.references[self.calls.entries.get(id).filter(|call| call.is_listed())?.reference].calls;
+        Some(list.sent().flat_map(|id| self.calls.list_channels(id)).map(|(stream, _)| stream).collect())
+    }
+
+    /// A transfer that waits for credit makes progress with the transfers before it.
+    pub fn check_queued_transfer(&mut self, id: CallId, progress_at: Time) {
+        let call = &mut self.calls.entries[id];
+        call.progress_at = call.progress_at.max(progress_at).max(self.references[call.reference].calls.progress_at);
+        self.apply_deadline(id);
+    }
+
+    /// Ends a call whose handler the host has cancelled after `timeout`, unless the program has raised that since.
+    pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration) {
+        // A frame's durations have whole microseconds.
+        if self.calls[id].timeout.as_micros() <= timeout.as_micros() {
+            let timeout = self.calls[id].timeout;
+            self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
+        }
+    }
+
+    fn apply_deadline(&mut self, id: CallId) {
         if let Some(deadline) = self.check_deadline(id) {
             self.holder_timers.arm(&mut self.calls.entries[id].timer, HolderTimer::Call(id), deadline);
         }
@@ -33,20 +62,11 @@ impl Tables {
     fn check_deadline(&mut self, id: CallId) -> Option<Time> {
         let (now, call) = (self.now, &self.calls.entries[id]);
         let Call { reference, position, timeout, .. } = *call;
-        let counts_progress = call.counts_progress();
-        if counts_progress && self.calls.list_channels(id).next().is_some() {
+        if call.counts_progress() && self.calls.list_channels(id).next().is_some() {
             return None;
         }
         // A large result can outlast its reference.
         let (is_unsent, list) = (call.is_unsent(), self.references.get(reference).map(|reference| &reference.calls));
-        // A transfer that waits for credit makes progress with the transfers before it.
-        if let Some(list) = list.filter(|_| is_unsent && counts_progress) {
-            if list.sent().rev().any(|id| self.calls.list_channels(id).next().is_some()) {
-                return Some(now + RETRY_INTERVAL.max(timeout / 8));
-            }
-            self.calls.entries[id].progress_at = call.progress_at.max(list.progress_at);
-        }
-        let call = &mut self.calls.entries[id];
         if now < call.deadline() {
             return Some(call.deadline());
         }
@@ -65,7 +85,7 @@ impl Tables {
     /// Keeps an expired call that a gift or a later call must not overtake, and asks the host to break its
     /// reference if that is stalled. Only the host knows when the call ahead has started, and what a gift waits for.
     fn retain_unsent_call(&mut self, id: CallId) -> Time {
-        self.calls.entries[id].flags.set(CallFlags::DETACHED, true);
+        self.calls.entries[id].is_expired = true;
         let (now, Call { reference, position, timeout, progress_at, .. }) = (self.now, &self.calls.entries[id]);
         let (list, retention) = (&mut self.references[*reference].calls, compute_retention(&self.config, *timeout));
         let deadline = list.progress_at.max(*progress_at) + retention;

@@ -96,7 +96,7 @@ impl Tables {
     pub fn recall_calls(&mut self, reference: ReferenceId, promises: &mut Vec<ReferenceId>) {
         for id in self.references[reference].calls.sent() {
             let call = &mut self.calls.entries[id];
-            (call.delivery, call.has_yielded) = (Delivery::Unsent, false);
+            (call.delivery, call.yield_count) = (Delivery::Unsent, 0);
             self.budgets.update(call.peer, |usage| usage.unsent_bytes += call.charge);
             self.outbox.schedule_session(call.peer);
             promises.extend(call.promise);

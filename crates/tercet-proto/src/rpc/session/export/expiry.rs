@@ -46,15 +46,18 @@ impl Export {
 
     /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.
     pub(super) fn cancel_expired_handlers(&mut self, context: &mut Context) {
-        let (now, mut expired, mut cancel_at) = (context.now(), Vec::new(), Time::MAX);
+        let (now, mut overdue, mut cancel_at) = (context.now(), Vec::new(), Time::MAX);
         for call in self.queue.running.iter().filter(|call| !call.flags.contains(CallFlags::CANCELLED)) {
             match call.deadline().unwrap_or(Time::MAX) {
-                deadline if deadline <= now => expired.push(call.position),
+                deadline if deadline <= now => overdue.push((call.position, call.timeout)),
                 deadline => cancel_at = cancel_at.min(deadline),
             }
         }
         self.cancel_at = cancel_at.max(now + compute_scan_interval(self.queue.running.len()));
-        expired.into_iter().for_each(|position| self.update_call(context, position, CallUpdate::Cancel));
+        for (position, timeout) in overdue {
+            context.send(&ImportFrame::Overdue { call: CallName { reference: self.number, position }, timeout });
+            self.update_call(context, position, CallUpdate::Cancel);
+        }
     }
 
     /// Drops the calls that have expired behind a blocking call, and names that call to a holder whose calls are delayed.

@@ -9,7 +9,8 @@ use crate::rpc::node::Rights;
 use crate::rpc::partition::{ExportMessage, SessionMessage};
 use crate::rpc::session::export::{Fork, ForkRequest, Parent, Source, refuse_reference};
 use crate::rpc::session::{SessionState, imports};
-use crate::{Limit, LimitError, ReferenceError, Time};
+use crate::timers::compute_session_timeout;
+use crate::{Config, Limit, LimitError, ReferenceError, Time};
 
 /// An authentic certificate, on its way to the session that issued it.
 pub(in crate::rpc) struct Redemption {
@@ -132,8 +133,9 @@ impl Exports {
 }
 
 /// Returns the latest expiry of a certificate that the session has issued. The allowance beyond the TTL covers the error
-/// of the giver's estimate of this node's clock.
+/// of the giver's estimate of this node's clock, which can have stopped for as long as a session survives.
 pub(super) fn compute_max_expiry(context: &Context) -> Time {
     let issued_at = if let SessionState::Ended { at } = context.peer.state { at } else { context.now() };
-    issued_at + 2 * context.config().certificate_ttl + context.config().lease_duration / 8
+    let Config { certificate_ttl, lease_duration, .. } = *context.config();
+    issued_at + certificate_ttl + certificate_ttl.max(compute_session_timeout(lease_duration)) + lease_duration / 8
 }

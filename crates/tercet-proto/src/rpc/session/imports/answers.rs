@@ -64,6 +64,10 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Blocked { call: CallName { reference, position }, method } => {
             tables.references[*imports.entries.get(&reference)?].calls.blocker = Some(Box::new((position, method)));
         }
+        ImportFrame::Overdue { call, timeout } => {
+            let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
+            tables.handle_overdue_call(id, timeout);
+        }
         ImportFrame::Revoked(revoker) if tables.revokers.is_revoked(revoker) == Some(false) => {}
         ImportFrame::Revoked(revoker) => issuer::remove_revoker(context, revoker, None),
         ImportFrame::Resolve { placeholder, descriptor } => handle_resolve(context, placeholder, descriptor),
@@ -89,12 +93,14 @@ pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error:
         return abandon_speculation(context, id, error);
     }
     let last_start = compute_last_start(tables, id, &error, evidence);
+    let reference = &mut tables.references[id];
+    reference.relies_on_clock |= last_start.is_some() && reference.error().is_none();
     let (credit, import) = (tables.fail_sent_calls(id, &error, evidence), &mut tables.references[id].import);
     imports.unconfirmed_count -= usize::from(std::mem::take(&mut import.is_unconfirmed));
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
     tables.abandon_unlimited_calls(id, &error);
-    tables.fail_reference(id, error, last_start);
+    tables.fail_reference(id, error, last_start.unwrap_or(Time::ZERO));
 }
 
 /// Breaks a confirmed reference from `position` on, from where the host has discarded its calls.
@@ -104,24 +110,26 @@ fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, e
     context.tables.truncate_reference(id, position, error);
 }
 
-/// Returns the time from which the host starts no call of a handoff that ends with `error`.
-fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, evidence: Evidence) -> Time {
+/// Returns the time from which the host starts no call of a handoff that ends with `error`, or `None` if that is
+/// proven without comparing clocks.
+fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, evidence: Evidence) -> Option<Time> {
     use SessionError::{LocalShutdown, Reset, Shutdown};
     let may_run = |evidence| tables.may_any_run(id, evidence);
     if matches!(evidence, Evidence::FirstUnstarted(_)) || !may_run(evidence) {
-        return Time::ZERO;
+        return None;
     }
     let last_start = match tables.references[id].state {
         State::Unconfirmed { last_start } if last_start < Time::MAX => last_start,
-        _ => return Time::MAX,
+        _ => return Some(Time::MAX),
     };
     match error {
-        ReferenceError::Session(LocalShutdown) => Time::MAX,
+        ReferenceError::Session(LocalShutdown) => Some(Time::MAX),
         // A host starts no such call after the end of its session, so only a copy of the first message could.
-        ReferenceError::Session(Reset) if !may_run(Evidence::OnlyFirstMessage) => Time::ZERO,
-        ReferenceError::Session(Shutdown) => Time::ZERO,
-        ReferenceError::Session(_) | ReferenceError::Limit(_) | ReferenceError::CallDropped => last_start,
-        _ => Time::ZERO,
+        ReferenceError::Session(Reset) if !may_run(Evidence::OnlyFirstMessage) => None,
+        ReferenceError::Session(Shutdown) => None,
+        ReferenceError::HostRestarted | ReferenceError::WrongRecipient | ReferenceError::CertificateExpired => None,
+        ReferenceError::Session(_) | ReferenceError::Limit(_) | ReferenceError::CallDropped => Some(last_start),
+        _ => Some(Time::ZERO),
     }
 }
 

@@ -62,7 +62,9 @@ pub(super) fn handle_resolve(context: &mut Context, placeholder: PlaceholderNumb
     let descriptor = match (references[id].handoff.speculation.take(), descriptor) {
         (None, descriptor) => return apply_descriptor(context, id, descriptor),
         (Some(Speculation::Refused(error)), Descriptor::Promise) => return context.tables.fail_unrouted(id, *error),
-        (_, Descriptor::Certificate { certificate, .. }) => Descriptor::Certificate { certificate, is_lazy: true },
+        (_, Descriptor::Certificate { certificate, .. }) => {
+            Descriptor::Certificate { certificate, lazy_since: Some(context.link.estimate_peer_time()) }
+        }
         // A giver resolves a placeholder only once its own reference is confirmed or broken.
         (_, Descriptor::Placeholder { .. }) => Descriptor::Promise,
         (_, descriptor) => descriptor,
@@ -93,11 +95,11 @@ pub(super) fn abandon_speculation(context: &mut Context, id: ReferenceId, error:
 
 /// Starts the handoff of a reference that has no target.
 fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descriptor) {
-    let (giver, Context { imports, tables, peer, .. }) = (context.link.key(), &mut *context);
+    let (giver, Context { imports, tables, peer, link, .. }) = (context.link.key(), &mut *context);
     match descriptor {
-        Descriptor::Certificate { certificate, is_lazy } => {
+        Descriptor::Certificate { certificate, lazy_since } => {
             tables.references[id].giver = Some(giver);
-            tables.set_certificate(id, certificate, is_lazy);
+            tables.set_certificate(id, certificate, lazy_since.map(|since| link.estimate_peer_time() - since));
         }
         Descriptor::Hosted { reference, object_number }
             if reference.is_allocated_by_host() && imports.entries.get(&reference).is_none() =>
@@ -114,7 +116,7 @@ fn apply_descriptor(context: &mut Context, id: ReferenceId, descriptor: Descript
             reference.handoff.placeholder = Some((giver, number));
             if let Some(certificate) = certificate {
                 (reference.giver, reference.handoff.speculation) = (Some(giver), Some(Speculation::Undecided));
-                tables.set_certificate(id, certificate, false);
+                tables.set_certificate(id, certificate, None);
             }
         }
         Descriptor::Broken(error) => tables.fail_unrouted(id, error),

@@ -15,6 +15,7 @@ pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
 use super::backoff::Backoff;
 use super::{Context, StreamOwner};
+use crate::identity::Incarnation;
 use crate::lazy_box::LazyBox;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::ExportFrame;
@@ -134,6 +135,17 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
 pub(super) fn handle_established(context: &mut Context) {
     let waiters = std::mem::take(&mut context.imports.waiters);
     context.imports.entries.values().chain(waiters.iter()).for_each(|&id| context.tables.outbox.schedule_reference(id));
+}
+
+/// Fails the waiting certificates that a refusal shows to be stale, each of which would delay the others by a handshake.
+pub(super) fn refuse_waiters(context: &mut Context, incarnation: Incarnation, host_time: Time) {
+    for &id in context.imports.waiters.iter() {
+        let reference = context.tables.references.get(id).filter(|reference| !reference.is_recallable());
+        let waiter = reference.and_then(|reference| reference.capability()).zip(context.peer.dial.as_deref());
+        if let Some(error) = waiter.and_then(|(waiter, dial)| dial.infer_refusal(waiter, incarnation, host_time)) {
+            context.tables.fail_unrouted(id, error);
+        }
+    }
 }
 
 #[inline]
