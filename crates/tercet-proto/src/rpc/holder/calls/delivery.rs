@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotmap::Key;
 
 use crate::io::SessionKey;
-use crate::rpc::holder::call::{Content, Delivery, Evidence};
+use crate::rpc::holder::call::{Call, Content, Delivery, Evidence};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
@@ -29,7 +29,8 @@ impl Tables {
     pub fn record_drop(&mut self, reference: ReferenceId, position: Position) {
         let list = &mut self.references[reference].calls;
         if !std::mem::replace(&mut list.has_drops, true) {
-            let later_calls = list.sent().filter(|&id| self.calls[id].position > position && self.calls[id].is_awaited);
+            let is_awaited = |call: &Call| call.position > position && call.is_awaited && !call.is_ignored;
+            let later_calls = list.sent().filter(|&id| is_awaited(&self.calls[id]));
             later_calls.collect::<Vec<_>>().into_iter().for_each(|id| CallHandle { tables: self, id }.mark_awaited());
         }
     }
