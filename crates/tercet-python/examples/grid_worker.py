@@ -1,11 +1,12 @@
 """A worker for a Rust `tercet-build` cluster. Usage: grid_worker.py URI_FILE
 
-Unlike `crates/tercet-build/src/worker.rs`, it handles only regular files, and repeats no transfer. Whoever has its URI
-can run commands on this machine.
+Unlike `crates/tercet-build/src/worker.rs`, it handles no symbolic links or output directories, and repeats no
+transfer. Whoever has its URI can run commands on this machine.
 """
 
 import asyncio
 import hashlib
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -28,8 +29,6 @@ class Worker:
             return {"Err": error.value}
         except tercet.TercetError as error:
             return {"Err": {"Unavailable": str(error)}}
-        except subprocess.TimeoutExpired:
-            return {"Err": {"Timeout": assignment["job"]["timeout"]}}
         except (OSError, ValueError) as error:
             return {"Err": {"InvalidArgument": str(error)}}
 
@@ -38,7 +37,12 @@ async def run_job(assignment: Struct, directory: Path) -> Struct:
     job, output = assignment["job"], assignment["output"]["reference"]
     shards = {shard_id: gift["reference"] for shard_id, gift in assignment["inputs"]}
     await asyncio.gather(*(download_input(entry, shards, directory) for entry in job["inputs"]))
-    process = await asyncio.to_thread(run_command, job, directory)
+    try:
+        process, has_timed_out = await asyncio.to_thread(run_command, job, directory), False
+    except subprocess.TimeoutExpired as error:
+        process = subprocess.CompletedProcess(error.cmd, -signal.SIGKILL, error.stdout or b"", error.stderr or b"")
+        has_timed_out = True
+    output_paths = [path for path in job["output_paths"] if (directory / path).exists() and not has_timed_out]
 
     async def upload_blob(content: bytes) -> Any:
         function = job["hash_function"]
@@ -51,7 +55,8 @@ async def run_job(assignment: Struct, directory: Path) -> Struct:
 
     result = {
         "exit_code": process.returncode if process.returncode >= 0 else 128 - process.returncode,
-        "outputs": [await upload_file(path) for path in job["output_paths"] if (directory / path).exists()],
+        "has_timed_out": has_timed_out,
+        "outputs": [await upload_file(path) for path in output_paths],
         "stdout": await upload_blob(process.stdout),
         "stderr": await upload_blob(process.stderr),
     }
@@ -60,8 +65,11 @@ async def run_job(assignment: Struct, directory: Path) -> Struct:
 
 
 async def download_input(entry: Struct, shards: dict[str, tercet.Reference], directory: Path) -> None:
+    if entry["kind"] == "Directory":
+        (directory / entry["path"]).mkdir(parents=True, exist_ok=True)
+        return
     if "File" not in entry["kind"]:
-        raise ValueError(f"the input {entry['path']!r} is not a regular file")
+        raise ValueError(f"the input {entry['path']!r} is a symbolic link")
     path, file = directory / entry["path"], entry["kind"]["File"]
     path.parent.mkdir(parents=True, exist_ok=True)
     path.touch(0o755 if file["is_executable"] else 0o644)

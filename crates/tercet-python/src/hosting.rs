@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use tercet::__private::{BuiltinExecutor, BuiltinJob};
 use tercet::{DynamicObject, InterfaceDescription, MethodDescription, ParameterDescription, RequestError, Value};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -14,8 +18,9 @@ use crate::error::Error;
 use crate::fork::ProcessLocal;
 use crate::node::NativeNode;
 use crate::operation::Operation;
+use crate::pending_result::SharedData;
 use crate::reference::Reference;
-use crate::request::{MeanDuration, Request};
+use crate::request::{MeanDuration, Request, Target};
 
 /// Bounds the time for which the dispatcher blocks an event loop.
 const MAX_EVENTS_PER_BATCH: usize = 256;
@@ -37,6 +42,8 @@ enum Event {
     Request(Request),
     /// The key of an object whose last reference was released.
     Released(u64),
+    /// Objects for Python to drop. PyO3 would queue them under a lock, which a forked child could inherit.
+    Copied(Vec<(usize, SharedData)>),
 }
 
 #[pymethods]
@@ -60,6 +67,13 @@ impl RequestQueue {
         let object =
             ObjectProxy { object_key, description: description.clone(), thread_events: sender.clone(), loop_events };
         Ok(tercet::Reference::new_dynamic(node, object).into())
+    }
+
+    /// Makes this queue receive `$describe` and the administration's calls, while the process has interceptors.
+    fn receive_builtin_calls(&self) -> Result<(), Error> {
+        let EventChannel { node, sender, .. } = self.0.get()?;
+        node.set_builtin_executor(BuiltinProxy(sender.clone()));
+        Ok(())
     }
 
     /// Waits for a batch of events. It is empty once the node has stopped.
@@ -92,6 +106,35 @@ impl RequestQueue {
     }
 }
 
+static INTERCEPTS_BUILTIN_CALLS: AtomicBool = AtomicBool::new(false);
+
+/// Without interceptors, a health check needs neither the GIL nor a handler thread.
+#[pyfunction]
+pub fn set_builtin_interception(is_enabled: bool) {
+    INTERCEPTS_BUILTIN_CALLS.store(is_enabled, Ordering::Relaxed);
+}
+
+struct BuiltinProxy(mpsc::UnboundedSender<Event>);
+
+impl BuiltinExecutor for BuiltinProxy {
+    fn is_enabled(&self) -> bool {
+        INTERCEPTS_BUILTIN_CALLS.load(Ordering::Relaxed)
+    }
+
+    fn run_job(
+        &self,
+        context: tercet::Context,
+        interface: &str,
+        method: &str,
+        job: BuiltinJob,
+    ) -> BoxFuture<'static, Result<(), RequestError>> {
+        let target = Target::Builtin { interface: interface.into(), job };
+        let (request, reply) = Request::new(target, method, context, Value::Null, MeanDuration::default());
+        _ = self.0.send(Event::Request(request));
+        reply.map_ok(drop).boxed()
+    }
+}
+
 /// Represents a Python object in the node.
 struct ObjectProxy {
     object_key: u64,
@@ -109,10 +152,16 @@ impl DynamicObject for ObjectProxy {
 
     async fn call(&self, context: tercet::Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
         let (is_async, mean_duration) = self.description.methods.get(method).ok_or(RequestError::UnknownMethod)?;
-        let (request, reply) = Request::new(self.object_key, method, context, arguments, mean_duration.clone());
+        let (request, reply) =
+            Request::new(Target::Object(self.object_key), method, context, arguments, mean_duration.clone());
         // If the queue is closed, this drops the request, which refuses it.
         _ = if *is_async { &self.loop_events } else { &self.thread_events }.send(Event::Request(request));
-        reply.await
+        let mut result = reply.await?;
+        if !result.shared_data.is_empty() {
+            result.copy_shared_data();
+            _ = self.thread_events.send(Event::Copied(result.shared_data));
+        }
+        Ok(result.value)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The extension module `tercet._native`.
 //!
-//! Rust threads never take the GIL and hold no Python objects. Values are converted on Python's threads, which also
+//! Rust threads never take the GIL, and return the Python objects that they borrow. Values are converted on Python's threads, which also
 //! poll the futures; see [`operation`]. Doc comments of Python-visible items are their docstrings.
 
 mod call;
@@ -13,6 +13,7 @@ mod messages;
 mod node;
 mod notifier;
 mod operation;
+mod pending_result;
 mod poll_slot;
 mod received_value;
 mod reconnecting;
@@ -34,7 +35,7 @@ mod _native {
         call::{Call, RemoteMethod, enable_call_interception},
         exit::stop_other_threads,
         fork::finish_fork_in_child,
-        hosting::{Description, RequestQueue},
+        hosting::{Description, RequestQueue, set_builtin_interception},
         logging::open_log_socket,
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},

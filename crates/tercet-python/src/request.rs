@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use tercet::__private::BuiltinJob;
 use tercet::{RequestError, Value};
 use tokio::sync::oneshot;
 
 use crate::error::{Error, NotExecutedError};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
+use crate::pending_result::PendingResult;
 use crate::received_value::ReceivedValue;
-use crate::value::to_value;
+use crate::value::to_pending_result;
 
 /// The time that a call needs besides its method's duration, for its result to reach the caller.
 const REPLY_MARGIN: Duration = Duration::from_millis(50);
@@ -21,7 +23,12 @@ const REPLY_MARGIN: Duration = Duration::from_millis(50);
 /// The moving average of a method's duration.
 pub type MeanDuration = Arc<Mutex<Duration>>;
 
-type Outcome = Result<Value, RequestError>;
+type Outcome = Result<PendingResult, RequestError>;
+
+pub enum Target {
+    Object(u64),
+    Builtin { interface: String, job: BuiltinJob },
+}
 
 /// An incoming call. Its outcome is recorded first and sent later, when the interceptors have exited.
 ///
@@ -30,7 +37,11 @@ type Outcome = Result<Value, RequestError>;
 #[pyclass(module = "tercet._native", frozen)]
 pub struct Request {
     #[pyo3(get)]
-    object_key: u64,
+    object_key: Option<u64>,
+    /// The interface of a call that the library answers itself. It has no `object_key`.
+    #[pyo3(get)]
+    builtin_interface: Option<String>,
+    builtin_job: ProcessLocal<Mutex<Option<BuiltinJob>>>,
     #[pyo3(get)]
     method: String,
     queued_at: Instant,
@@ -45,15 +56,21 @@ pub struct Request {
 impl Request {
     /// Returns the request and a future of its reply.
     pub fn new(
-        object_key: u64,
+        target: Target,
         method: &str,
         context: tercet::Context,
         arguments: Value,
         mean_duration: MeanDuration,
     ) -> (Self, impl Future<Output = Outcome> + use<>) {
         let (sender, receiver) = oneshot::channel();
+        let (object_key, builtin_interface, builtin_job) = match target {
+            Target::Object(key) => (Some(key), None, None),
+            Target::Builtin { interface, job } => (None, Some(interface), Some(job)),
+        };
         let request = Self {
             object_key,
+            builtin_interface,
+            builtin_job: ProcessLocal::new(builtin_job.into()),
             method: method.to_owned(),
             queued_at: Instant::now(),
             started_at: OnceLock::new(),
@@ -135,6 +152,12 @@ impl Request {
         Ok(())
     }
 
+    fn run_builtin_job(&self) -> Result<(), Error> {
+        let job = self.builtin_job.get()?.lock().take();
+        job.into_iter().for_each(|job| job());
+        Ok(())
+    }
+
     /// Lets later calls start, if this one has started.
     fn unblock_queue(&self) {
         if let (true, Ok(context)) = (self.has_started(), self.context.get()) {
@@ -148,7 +171,7 @@ impl Request {
 
     fn record_result(&self, result: &Bound<'_, PyAny>) -> PyResult<()> {
         let record_error = |error: &PyErr| self.record_outcome(Err(RequestError::InvalidResult(error.to_string())));
-        self.record_outcome(Ok(to_value(result).inspect_err(record_error)?));
+        self.record_outcome(Ok(to_pending_result(result).inspect_err(record_error)?));
         Ok(())
     }
 

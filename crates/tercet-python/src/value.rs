@@ -11,6 +11,7 @@ use tercet::Value;
 use crate::error::{Error, to_value_error};
 use crate::exit::run_python_code;
 use crate::messages::{MESSAGES_KEY, MessageReader};
+use crate::pending_result::{MIN_SHARED_BYTES, PendingResult, SharedData};
 use crate::reference::Reference;
 use crate::stream::ByteStream;
 
@@ -19,38 +20,58 @@ const MAX_DEPTH: usize = 64;
 
 /// Converts an argument or result. Streams are consumed only if the whole value converts.
 pub fn to_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    Ok(convert_object(object, usize::MAX)?.value)
+}
+
+/// Like [`to_value`], but shares large `bytes` and `str` objects instead of copying them.
+pub fn to_pending_result(object: &Bound<'_, PyAny>) -> PyResult<PendingResult> {
+    convert_object(object, MIN_SHARED_BYTES)
+}
+
+fn convert_object(object: &Bound<'_, PyAny>, min_shared_bytes: usize) -> PyResult<PendingResult> {
     run_python_code(object.py(), || {
-        let mut converter = Converter { takes_streams: false, has_streams: false };
-        let value = converter.convert(object, 0)?;
-        if !converter.has_streams {
-            return Ok(value);
+        let mut converter = Converter { min_shared_bytes, ..Converter::default() };
+        let mut value = converter.convert(object, 0)?;
+        if converter.has_streams {
+            converter = Converter { min_shared_bytes, takes_streams: true, ..Converter::default() };
+            value = converter.convert(object, 0)?;
         }
-        converter.takes_streams = true;
-        converter.convert(object, 0)
+        Ok(PendingResult { value, shared_data: converter.shared_data })
     })
 }
 
+#[derive(Default)]
 struct Converter {
     takes_streams: bool,
     has_streams: bool,
+    min_shared_bytes: usize,
+    shared_data: Vec<(usize, SharedData)>,
+    null_count: usize,
 }
 
 impl Converter {
     fn convert(&mut self, object: &Bound<'_, PyAny>, depth: usize) -> PyResult<Value> {
         if object.is_none() {
-            Ok(Value::Null)
+            Ok(self.create_null(None))
         } else if let Ok(text) = object.cast::<PyString>() {
-            Ok(text.to_str()?.into())
+            match text.to_str()? {
+                data if data.len() < self.min_shared_bytes => Ok(data.into()),
+                _ => Ok(self.create_null(Some(SharedData::Text(text.clone().try_into()?)))),
+            }
         } else if let Ok(flag) = object.cast::<PyBool>() {
             Ok(flag.is_true().into())
         } else if object.is_instance_of::<PyInt>() {
             let integer =
-                object.extract::<i64>().map(Value::from).or_else(|_| object.extract::<u64>().map(Value::from));
-            integer.map_err(|_| PyOverflowError::new_err(format!("integer {object} does not fit in 64 bits")))
+                object.extract::<i64>().map(Value::from).or_else(|_| object.extract::<i128>().map(Value::from));
+            integer
+                .map_err(|_| PyOverflowError::new_err(format!("integer {object} does not fit in 128 bits with a sign")))
         } else if let Ok(number) = object.cast::<PyFloat>() {
             Ok(number.value().into())
         } else if let Ok(data) = object.cast::<PyBytes>() {
-            Ok(data.as_bytes().into())
+            match data.as_bytes() {
+                data if data.len() < self.min_shared_bytes => Ok(data.into()),
+                _ => Ok(self.create_null(Some(SharedData::Bytes(data.clone().into())))),
+            }
         } else if let Ok(data) = object.cast::<PyByteArray>() {
             Ok(data.to_vec().into())
         } else if let Ok(reference) = object.cast::<Reference>() {
@@ -62,6 +83,13 @@ impl Converter {
         } else {
             Err(to_value_error(format!("the value contains itself, or is nested more than {MAX_DEPTH} levels deep")))
         }
+    }
+
+    /// Returns a null, which is the placeholder of `data` if there is any.
+    fn create_null(&mut self, data: Option<SharedData>) -> Value {
+        self.shared_data.extend(data.map(|data| (self.null_count, data)));
+        self.null_count += 1;
+        Value::Null
     }
 
     fn convert_stream(&mut self, stream: &ByteStream) -> Result<Value, Error> {
@@ -78,7 +106,9 @@ impl Converter {
         };
         let mut composite_keys = HashSet::new();
         let entries = items.iter().map(|(key_object, value)| {
+            let min_shared_bytes = std::mem::replace(&mut self.min_shared_bytes, usize::MAX);
             let key = self.convert(key_object, depth)?;
+            self.min_shared_bytes = min_shared_bytes;
             // Instances of two dataclasses with the same fields are different keys, but equal values.
             if matches!(key, Value::Array(_) | Value::Map(_)) && !composite_keys.insert(format!("{key:?}")) {
                 let key = key_object.repr()?;

@@ -32,7 +32,11 @@ async def test_dataclass_is_sent_as_a_map(service):
 async def test_invalid_arguments_raise_before_the_call(service, server):
     cycle = []
     cycle.append(cycle)
-    for entry, exception, message in [({1}, TypeError, "set"), (2**64, OverflowError, "64"), (cycle, ValueError, "64")]:
+    for entry, exception, message in [
+        ({1}, TypeError, "set"),
+        (2**127, OverflowError, "128"),
+        (cycle, ValueError, "64"),
+    ]:
         with pytest.raises(exception, match=message):
             service.append(entry=entry)
     with pytest.raises(TypeError, match="by keyword"):

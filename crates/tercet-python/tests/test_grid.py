@@ -71,3 +71,18 @@ async def test_python_worker_runs_the_jobs_of_a_rust_scheduler(cluster_uris: lis
         assert execution["attempt_count"] == 1
 
     await asyncio.gather(*itertools.starmap(check_job, enumerate(itertools.product(sources, repeat=2))))
+
+
+async def test_python_worker_reports_a_timeout_with_its_logs(cluster_uris: list[str], client: tercet.Node) -> None:
+    job = {
+        "arguments": ["sh", "-c", "echo started; exec sleep 60"],
+        "environment": [("PATH", os.defpath)],
+        "working_directory": "",
+        "inputs": [{"path": "", "kind": "Directory"}],
+        "output_paths": [],
+        "hash_function": "sha256",
+        "timeout": {"secs": 2, "nanos": 0},
+    }
+    scheduler = await client.connect(cluster_uris[0])
+    result = tercet.unwrap_result(await scheduler.execute(job_id=0, job=job))["result"]
+    assert (result["has_timed_out"], result["stdout"]["digest"]["size"]) == (True, len("started\n"))

@@ -283,3 +283,58 @@ async def test_one_caller_does_not_take_every_thread(host: tercet.Node, client: 
         for writer, _ in pipes:
             await writer.finish()
     assert await asyncio.gather(*uploads) == len(pipes) * [0]
+
+
+async def test_interceptors_see_the_calls_that_the_library_answers(
+    host: tercet.Node, client: tercet.Node, service: tercet.Reference
+) -> None:
+    names = []
+
+    class TokenCheck(tercet.Interceptor):
+        def around_handler(self, interface: str, method: str, context: tercet.Context) -> Any:
+            names.append(f"{interface}.{method}")
+            if "token" not in context.metadata:
+                raise PermissionError("no token")
+            return contextlib.nullcontext()
+
+    administration = await client.connect(host.publish_administration("administration"))
+    tercet.set_interceptors([TokenCheck()])
+    for make_call in (service.describe, lambda: administration.evict(node_id=client.id)):
+        with pytest.raises(tercet.NotExecutedError, match="no token"):
+            await make_call()
+    assert (await service.with_options(metadata={"token": ""}).describe())["name"] == "Shard"
+    assert await administration.with_options(metadata={"token": ""}).health() == "serving"
+    assert names == ["Shard.$describe", "Administration.evict", "Shard.$describe", "Administration.health"]
+
+
+@pytest.mark.parametrize("blob", ["b'x' * 2**21", "{'Ok': 'x' * 2**21}"])
+def test_results_that_wait_for_their_caller_are_not_copied(blob: str) -> None:
+    process = run_script(f"""
+        import contextlib, resource
+        BLOB, CALL_COUNT = {blob}, 300
+
+        class Store:
+            barrier, result_count = asyncio.Barrier(CALL_COUNT), 0
+
+            @tercet.method(concurrent=True)
+            async def get(self):
+                await self.barrier.wait()
+                Store.result_count += 1
+                return BLOB
+
+        async def main():
+            store_uri = host.publish("store", host.host(Store()))
+            initial_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+            if os.fork() == 0:
+                store = tercet.Node().connect(store_uri).wait()
+                calls = [store.get() for _ in range(CALL_COUNT)]
+                with contextlib.suppress(tercet.OutcomeUnknownError):  # A suspect caller loses results.
+                    while calls:
+                        assert calls.pop(0).wait() == BLOB
+                os._exit(0)
+            assert (await asyncio.to_thread(os.wait))[1] == 0 and Store.result_count == CALL_COUNT
+            print((resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - initial_kib) >> 10)
+
+        asyncio.run(main())
+    """)
+    assert int(process.stdout) < 300, "the growth in MiB must be less than half of the results"

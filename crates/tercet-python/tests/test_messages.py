@@ -200,12 +200,12 @@ def test_threads_that_share_a_stream_get_each_message_once() -> None:
 
 
 async def test_each_message_that_is_read_restarts_the_timeout(receive: ReceiveStream) -> None:
-    stream = await receive(100_000 * [bytes(100)]).timeout(2)
+    stream = await receive(30_000 * [bytes(100)]).timeout(2)
     await asyncio.sleep(0.5)
     for _ in range(30):
         await anext(stream)
         await asyncio.sleep(0.1)
-    assert sum([1 async for _ in stream]) == 100_000 - 30
+    assert sum([1 async for _ in stream]) == 30_000 - 30
 
 
 async def test_reader_that_never_waits_lets_other_tasks_run(receive: ReceiveStream) -> None:

@@ -172,3 +172,17 @@ def test_interrupt_does_not_wait_for_calls_or_handlers(statement):
     """)
     assert "KeyboardInterrupt" in process.stderr
     assert time.time() - float(process.stdout) < 4
+
+
+async def test_first_call_on_a_gift_can_wait_beyond_its_start_window(
+    pool_host: tuple[Worker, str], client: tercet.Node
+) -> None:
+    worker, uri = pool_host
+    await occupy_thread(client, worker, uri)
+    async with tercet.Node(config={"handoff_timeout": "8s"}) as recipient:
+        gift = recipient.redeem(await (await client.connect(uri)).issue_certificate(recipient.id))
+        call = gift.append(value="waited")
+        await gift.ready()
+        await asyncio.sleep(2.5)  # The start window is a quarter of `handoff_timeout`.
+        worker.may_return.set()
+        await call

@@ -131,3 +131,14 @@ async def test_caller_cannot_supply_the_context(host: tercet.Node, annotation: A
     get_caller.__annotations__["context"] = annotation
     inspector = host.host(type("Inspector", (), {"get_caller": tercet.method(get_caller)})())
     assert await inspector.get_caller(context="forged") == host.id
+
+
+async def test_integer_of_128_bits_round_trips(service: tercet.Reference) -> None:
+    integers = [-(2**127), -(2**63) - 1, 2**64, 2**127 - 1]
+    assert await service.echo(value=integers) == integers
+
+
+async def test_large_parts_of_a_result_keep_their_positions(service: tercet.Reference) -> None:
+    data, text = bytes(range(256)) * 20, "é" * 5000
+    value = [None, data, {(None, text): None, (None, text + "!"): text, data: [None, data]}, None, text]
+    assert await service.echo(value=value) == value

@@ -179,7 +179,8 @@ impl NodeBuilder {
         }
         name.iter().for_each(|name| endpoints[0].set_name(name.clone()));
         let telemetry = Telemetry::new(name.unwrap_or_else(|| id.to_string()), interceptors, metrics_interval);
-        let settings = Settings { id, addresses, local_address, config, telemetry };
+        let settings =
+            Settings { id, addresses, local_address, config, telemetry, builtin_executor: Default::default() };
         let node = Node::new(Shared::create_partitions(endpoints, settings, runtime));
         Supervisor::spawn_tasks(&node, sockets);
         spawn_metrics_task(&node);

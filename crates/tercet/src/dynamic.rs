@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::call::Method;
-use crate::object::{Handler, encode_result, host_object};
+use crate::object::{Handler, create_object, encode_result};
 use crate::summary::DESCRIBE_METHOD;
 use crate::{Call, Context, Node, Reference, RequestError, Value};
 
@@ -110,7 +110,7 @@ impl Reference {
         let (description, object) = (object.describe(), Arc::new(object));
         let summary =
             description.methods.iter().fold(description.name.clone(), |text, method| text + "\n" + &method.name);
-        host_object(node, summary.into(), move |mut call| {
+        create_object(node, summary.into(), T::DEFERS_START, move |mut call| {
             if call.method == DESCRIBE_METHOD {
                 return Ok(Handler::new(true, std::future::ready(encode_result(&description, false))));
             }

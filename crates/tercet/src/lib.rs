@@ -42,6 +42,7 @@ pub mod __private;
 mod administration;
 mod attempt;
 mod builder;
+mod builtin;
 mod call;
 mod context;
 mod driver;

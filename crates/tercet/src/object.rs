@@ -9,9 +9,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tercet_proto::{ObjectOptions, Request, RequestId, Time};
 
+use crate::builtin::defer_handler;
 use crate::context::CallLifetime;
 use crate::payload::{Encoded, Received};
-use crate::summary::InterfaceSummary;
+use crate::summary::{DESCRIBE_METHOD, InterfaceSummary};
 use crate::telemetry::Observation;
 use crate::{AdministrationRef, CallInfo, Context, Metadata, Node, NodeId, Reference, Remote, RequestError};
 
@@ -39,13 +40,30 @@ impl HostedObject {
         let metadata = Metadata::decode(&metadata).map_err(RequestError::InvalidArguments)?;
         let call = IncomingCall { id, node, method: &method, arguments, caller, metadata, deadline, lifetime };
         if !Observation::is_needed(node, &call.metadata) {
-            return (self.dispatch)(call);
+            return self.dispatch_call(call);
         }
         let info = CallInfo::new(self.summary.name(), &method, caller, call.metadata);
         let mut observation = Observation::for_handler(node, info, self.summary.has_method(&method));
         let call = observation.start_handler().map(|metadata| IncomingCall { metadata, ..call });
-        let handler = call.and_then(&self.dispatch).inspect_err(|error| observation.finish_handler(Err(error)))?;
+        let handler = call
+            .and_then(|call| self.dispatch_call(call))
+            .inspect_err(|error| observation.finish_handler(Err(error)))?;
         Ok(Handler::new(handler.is_concurrent, observation.run_handler(handler.future)))
+    }
+
+    #[inline]
+    fn dispatch_call(&self, call: IncomingCall<'_>) -> Result<Handler, RequestError> {
+        if let Some(executor) = call.node.shared().settings.builtin_executor.get()
+            && (call.method == DESCRIBE_METHOD || self.summary.0 == AdministrationRef::__SUMMARY)
+            && executor.is_enabled()
+        {
+            let (names, metadata) = ((self.summary.name(), call.method), call.metadata.clone());
+            let context =
+                IncomingCall { arguments: Received::default(), metadata, lifetime: &mut *call.lifetime, ..call };
+            let context = context.into_context();
+            return Ok(defer_handler(&**executor, context, names, (self.dispatch)(call)?));
+        }
+        (self.dispatch)(call)
     }
 
     pub(crate) fn interface_name(&self) -> &str {

@@ -7,6 +7,7 @@ use serde::Serialize;
 pub use tercet_proto::MethodName;
 
 use crate::Pipeline;
+pub use crate::builtin::{BuiltinExecutor, BuiltinJob};
 pub use crate::call::Method;
 use crate::object::HandlerResult;
 pub use crate::object::{Handler, encode_result, host_object};

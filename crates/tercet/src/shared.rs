@@ -46,6 +46,7 @@ pub(crate) struct Settings {
     pub local_address: Option<SocketAddr>,
     pub config: Config,
     pub telemetry: Telemetry,
+    pub builtin_executor: std::sync::OnceLock<Box<dyn crate::builtin::BuiltinExecutor>>,
 }
 
 pub(crate) struct State {

@@ -11,7 +11,7 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
-from tercet._handlers import HostedObject
+from tercet._handlers import HostedObject, run_builtin_method
 from tercet._native import NativeNode, Reference, Request, RequestQueue
 from tercet._thread_pool import ThreadPool
 
@@ -23,8 +23,9 @@ class Dispatcher:
 
     def __init__(self, node: NativeNode, executor: ThreadPool) -> None:
         self._queue = RequestQueue(node)
+        self._queue.receive_builtin_calls()
         self._executor = executor
-        self._objects: dict[int, HostedObject] = {}
+        self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
         self._node = node
@@ -53,24 +54,32 @@ class Dispatcher:
             if not (hosted.loop and hosted.loop.is_running()):
                 self._objects.pop(object_key, None)
 
-    def _handle_events(self, events: list[Request | int]) -> bool:
+    def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
         for event in events:
-            if not isinstance(event, Request):
+            if isinstance(event, int):
                 self._objects.pop(event, None)
-            elif hosted := self._objects.get(event.object_key):
-                try:
-                    self._executor.submit(event.caller, partial(hosted.run_blocking_method, event))
-                except RuntimeError as error:  # The program is exiting, or the process has too many threads.
-                    event.record_failure(f"cannot start a handler thread: {error}")
-                    event.send_reply()
+            elif isinstance(event, Request):
+                self._submit_request(event)
         return bool(events)
+
+    def _submit_request(self, request: Request) -> None:
+        hosted = self._objects.get(request.object_key)
+        try:
+            if hosted or request.object_key is None:  # Otherwise the node has stopped.
+                run_method = hosted.run_blocking_method if hosted else run_builtin_method
+                self._executor.submit(request.caller, partial(run_method, request))
+        except RuntimeError as error:  # The program is exiting, or the process has too many threads.
+            request.record_failure(f"cannot start a handler thread: {error}")
+            request.send_reply()
 
 
 class _LoopDispatcher:
     """Runs the `async def` methods of the objects that were hosted on `loop`, and drops those objects there."""
 
-    def __init__(self, node: NativeNode, objects: dict[int, HostedObject], loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(
+        self, node: NativeNode, objects: dict[int | None, HostedObject], loop: asyncio.AbstractEventLoop
+    ) -> None:
         self.queue = RequestQueue(node)
         self.is_closed = False
         self._objects = objects
@@ -120,17 +129,17 @@ class _LoopDispatcher:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    def _handle_events(self, events: list[Request | int]) -> bool:
+    def _handle_events(self, events: list[object]) -> bool:
         """Returns False once the node has stopped."""
         for event in events:
             if coroutine := self._handle_event(event):
                 self._create_task(coroutine)
         return bool(events)
 
-    def _handle_event(self, event: Request | int) -> Coroutine[Any, Any, None] | None:
+    def _handle_event(self, event: object) -> Coroutine[Any, Any, None] | None:
         """Drops a released object, or returns the coroutine that runs a request."""
-        if not isinstance(event, Request):
+        if isinstance(event, int):
             self._objects.pop(event, None)
-        elif hosted := self._objects.get(event.object_key):
+        elif isinstance(event, Request) and (hosted := self._objects.get(event.object_key)):
             return hosted.run_async_method(event)
         return None

@@ -39,21 +39,12 @@ class HostedObject:
         self._variables = contextvars.copy_context() if variables is None else variables
 
     def run_blocking_method(self, request: Request) -> None:
-        contextvars.Context().run(self._call_blocking_method, request)
+        contextvars.Context().run(_call_blocking_method, request, self._enter_interceptors, self._start_method)
 
     def run_async_method(self, request: Request) -> Coroutine[Any, Any, None]:
         """The task that runs the coroutine must have no context variables."""
         is_concurrent = self.interface.methods[request.method].is_concurrent
         return self._call_concurrent_method(request) if is_concurrent else self._call_async_method(request)
-
-    def _call_blocking_method(self, request: Request) -> None:
-        try:
-            with self._enter_interceptors(request):
-                request.record_result(self._start_method(request))
-        except BaseException as error:  # `SystemExit` must not end a thread of the pool.
-            _report_exception(request, error)
-        finally:
-            request.send_reply()
 
     async def _call_async_method(self, request: Request) -> None:
         try:
@@ -87,6 +78,31 @@ class HostedObject:
         handler = partial(getattr(self._target, request.method), **keywords)
         request.record_start()
         return handler()
+
+
+def run_builtin_method(request: Request) -> None:
+    """Runs `$describe` or a method of the administration inside the interceptors."""
+    enter_interceptors = partial(intercept_handler, str(request.builtin_interface))
+    contextvars.Context().run(_call_blocking_method, request, enter_interceptors, _start_builtin_method)
+
+
+def _start_builtin_method(request: Request) -> None:
+    request.record_start()
+    request.run_builtin_job()
+
+
+def _call_blocking_method(
+    request: Request,
+    enter_interceptors: Callable[[Request], AbstractContextManager[object]],
+    start_method: Callable[[Request], object],
+) -> None:
+    try:
+        with enter_interceptors(request):
+            request.record_result(start_method(request))
+    except BaseException as error:  # `SystemExit` must not end a thread of the pool.
+        _report_exception(request, error)
+    finally:
+        request.send_reply()
 
 
 @types.coroutine

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from contextvars import ContextVar
 
-from tercet._native import Context, Request, enable_call_interception
+from tercet._native import Context, Request, enable_call_interception, set_builtin_interception
 
 _TRACE_KEYS = ("traceparent", "tracestate")
 
@@ -34,6 +34,7 @@ def set_interceptors(interceptors: Iterable[Interceptor]) -> None:
     """Replaces the interceptors of all nodes in this process. The first one runs first, and is outermost."""
     global _interceptors
     _interceptors = tuple(interceptors)
+    set_builtin_interception(bool(_interceptors))
     enable_call_interception()
 
 

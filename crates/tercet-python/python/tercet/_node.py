@@ -78,7 +78,8 @@ class Node:
 
     def publish_administration(self, name: str) -> str:
         """Returns a URI that lets `tercet top` and other tools inspect this node and evict its peers."""
-        return self._node.publish_administration(name)
+        with self._lock_dispatcher():  # It runs the interceptors.
+            return self._node.publish_administration(name)
 
     def unpublish(self, name: str) -> bool:
         """Makes the URI of `name` invalid, and returns whether it was published. Existing references keep working."""
