@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::reference::DrainDelay;
 use crate::{Address, Node, PeerDescription, ReferenceError, ReferenceState, Remote, SessionError, Uri};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -39,10 +40,24 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(600);
 /// ```
 #[derive(Clone, Debug)]
 pub struct Reconnecting<R> {
-    reference: watch::Receiver<Option<R>>,
+    reference: watch::Receiver<Option<Clones<R>>>,
     last_error: Arc<Mutex<ReferenceError>>,
     first_attempt_ended: CancellationToken,
     node: Node,
+}
+
+/// Two clones of the current reference.
+#[derive(Clone, Debug)]
+struct Clones<R> {
+    plain: R,
+    /// Has a [`DrainDelay`], until the host drains.
+    for_calls: R,
+}
+
+impl<R: Remote> Clones<R> {
+    fn new(reference: &R) -> Self {
+        Self { plain: reference.clone(), for_calls: DrainDelay::attach(reference) }
+    }
 }
 
 impl<R: Remote> Reconnecting<R> {
@@ -78,13 +93,14 @@ impl<R: Remote> Reconnecting<R> {
         Self { reference, last_error, first_attempt_ended, node: node.clone() }
     }
 
-    /// Returns the reference if it is healthy.
+    /// Returns the reference if it is healthy. A host that then drains waits until it is dropped, for up to
+    /// [`Config::handoff_timeout`](crate::Config::handoff_timeout).
     pub fn current(&self) -> Option<R> {
-        let reference = self.reference.borrow().clone();
+        let reference = self.reference.borrow().as_ref().map(|clones| clones.for_calls.clone());
         reference.filter(|reference| is_healthy(&reference.state()))
     }
 
-    /// Waits for a healthy reference.
+    /// Waits until [`current`](Self::current) has a reference.
     ///
     /// # Errors
     ///
@@ -97,10 +113,13 @@ impl<R: Remote> Reconnecting<R> {
         let mut receiver = self.reference.clone();
         let wait = async {
             loop {
-                let reference = receiver.borrow_and_update().clone();
+                let reference = receiver.borrow_and_update().as_ref().map(|clones| clones.plain.clone());
+                if let Some(reference) = self.current() {
+                    return Some(reference);
+                }
                 tokio::select! {
                     biased;
-                    () = wait_until_healthy(reference.as_ref()) => return reference,
+                    () = wait_until_healthy(reference.as_ref()) => {}
                     result = receiver.changed() => result.ok()?,
                 }
             }
@@ -117,7 +136,7 @@ impl<R: Remote> Reconnecting<R> {
     /// Use it to restore what a restarted host has lost. Returns `None` once the node has shut down.
     pub async fn next_reference(&mut self) -> Option<R> {
         self.reference.changed().await.ok()?;
-        self.reference.borrow_and_update().clone()
+        self.reference.borrow_and_update().as_ref().map(|clones| clones.plain.clone())
     }
 
     pub(crate) fn is_first_attempt_pending(&self) -> bool {
@@ -146,9 +165,9 @@ struct Connector {
 
 impl Connector {
     /// Never returns.
-    async fn maintain_reference<R: Remote>(&mut self, sender: &watch::Sender<Option<R>>) {
+    async fn maintain_reference<R: Remote>(&mut self, sender: &watch::Sender<Option<Clones<R>>>) {
         let (mut reference, mut uri): (R, _) = self.connect().await;
-        sender.send_replace(Some(reference.clone()));
+        sender.send_replace(Some(Clones::new(&reference)));
         self.first_attempt_ended.cancel();
         loop {
             let state = reference.wait_for_state(|state| !is_healthy(state)).await;
@@ -176,9 +195,10 @@ impl Connector {
             (reference, uri) = tokio::select! {
                 biased;
                 () = wait_until_healthy(Some(&reference)) => continue,
+                never = end_drain_delay(&reference, sender) => never,
                 replacement = replacement => replacement,
             };
-            sender.send_replace(Some(reference.clone()));
+            sender.send_replace(Some(Clones::new(&reference)));
         }
     }
 
@@ -274,6 +294,19 @@ pub(crate) async fn apply_handoff_timeout<F: Future>(node: &Node, wait: F) -> Op
         output = wait => Some(output),
         () = timer => None,
     }
+}
+
+/// Once the host of `reference` drains, leaves its delay to the clones that the program still has.
+async fn end_drain_delay<R: Remote>(reference: &R, sender: &watch::Sender<Option<Clones<R>>>) -> ! {
+    if reference.wait_for_state(|state| *state == ReferenceState::Draining).await == ReferenceState::Draining {
+        let mut replaced = Some(Clones { plain: reference.clone(), for_calls: reference.clone() });
+        // This is no new reference, so receivers are not notified.
+        sender.send_if_modified(|clones| {
+            std::mem::swap(clones, &mut replaced);
+            false
+        });
+    }
+    pending().await
 }
 
 async fn wait_until_healthy(reference: Option<&impl Remote>) {

@@ -41,6 +41,29 @@ pub(crate) struct ReferenceOptions {
     pub grant_error: Option<Box<ReferenceError>>,
     pub revokers: Vec<Revoker>,
     pub is_lazy: bool,
+    pub drain_delay: Option<Arc<DrainDelay>>,
+}
+
+/// Until it is dropped, a draining host waits for further calls on the reference, for up to `handoff_timeout`.
+pub(crate) struct DrainDelay(Reference);
+
+impl DrainDelay {
+    /// Returns a clone of `reference` whose own clones share a delay. A reference can have only one.
+    pub(crate) fn attach<R: Remote>(reference: &R) -> R {
+        let delay = Self(reference.as_reference().clone());
+        delay.set_enabled(true);
+        reference.as_reference().with_options(|options| options.drain_delay = Some(Arc::new(delay)))
+    }
+
+    fn set_enabled(&self, is_enabled: bool) {
+        self.0.node().shared().update(|state| state.endpoint.reference(self.0.id()).set_drain_delay(is_enabled));
+    }
+}
+
+impl Drop for DrainDelay {
+    fn drop(&mut self) {
+        self.set_enabled(false);
+    }
 }
 
 /// Releases `id` on drop.

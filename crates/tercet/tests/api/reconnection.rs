@@ -13,6 +13,7 @@ test_matrix!(
     handle_follows_a_host_to_a_new_address,
     handle_reports_the_latest_failure_and_keeps_trying,
     dropping_the_handle_releases_the_reference,
+    drain_waits_for_a_reference_that_the_handle_has_returned,
 );
 
 async fn state_tells_a_failed_handoff_from_a_later_break() -> Result<()> {
@@ -100,6 +101,24 @@ async fn dropping_the_handle_releases_the_reference() -> Result<()> {
     let (client, host) = (start_node().await, start_node().await);
     Reconnecting::<ServiceRef>::new(&client, publish_server(&host)).ready().await?;
     wait_until(|| client.statistics().held_reference_count == 0).await;
+    Ok(())
+}
+
+async fn drain_waits_for_a_reference_that_the_handle_has_returned() -> Result<()> {
+    let config = Config {
+        handoff_timeout: Duration::from_secs(600),
+        certificate_ttl: Duration::from_secs(600),
+        ..create_config()
+    };
+    let (client, host) = (start_node_with(config.clone()).await, start_node_with(config).await);
+    let mut handle = Reconnecting::<ServiceRef>::new(&client, publish_server(&host));
+    let (observed, returned) = (handle.next_reference().await.unwrap(), handle.ready().await?);
+    let mut drained = std::pin::pin!(host.drain());
+    observed.wait_for_state(|state| *state == ReferenceState::Draining).await;
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut drained).await.is_err());
+    assert_eq!(returned.append(1).await?, 1);
+    drop(returned);
+    drained.await;
     Ok(())
 }
 

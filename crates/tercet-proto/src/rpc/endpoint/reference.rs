@@ -60,6 +60,13 @@ impl<'a> ReferenceHandle<'a> {
         self.partition.tables.references[self.id].poll_ready()
     }
 
+    /// While set, a draining host waits for further calls on the reference, for up to `handoff_timeout`.
+    pub fn set_drain_delay(&mut self, is_enabled: bool) {
+        let tables = &mut self.partition.tables;
+        tables.references[self.id].delays_drain = is_enabled;
+        tables.outbox.schedule_session(tables.references[self.id].peer);
+    }
+
     /// Returns the reference's state. [`Event::ReferenceChanged`] follows its next change.
     pub fn watch_state(&mut self) -> ReferenceState {
         let reference = &mut self.partition.tables.references[self.id];

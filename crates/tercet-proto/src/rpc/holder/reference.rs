@@ -38,6 +38,8 @@ pub(in crate::rpc) struct Reference {
     pub(super) is_used: bool,
     /// The application awaits an event for the next change of the host's state.
     pub is_watched: bool,
+    /// The application may be about to call it, which a draining host is told.
+    pub delays_drain: bool,
     /// Its handoff has ended with calls under way, and only the host's clock keeps those from starting.
     pub relies_on_clock: bool,
     pub(super) capacity_wait: Option<CapacityWait>,

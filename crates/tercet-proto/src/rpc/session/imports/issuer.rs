@@ -109,9 +109,10 @@ pub(super) fn report_certificates(context: &mut Context, has_unsent_gifts: bool)
     context.send(&ExportFrame::Issued(IssueHistory(checkpoints)));
 }
 
-/// Ignores this node's own objects, whose publications are gifts for ever.
+/// A reference that delays a drain counts as one. Ignores this node's own objects, whose publications are gifts for ever.
 pub(super) fn has_unsent_gifts(context: &Context) -> bool {
-    !context.is_loopback() && context.imports.entries.values().any(|&id| context.tables.references[id].gift_count > 0)
+    let mut references = context.imports.entries.values().map(|&id| &context.tables.references[id]);
+    !context.is_loopback() && references.any(|reference| reference.gift_count > 0 || reference.delays_drain)
 }
 
 /// Tells the host whether revokers remain. A gift sends the host nothing, so this precedes a release instead.
