@@ -5,6 +5,8 @@
 //! duplicate makes the host retransmit. If an earlier one is lost, the caller reports a gap. The host therefore needs no
 //! short timer, and no prompt acknowledgement.
 
+use std::time::Duration;
+
 use super::receiver::Receiver;
 use super::timers::MAX_ACK_DELAY;
 use crate::Time;
@@ -89,15 +91,24 @@ impl AckScheduler {
         self.deadline = self.deadline.map(|deadline| deadline.min(now + MAX_ACK_DELAY));
     }
 
-    /// Writes the pong and as many acknowledgements as fit before `end`. A gap is reported again at `repeat_at`.
-    pub fn write_frames(&mut self, receiver: &mut Receiver, buffer: &mut Vec<u8>, end: usize, repeat_at: Time) {
+    /// Writes the pong and as many acknowledgements as fit before `end`. A gap is reported once it has lasted for
+    /// `reordering_window`, and again after a `round_trip`.
+    pub fn write_frames(
+        &mut self,
+        receiver: &mut Receiver,
+        buffer: &mut Vec<u8>,
+        end: usize,
+        now: Time,
+        reordering_window: Duration,
+        round_trip: Duration,
+    ) {
         if std::mem::take(&mut self.is_pong_due) {
             Frame::Pong(self.pong_token).encode(buffer);
         } else if std::mem::take(&mut self.is_progress_due) {
             Frame::Progress.encode(buffer);
         }
         while buffer.len() + MAX_FRAME_HEADER_BYTES <= end
-            && let Some(ack) = receiver.pop_ack()
+            && let Some(ack) = receiver.pop_ack(now, reordering_window)
         {
             Frame::Ack(ack).encode(buffer);
         }
@@ -106,7 +117,10 @@ impl AckScheduler {
             return;
         }
         (self.deadline, self.is_urgent, self.unacknowledged_bytes) = (None, false, 0);
-        if self.gap_repeat_count > 0 && receiver.has_message_gap() {
+        if let Some(start) = receiver.repeat_withheld_acks() {
+            self.deadline = Some(start + reordering_window);
+        } else if self.gap_repeat_count > 0 && receiver.has_message_gap() {
+            let repeat_at = now + (round_trip + MAX_ACK_DELAY);
             (self.gap_repeat_count, self.deadline) = (self.gap_repeat_count - 1, Some(repeat_at));
             receiver.repeat_acks();
         }

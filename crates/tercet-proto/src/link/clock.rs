@@ -37,6 +37,11 @@ impl PeerClock {
         self.estimate + (now - self.sampled_at)
     }
 
+    /// Returns how much longer than the latest sample a packet took that was sent before it, at `sent_at`.
+    pub fn compute_lateness(&self, now: Time, sent_at: Time) -> Duration {
+        (self.latest_sample - sent_at).saturating_add(now - self.sampled_at)
+    }
+
     /// Omits an old echo, which would measure the difference of the clock rates.
     pub fn create_timestamp(&self, now: Time) -> Timestamp {
         let age = now - self.sampled_at;

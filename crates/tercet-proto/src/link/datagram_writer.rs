@@ -145,7 +145,7 @@ impl Link {
             Frame::Ping(self.datagram.challenge).encode(buffer);
         }
         if self.uses_datagrams() && !defers_ack {
-            self.write_acks(now, buffer, frames_end);
+            self.write_acks(transport, buffer, frames_end);
         }
         // The datagram may end with `ImmediateAck`, or with an `Ack` and `DeferAck`.
         let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
@@ -157,7 +157,7 @@ impl Link {
             buffer.extend_from_slice(self.sender.read(segment));
         }
         if defers_ack && !self.sender.messages.has_data() {
-            self.write_acks(now, buffer, frames_end - 1);
+            self.write_acks(transport, buffer, frames_end - 1);
             if self.acks.deadline.is_none() {
                 Frame::DeferAck.encode(buffer);
                 self.recovery.set_ack_deferred(true);

@@ -27,6 +27,7 @@ mod path_selection;
 mod receiver;
 mod record_writer;
 mod recovery;
+mod reordering;
 mod round_trip;
 mod send_channel;
 mod sender;
@@ -61,7 +62,7 @@ use crate::crypto::keys::{KeySchedule, PacketKey};
 use crate::handshake::{Agreement, Role, Ticket};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
-use crate::timers::{INITIAL_TIMEOUT, MAX_ACK_DELAY, PROBE_INTERVAL};
+use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
@@ -244,16 +245,21 @@ impl Link {
         let (session, channel) = (self.key, segment.channel);
         let may_buffer = transport.reassembly_bytes < transport.config.max_buffered_bytes / 16;
         if channel != ChannelId::MESSAGES || segment.bytes.len() >= MIN_BULK_BYTES {
+            let window = transport.reordering.get(transport.now, self.round_trip());
             let scheduler = &mut transport.transfers[Direction::Incoming];
             scheduler.record_burst(transport.now, self.key, self.acks.unacknowledged_bytes());
-            scheduler.record_loss(transport.now, session, self.receiver.count_skipped_bytes(&segment));
+            scheduler.record_loss(
+                transport.now,
+                session,
+                self.receiver.count_lost_bytes(transport.now, &segment, window),
+            );
             scheduler.record_transfer(transport.now, session, segment.bytes.len());
             scheduler.record_delivery(transport.now, session, segment.bytes.len());
         }
         // A stream's segment has already waited at the front of the queue.
         let mut index = if channel == ChannelId::MESSAGES { transport.events.len() } else { 0 };
         transport.reassembly_bytes -= self.receiver.reassembly_bytes();
-        let is_urgent = self.receiver.receive(segment, may_buffer, |bytes| {
+        let is_urgent = self.receiver.receive(transport.now, segment, may_buffer, |bytes| {
             transport.events.insert(index, LinkEvent::Data(channel, bytes));
             index += 1;
         });
@@ -419,9 +425,10 @@ impl Link {
     }
 
     #[inline]
-    fn write_acks(&mut self, now: Time, buffer: &mut Vec<u8>, end: usize) {
-        let repeat_at = now + (self.round_trip() + MAX_ACK_DELAY);
-        self.acks.write_frames(&mut self.receiver, buffer, end, repeat_at);
+    fn write_acks(&mut self, transport: &Transport, buffer: &mut Vec<u8>, end: usize) {
+        let (now, round_trip) = (transport.now, self.round_trip());
+        let window = transport.reordering.get(now, round_trip);
+        self.acks.write_frames(&mut self.receiver, buffer, end, now, window, round_trip);
     }
 
     #[inline]

@@ -38,6 +38,9 @@ impl Link {
             if header.path == PathKind::Datagram {
                 self.datagram.mtu.record_arrival(transport, length);
             }
+        } else if header.path == PathKind::Datagram {
+            let lateness = self.clock.compute_lateness(transport.now, timestamp.sent_at);
+            transport.reordering.add_sample(transport.now, lateness, self.round_trip());
         }
         while !plaintext.is_empty() {
             match Frame::decode_or_skip(&mut plaintext)? {

@@ -5,9 +5,13 @@
 
 use super::Link;
 use super::connection_path::Demand;
+use super::recovery::INITIAL_WINDOW_BYTES;
 use super::sender::BULK_BYTES;
 use crate::Time;
 use crate::packet::{ChannelId, PathKind, SegmentHeader};
+
+/// The round trips for which a backlog may stay in datagrams after a loss.
+const MAX_LOSSY_ROUNDS: usize = 8;
 
 impl Link {
     /// A blocked or unvalidated path is still tried until a connection replaces it.
@@ -40,7 +44,7 @@ impl Link {
     /// Whether the backlog is worth a connection.
     fn has_bulk_data(&self) -> bool {
         let message_bytes = self.sender.messages.backlog().unsent;
-        self.has_bulk_streams() || (message_bytes >= BULK_BYTES && !self.tokens.covers(message_bytes))
+        self.has_bulk_streams() || (message_bytes >= BULK_BYTES && self.is_bulk(message_bytes))
     }
 
     /// Whether bytes may leave in a datagram now.
@@ -124,7 +128,13 @@ impl Link {
     }
 
     fn has_bulk_streams(&self) -> bool {
-        !self.tokens.covers(self.sender.stream_backlog().unsent)
+        self.is_bulk(self.sender.stream_backlog().unsent)
+    }
+
+    /// Datagrams repair one gap in each round trip, so a smaller backlog is worth a connection once losses have slowed them.
+    fn is_bulk(&self, unsent_bytes: usize) -> bool {
+        let window = self.recovery.window;
+        !self.tokens.covers(unsent_bytes) || (window < INITIAL_WINDOW_BYTES && unsent_bytes > MAX_LOSSY_ROUNDS * window)
     }
 
     fn sends_messages_on_connection(&self) -> bool {

@@ -1,10 +1,12 @@
 //! The incoming channels of a session: duplicate suppression, reassembly and acknowledgement.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 
 use super::recovery::MAX_WINDOW_BYTES;
+use crate::Time;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::packet::{Ack, ChannelId, Segment};
 
@@ -25,7 +27,10 @@ pub(super) struct Receiver {
 struct Extension {
     stream_offsets: BTreeMap<ChannelId, u64>,
     pending_acks: BTreeSet<ChannelId>,
-    out_of_order: BTreeMap<(ChannelId, u64), Bytes>,
+    /// The channels whose latest acknowledgement omitted a gap that may be due to reordering.
+    withheld_gaps: BTreeSet<ChannelId>,
+    /// Each segment has the time since which the bytes before it have been missing.
+    out_of_order: BTreeMap<(ChannelId, u64), (Time, Bytes)>,
     /// The size of `out_of_order`.
     reassembly_bytes: usize,
 }
@@ -34,6 +39,7 @@ impl Empty for Extension {
     const EMPTY: &'static Self = &Self {
         stream_offsets: BTreeMap::new(),
         pending_acks: BTreeSet::new(),
+        withheld_gaps: BTreeSet::new(),
         out_of_order: BTreeMap::new(),
         reassembly_bytes: 0,
     };
@@ -67,16 +73,25 @@ impl Receiver {
         !self.extension.stream_offsets.is_empty()
     }
 
-    /// Returns how many bytes are missing between the channel's latest bytes and `segment`.
-    pub fn count_skipped_bytes(&self, segment: &Segment) -> u64 {
-        let last_segment = self.list_segments(segment.channel).next_back();
-        let end = last_segment.map(|(start, bytes)| start.saturating_add(bytes.len() as u64));
-        end.or_else(|| self.find_offset(segment.channel)).map_or(0, |end| segment.offset.saturating_sub(end))
+    /// Returns the lost bytes that `segment` reveals. Without a `reordering_window` those are the bytes that it skips, which
+    /// is known a round trip sooner. Otherwise they are its own, if they have been missing for longer than that.
+    #[inline]
+    pub fn count_lost_bytes(&self, now: Time, segment: &Segment, reordering_window: Duration) -> u64 {
+        let Some(delivered) = self.find_offset(segment.channel) else { return 0 };
+        if reordering_window.is_zero() {
+            let last = self.list_segments(segment.channel, 0).next_back();
+            let end = last.map_or(delivered, |(offset, _, length)| offset.saturating_add(length as u64));
+            return segment.offset.saturating_sub(end);
+        }
+        let is_lost = self.find_segment(segment.channel, segment.offset).is_some_and(|(next_offset, start)| {
+            (delivered..next_offset).contains(&segment.offset) && now - start > reordering_window
+        });
+        if is_lost { segment.bytes.len() as u64 } else { 0 }
     }
 
     /// Passes each byte to `deliver` once and in order. Returns whether the sender should learn of a
     /// duplicate or a gap at once. A segment that is dropped here is retransmitted.
-    pub fn receive(&mut self, segment: Segment, may_buffer: bool, mut deliver: impl FnMut(Bytes)) -> bool {
+    pub fn receive(&mut self, now: Time, segment: Segment, may_buffer: bool, mut deliver: impl FnMut(Bytes)) -> bool {
         let Segment { channel, offset, bytes } = segment;
         let Some(mut delivered) = self.find_offset(channel) else { return false };
         let is_urgent = offset != delivered || self.find_gap_end(channel).is_some();
@@ -84,9 +99,11 @@ impl Receiver {
         if offset <= delivered {
             next = Some((offset, bytes));
         } else if may_buffer && self.reassembly_bytes() + compute_charge(&bytes) <= MAX_REASSEMBLY_BYTES {
+            let start = self.find_segment(channel, offset).map_or(now, |(_, start)| start);
             let Extension { out_of_order, reassembly_bytes, .. } = &mut *self.extension;
             *reassembly_bytes += compute_charge(&bytes);
-            *reassembly_bytes -= out_of_order.insert((channel, offset), bytes).as_ref().map_or(0, compute_charge);
+            *reassembly_bytes -=
+                out_of_order.insert((channel, offset), (start, bytes)).map_or(0, |(_, bytes)| compute_charge(&bytes));
         }
         while let Some((offset, mut bytes)) = next {
             let duplicate_count = delivered - offset;
@@ -98,11 +115,11 @@ impl Receiver {
             next = self.pop_segment(channel, delivered);
         }
         if channel == ChannelId::MESSAGES {
-            (self.message_offset, self.is_message_ack_pending) = (delivered, true);
+            self.message_offset = delivered;
         } else {
             self.extension.stream_offsets.insert(channel, delivered);
-            self.extension.pending_acks.insert(channel);
         }
+        self.schedule_ack(channel);
         is_urgent
     }
 
@@ -110,6 +127,20 @@ impl Receiver {
     pub fn repeat_acks(&mut self) {
         self.is_message_ack_pending = true;
         self.extension.pending_acks = self.extension.stream_offsets.keys().copied().collect();
+    }
+
+    /// Schedules another acknowledgement of each channel whose gap was omitted. Returns the start of the oldest such gap.
+    #[inline]
+    pub fn repeat_withheld_acks(&mut self) -> Option<Time> {
+        self.extension.withheld_gaps.first()?;
+        let mut oldest = None;
+        for channel in std::mem::take(&mut self.extension.withheld_gaps) {
+            if let Some((_, start)) = self.find_segment(channel, 0) {
+                oldest = Some(start.min(oldest.unwrap_or(start)));
+                self.schedule_ack(channel);
+            }
+        }
+        oldest
     }
 
     pub fn has_message_gap(&self) -> bool {
@@ -120,14 +151,31 @@ impl Receiver {
         self.is_message_ack_pending || !self.extension.pending_acks.is_empty()
     }
 
+    /// Omits a gap that has not lasted for `reordering_window`.
     #[inline]
-    pub fn pop_ack(&mut self) -> Option<Ack> {
+    pub fn pop_ack(&mut self, now: Time, reordering_window: Duration) -> Option<Ack> {
         let channel = match std::mem::take(&mut self.is_message_ack_pending) {
             true => ChannelId::MESSAGES,
             false => self.has_streams().then(|| self.extension.pending_acks.pop_first())??,
         };
         let offset = self.find_offset(channel)?;
-        Some(Ack { channel, offset, gap: self.find_gap_end(channel).map_or(0, |end| end - offset) })
+        let gap = match self.find_segment(channel, 0) {
+            Some((_, start)) if now - start < reordering_window => {
+                self.extension.withheld_gaps.insert(channel);
+                0
+            }
+            segment => segment.map_or(0, |(end, _)| end - offset),
+        };
+        Some(Ack { channel, offset, gap })
+    }
+
+    #[inline]
+    fn schedule_ack(&mut self, channel: ChannelId) {
+        if channel == ChannelId::MESSAGES {
+            self.is_message_ack_pending = true;
+        } else {
+            self.extension.pending_acks.insert(channel);
+        }
     }
 
     /// Returns how many bytes of an open channel have been delivered.
@@ -137,20 +185,34 @@ impl Receiver {
         message_offset.or_else(|| self.extension.stream_offsets.get(&channel).copied())
     }
 
-    fn list_segments(&self, channel: ChannelId) -> impl DoubleEndedIterator<Item = (u64, &Bytes)> {
-        self.extension.out_of_order.range((channel, 0)..=(channel, u64::MAX)).map(|(key, bytes)| (key.1, bytes))
+    /// Returns the offset and the time of the channel's first out-of-order segment from `min_offset` on.
+    #[inline]
+    fn find_segment(&self, channel: ChannelId, min_offset: u64) -> Option<(u64, Time)> {
+        let (offset, time, _) =
+            (self.reassembly_bytes() > 0).then(|| self.list_segments(channel, min_offset).next())??;
+        Some((offset, time))
+    }
+
+    /// Returns the offset, the time and the length of each.
+    fn list_segments(
+        &self,
+        channel: ChannelId,
+        min_offset: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, Time, usize)> {
+        let segments = self.extension.out_of_order.range((channel, min_offset)..=(channel, u64::MAX));
+        segments.map(|(&(_, offset), (time, bytes))| (offset, *time, bytes.len()))
     }
 
     /// Returns the offset of the channel's first out-of-order segment.
     #[inline]
     fn find_gap_end(&self, channel: ChannelId) -> Option<u64> {
-        (self.reassembly_bytes() > 0).then(|| Some(self.list_segments(channel).next()?.0))?
+        Some(self.find_segment(channel, 0)?.0)
     }
 
     #[inline]
     fn pop_segment(&mut self, channel: ChannelId, max_offset: u64) -> Option<(u64, Bytes)> {
         let offset = self.find_gap_end(channel).filter(|&offset| offset <= max_offset)?;
-        let bytes = self.extension.out_of_order.remove(&(channel, offset))?;
+        let (_, bytes) = self.extension.out_of_order.remove(&(channel, offset))?;
         self.extension.reassembly_bytes -= compute_charge(&bytes);
         Some((offset, bytes))
     }
@@ -196,9 +258,10 @@ mod tests {
                 }
                 while network.len() > 4 {
                     let (offset, bytes) = network.swap_remove(rng.random_range(0..network.len()));
-                    receiver.receive(Segment { channel, offset, bytes }, true, |bytes| actual.extend(bytes));
+                    receiver
+                        .receive(Time::ZERO, Segment { channel, offset, bytes }, true, |bytes| actual.extend(bytes));
                 }
-                if let Some(ack) = receiver.pop_ack() {
+                if let Some(ack) = receiver.pop_ack(Time::ZERO, Duration::ZERO) {
                     sender.acknowledge(&ack);
                 }
             }

@@ -56,7 +56,7 @@ impl Link {
                     record.push(RecordPacket::Encoded(self.response().to_vec().into()));
                 }
             }
-            record.push(self.create_record_packet(transport.now, if is_control_packet { 0 } else { max_bytes }));
+            record.push(self.create_record_packet(transport, if is_control_packet { 0 } else { max_bytes }));
         }
         if record.len() == 0 {
             return None;
@@ -69,16 +69,16 @@ impl Link {
         Some(record)
     }
 
-    fn create_record_packet(&mut self, now: Time, mut capacity: usize) -> RecordPacket {
+    fn create_record_packet(&mut self, transport: &Transport, mut capacity: usize) -> RecordPacket {
         let (mut head, mut body) = (Vec::with_capacity(256), Bytes::new());
-        let packet = self.begin_packet(now, PathKind::Connection, &mut head);
+        let packet = self.begin_packet(transport.now, PathKind::Connection, &mut head);
         let activity = self.connection.activity_mut();
         if take(&mut activity.is_ping_due) {
             activity.is_ping_unanswered = true;
             Frame::Ping(0).encode(&mut head);
         }
         self.write_ack_request(&mut head);
-        self.write_acks(now, &mut head, MAX_CONTROL_BYTES / 2);
+        self.write_acks(transport, &mut head, MAX_CONTROL_BYTES / 2);
         while capacity > 0
             && let Some(segment) = self.take_connection_segment(capacity)
         {

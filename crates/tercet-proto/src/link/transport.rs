@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::mapped_addresses::MappedAddresses;
 use super::mtu::SizeHistory;
+use super::reordering::ReorderingWindow;
 use super::round_trip::RoundTripEstimator;
 use crate::crypto::Tag;
 use crate::handshake::{self, Handshakes, Responder, SessionInfo};
@@ -92,6 +93,7 @@ pub(crate) struct Transport {
     pub(super) round_trip: RoundTripEstimator,
     /// The network counts as lossy for a while after a datagram to this node was lost.
     lossy_until: Time,
+    pub(super) reordering: ReorderingWindow,
     pub(super) sizes: SizeHistory,
     /// The latest report for each destination. A link reads it at its next timeout, so links need no index by address.
     datagram_errors: HashMap<SocketAddr, (Time, DatagramError)>,
@@ -123,6 +125,7 @@ impl Transport {
             rng,
             round_trip: RoundTripEstimator::default(),
             lossy_until: Time::ZERO,
+            reordering: ReorderingWindow::default(),
             sizes: SizeHistory::default(),
             datagram_errors: HashMap::new(),
         }

@@ -223,6 +223,39 @@ fn repair_a_long_gap_without_a_timeout() {
     assert_eq!(network.statistics(CLIENT).counters.retransmissions, 0);
 }
 
+/// Sends ten datagrams of a stream, of which the second takes `delay_ms` longer. Returns the client's repeated datagrams.
+fn send_with_a_late_datagram(network: &mut Network, delay_ms: Option<u64>) -> usize {
+    let expected_bytes = network.nodes[HOST].stream_bytes + 10_000;
+    let initial_bytes = network.peer_statistics(CLIENT, HOST).bytes_sent;
+    network.max_datagram_bytes = Some(1232);
+    network.start_stream(CLIENT, HOST, 10_000);
+    network.run_node(CLIENT);
+    let late_datagram = network.nodes[HOST].inbox.remove(2);
+    network.run_for(1 + delay_ms.unwrap_or(0));
+    network.nodes[HOST].inbox.extend(delay_ms.map(|_| late_datagram));
+    network.run_until(|network| network.nodes[HOST].stream_bytes == expected_bytes);
+    network.run_for(100);
+    (network.peer_statistics(CLIENT, HOST).bytes_sent - initial_bytes - 10_000) as usize / 1200
+}
+
+#[test]
+fn repair_a_loss_but_no_reordering_once_a_datagram_was_late() {
+    let mut network = Network::create_pair(0);
+    let counts = [Some(4), Some(4), Some(2), None].map(|delay_ms| send_with_a_late_datagram(&mut network, delay_ms));
+    assert_eq!((&counts[1..], network.statistics(CLIENT).counters.retransmissions), (&[0, 0, 1][..], 0));
+}
+
+#[test]
+fn move_a_short_backlog_to_a_connection_if_losses_slow_its_datagrams() {
+    for (is_lossy, expected_count) in [(false, 0), (true, 1)] {
+        let mut network = Network::create_pair(0);
+        network.lost_indexes = Vec::from_iter((0..1000).step_by(5).filter(|_| is_lossy));
+        network.start_stream(CLIENT, HOST, 200_000);
+        network.run_until(|network| network.nodes[HOST].stream_bytes == 200_000);
+        assert_eq!(network.dial_count, expected_count);
+    }
+}
+
 #[test]
 fn set_no_timer_for_data_that_was_acknowledged() {
     let mut network = Network::create_pair(100);
