@@ -14,6 +14,7 @@ pub(super) struct Activity {
     /// Stream bytes were written after the latest `ImmediateAck`.
     pub has_new_stream_bytes: bool,
     pub record_sizer: RecordSizer,
+    pub written_bytes: u64,
     /// When the connection is abandoned unless it makes progress.
     pub stall_at: Time,
     /// Bytes were seen to move, although too slowly for acknowledgements.
@@ -30,6 +31,7 @@ impl Activity {
         is_ack_request_due: false,
         has_new_stream_bytes: false,
         record_sizer: RecordSizer::INITIAL,
+        written_bytes: 0,
         stall_at: Time::MAX,
         is_slow: false,
         partial_packet: None,

@@ -4,9 +4,12 @@
 //! Each datagram repeats its sender's [`ConnectionSignal`], so the negotiation needs no acknowledgements. If datagrams fail,
 //! either node dials without a grant.
 
+mod bulk_backoff;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::bulk_backoff::BulkBackoff;
 use super::Transport;
 use super::connection_activity::Activity;
 use crate::io::SessionKey;
@@ -53,6 +56,8 @@ pub(super) struct ConnectionPath {
     pub is_address_proven: bool,
     /// A closed connection may have delivered unacknowledged bytes, so their acknowledgement proves nothing about datagrams.
     pub has_ambiguous_bytes: bool,
+    /// The last working connection was closed and did not stall, as when its peer's process ends.
+    pub was_closed: bool,
     slot: LazyBox<Slot>,
 }
 
@@ -67,6 +72,7 @@ struct Slot {
     dial_failure_count: u8,
     /// The latest attempt to get a connection for bulk data failed.
     is_unavailable: bool,
+    bulk_backoff: BulkBackoff,
 
     signal: Option<ConnectionSignal>,
     peer_signal: Option<ConnectionSignal>,
@@ -84,6 +90,7 @@ impl Empty for Slot {
         is_fallback: false,
         dial_failure_count: 0,
         is_unavailable: false,
+        bulk_backoff: BulkBackoff::INITIAL,
         signal: None,
         peer_signal: None,
         signal_at: None,
@@ -113,6 +120,10 @@ impl ConnectionPath {
         matches!(self.slot.state, State::Absent)
     }
 
+    pub fn is_dialing(&self) -> bool {
+        matches!(self.slot.state, State::Dialing(..))
+    }
+
     pub fn is_validated(&self) -> bool {
         matches!(self.slot.state, State::Validated(_))
     }
@@ -129,7 +140,12 @@ impl ConnectionPath {
 
     /// Whether bulk data must use datagrams.
     pub fn is_unavailable(&self) -> bool {
-        self.slot.is_unavailable
+        self.slot.is_unavailable || self.has_failed_bulk()
+    }
+
+    /// Whether a recent connection has lost bulk data, which should avoid further ones.
+    pub fn has_failed_bulk(&self) -> bool {
+        self.slot.bulk_backoff.is_active()
     }
 
     pub fn is_queued(&self, transport: &Transport) -> bool {
@@ -154,6 +170,13 @@ impl ConnectionPath {
         transport.pool.abort(id);
         self.detach(transport, round_trip);
         true
+    }
+
+    pub fn restart_fallback_dial(&mut self, transport: &mut Transport) {
+        if !self.is_queued(transport) {
+            self.cancel_fallback_dial(transport, Duration::ZERO);
+            self.limit_dial_backoff(transport.now);
+        }
     }
 
     pub fn limit_dial_backoff(&mut self, deadline: Time) {
@@ -189,10 +212,13 @@ impl ConnectionPath {
     /// Requests, keeps or releases a slot, and chooses the signal for the peer.
     #[inline]
     pub fn update(&mut self, transport: &mut Transport, key: SessionKey, demand: Demand, round_trip: Duration) {
+        if self.has_failed_bulk() {
+            self.slot.bulk_backoff.update(transport.now);
+        }
         let is_unused =
             matches!(*self.slot, Slot { state: State::Absent, signal: None, peer_signal: None, signal_at: None, .. });
         if is_unused && demand == Demand::None {
-            if self.slot.next_dial_at <= transport.now && !self.slot.is_fallback {
+            if self.slot.next_dial_at <= transport.now && !(self.slot.is_fallback || self.has_failed_bulk()) {
                 self.slot = LazyBox::default();
             }
         } else {
@@ -256,6 +282,16 @@ impl ConnectionPath {
         (self.slot.state, self.slot.dial_failure_count, self.slot.next_dial_at) = (State::Validated(id), 0, Time::ZERO);
         (self.slot.peer_signal, self.slot.is_unavailable) = (None, false);
         self.slot.activity.record_packet();
+    }
+
+    /// Call it before `detach`, with the bytes that were unacknowledged on the connection.
+    pub fn record_close(&mut self, transport: &mut Transport, lost_bytes: usize) {
+        if self.is_validated() {
+            self.was_closed = transport.now < self.slot.activity.stall_at;
+        }
+        self.has_ambiguous_bytes |= lost_bytes > 0;
+        let slot = &mut *self.slot;
+        slot.is_unavailable |= slot.bulk_backoff.record_close(transport, &slot.activity, lost_bytes);
     }
 
     /// Forgets the connection, which has closed or is closing.

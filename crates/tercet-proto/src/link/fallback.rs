@@ -66,6 +66,10 @@ impl Link {
         if !self.is_datagram_path_failing() && (self.compute_fallback_time() <= transport.now || is_port_closed) {
             self.start_silence(transport);
         }
+        // The last chance of a session without datagrams must not wait for a backoff or for the kernel's next SYN.
+        if !self.datagram.is_working() && self.liveness.is_final_ping_due(transport.now) {
+            self.connection.restart_fallback_dial(transport);
+        }
         // A closed port must end waiting calls quickly. Thousands of idle peers can die at once, so they use the budget.
         let has_waiter =
             self.liveness.is_awaiting() || (self.sender.backlog().unacknowledged > 0 && !self.liveness.is_suspect());

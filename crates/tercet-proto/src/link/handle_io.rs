@@ -207,9 +207,10 @@ impl LinkHandle<'_> {
 
     pub fn detach_connection(&mut self, id: ConnectionId, is_refused: bool) {
         if let Some((link, transport)) = self.schedule().filter(|(link, _)| link.connection.id() == Some(id)) {
+            let is_failed_dial = is_refused || link.connection.is_dialing();
             link.detach_connection(transport);
-            if is_refused {
-                link.handle_refused_dial(transport);
+            if is_failed_dial {
+                link.handle_failed_dial(transport, is_refused);
             }
         } else {
             self.update_initiator(|initiator, context| initiator.handle_dial_failure(context, id, is_refused));

@@ -11,6 +11,8 @@ use crate::timers::{
 
 /// The pings of a node that is cut off from all of its peers, in a `PROBE_INTERVAL`, unless their leases need more.
 const MAX_PINGS_PER_INTERVAL: u32 = 128;
+/// A partition as long as the lease can end 1/96 of the lease before the expiry. Pings are due these fractions before it.
+const FINAL_PING_DIVISORS: [u32; 2] = [112, 224];
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -172,7 +174,9 @@ impl Liveness {
         }
         let max_interval = self.lease_duration() / 32;
         let is_optional = self.is_suspect() && !needs_peer && !self.is_awaiting();
-        let optional_interval = if is_optional { (self.lease_expiry() - now) / 2 } else { Duration::ZERO };
+        let optional_interval =
+            if is_optional { (3 * max_interval).max((self.lease_expiry() - now) / 2) } else { Duration::ZERO };
+        let final_ping_at = self.list_final_ping_times().into_iter().find(|&time| time > now).unwrap_or(Time::MAX);
         let min_interval = CONTROL_RETRY_INTERVAL.min(Duration::from_millis(self.probe_interval_ms.into()));
         let probe = self.start_probe(now);
         let elapsed = now - probe.started_at;
@@ -185,9 +189,16 @@ impl Liveness {
             PROBE_INTERVAL.max(elapsed / 16).max(rate_limit)
         };
         let interval = elapsed.min(limit).max(min_interval + 2 * round_trip);
-        probe.next_ping_at = now + transport.rng.add_jitter(interval.min(max_interval).max(optional_interval));
+        let interval = transport.rng.add_jitter(interval.min(max_interval).max(optional_interval));
+        probe.next_ping_at = final_ping_at.min(now + interval);
         probe.ping_count = probe.ping_count.saturating_add(1);
         true
+    }
+
+    /// Whether the first of the pings just before the expiry is due.
+    pub fn is_final_ping_due(&self, now: Time) -> bool {
+        let [time, _] = self.list_final_ping_times();
+        time <= now && self.next_ping_at() <= time
     }
 
     /// Returns whether the peer has just become suspect.
@@ -201,6 +212,10 @@ impl Liveness {
         let probe = self.start_probe(now);
         probe.is_suspect = true;
         *probe.port_closed_at.get_or_insert(now) + PROBE_INTERVAL / 2
+    }
+
+    fn list_final_ping_times(&self) -> [Time; 2] {
+        FINAL_PING_DIVISORS.map(|divisor| self.lease_expiry().saturating_sub(self.lease_duration() / divisor))
     }
 
     /// Leaves time for a fallback to TCP.

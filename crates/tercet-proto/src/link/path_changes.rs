@@ -5,24 +5,30 @@ use std::net::SocketAddr;
 use super::recovery::Recovery;
 use super::{Link, LinkEvent, Transport};
 use crate::packet::{PathKind, Source};
-use crate::timers::PROBE_INTERVAL;
+use crate::timers::{PROBE_INTERVAL, RENEWAL_COUNT};
 use crate::{ConnectionId, PeerDescription, log_limited};
 
 impl Link {
     /// Forgets the link's connection. Its unacknowledged bytes are sent again on the next path.
     pub(super) fn detach_connection(&mut self, transport: &mut Transport) {
+        self.connection.record_close(transport, self.sender.backlog().on_connection());
         self.connection.detach(transport, self.min_round_trip());
         self.connection.rotate_address(&self.datagram.alternatives);
-        self.connection.has_ambiguous_bytes |= self.sender.backlog().on_connection() > 0;
         self.sender.rewind(PathKind::Connection);
     }
 
     /// A port that is closed on each path that has worked suggests that the peer's process has ended. A firewall reports the
     /// same for a live process, and nothing authenticates the report, so the session continues.
-    pub(super) fn handle_refused_dial(&mut self, transport: &mut Transport) {
-        let was_only_path = self.connection.is_address_proven && self.is_datagram_path_failing();
+    pub(super) fn handle_failed_dial(&mut self, transport: &mut Transport, is_refused: bool) {
+        // An initiator may refuse all dials, but while it lives it dials again for its next renewal.
+        let is_overdue = transport.now - self.last_arrival() > self.liveness.lease_duration() / RENEWAL_COUNT;
+        let has_tcp_worked = self.connection.is_address_proven || (self.connection.was_closed && is_overdue);
         let is_udp_closed = self.is_directly_reachable && self.is_port_closed(transport);
-        if !(was_only_path || is_udp_closed) {
+        let is_closed = match is_refused {
+            true => is_udp_closed || (has_tcp_worked && self.is_datagram_path_failing()),
+            false => is_udp_closed && !self.connection.is_address_proven,
+        };
+        if !is_closed {
             return;
         }
         if !self.liveness.is_suspect() {

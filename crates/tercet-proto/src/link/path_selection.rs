@@ -1,7 +1,8 @@
 //! The choice between a link's two paths.
 //!
 //! Small messages use datagrams even beside a connection, so that they pass bulk transfers. Short and slow streams use
-//! datagrams unless a connection is open. Bulk data waits for a connection, unless it gets no slot or dials fail.
+//! datagrams unless a connection is open. Bulk data waits for a connection, unless it gets no slot, dials fail,
+//! or connections lose it.
 
 use super::Link;
 use super::connection_path::Demand;
@@ -35,7 +36,7 @@ impl Link {
         if self.sender.has_streams() || self.sender.has_message_backlog() {
             self.tokens.refill(now);
             // Otherwise a link would leave the queue whenever its tokens covered its backlog, and never reach the front.
-            if self.has_bulk_streams() && !self.connection.carries_bulk() {
+            if self.has_bulk_streams() && !self.sends_bulk_on_connection() {
                 self.tokens.pause();
             }
         }
@@ -63,7 +64,7 @@ impl Link {
     /// because a connection would hide their losses from it.
     pub(super) fn take_datagram_segment(&mut self, max_length: usize, is_paced: bool) -> Option<SegmentHeader> {
         // A repair precedes new messages, because only one datagram may exceed a window that lost bytes fill.
-        let is_stream_first = self.sender.is_stream_repair_next() && !self.connection.carries_bulk();
+        let is_stream_first = self.sender.is_stream_repair_next() && !self.sends_bulk_on_connection();
         let segment = match is_stream_first {
             true => None,
             false if self.has_datagram_streams() => self.sender.take_shared_segment(PathKind::Datagram, max_length),
@@ -77,7 +78,7 @@ impl Link {
     }
 
     pub(super) fn take_connection_segment(&mut self, max_length: usize) -> Option<SegmentHeader> {
-        let segment = match (self.has_connection_messages(), self.connection.carries_bulk()) {
+        let segment = match (self.has_connection_messages(), self.sends_bulk_on_connection()) {
             (true, true) => self.sender.take_shared_segment(PathKind::Connection, max_length),
             (true, false) => self.sender.take_message_segment(PathKind::Connection, max_length),
             (false, true) => self.sender.take_stream_segment(PathKind::Connection, max_length),
@@ -98,7 +99,7 @@ impl Link {
             Demand::Fallback
         } else if self.silence.is_some() {
             Demand::None
-        } else if self.has_bulk_data() {
+        } else if self.has_bulk_data() && !self.connection.has_failed_bulk() {
             Demand::Bulk
         } else if self.is_idle() {
             Demand::None
@@ -116,14 +117,14 @@ impl Link {
         self.connection.is_connected()
             && (self.connection.has_control_frame()
                 || self.has_connection_messages()
-                || (self.connection.carries_bulk() && self.sender.has_stream_data())
+                || (self.sends_bulk_on_connection() && self.sender.has_stream_data())
                 || self.is_ack_due(now, PathKind::Connection))
     }
 
     fn has_datagram_streams(&self) -> bool {
         self.sender.has_stream_data()
             && self.uses_datagrams()
-            && !self.connection.carries_bulk()
+            && !self.sends_bulk_on_connection()
             && (!self.has_bulk_streams() || self.connection.is_unavailable() || self.recovery.is_repair_due)
     }
 
@@ -138,13 +139,20 @@ impl Link {
     }
 
     fn sends_messages_on_connection(&self) -> bool {
-        !self.uses_datagrams() || (self.connection.is_validated() && self.sender.has_message_backlog())
+        !self.uses_datagrams()
+            || (self.connection.is_validated()
+                && self.sender.has_message_backlog()
+                && !self.connection.has_failed_bulk())
+    }
+
+    fn sends_bulk_on_connection(&self) -> bool {
+        self.connection.carries_bulk() && !(self.connection.has_failed_bulk() && self.uses_datagrams())
     }
 
     /// A stream's announcement is repeated on the connection, so that its bytes cannot overtake it.
     fn has_connection_messages(&self) -> bool {
         let messages = &self.sender.messages;
-        (self.connection.carries_bulk() && self.sender.has_unreliable_announcement())
+        (self.sends_bulk_on_connection() && self.sender.has_unreliable_announcement())
             || (messages.reliable() < messages.end() && self.sends_messages_on_connection())
     }
 }

@@ -65,6 +65,7 @@ impl Link {
             transport.emit(LinkEvent::BacklogReduced);
         }
         self.connection.activity_mut().record_sizer.write = Some((transport.now, record.len()));
+        self.connection.activity_mut().written_bytes += record.len() as u64;
         self.bytes_sent += record.len() as u64;
         Some(record)
     }

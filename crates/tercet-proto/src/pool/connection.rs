@@ -52,12 +52,14 @@ pub(super) struct Connection {
     /// The session can do without the connection, because its datagrams work.
     pub is_bulk_only: bool,
     pub round_trip: Duration,
+    /// How long a dial has waited for its answer. The round trip of a new session includes its wait for the slot.
+    pub max_round_trip: Duration,
     /// A packet that does not come from a session's channels.
     pub pending_packet: Option<Bytes>,
     pub is_writable_signaled: bool,
     pub timer: Timer,
     pub stage: Stage,
-    stage_start: Time,
+    pub stage_start: Time,
     pub active_at: Time,
 }
 
@@ -70,6 +72,7 @@ impl Connection {
             is_session_idle: false,
             is_bulk_only: false,
             round_trip: Duration::ZERO,
+            max_round_trip: Duration::MAX,
             pending_packet: None,
             is_writable_signaled: false,
             timer: Timer::default(),
@@ -113,6 +116,16 @@ impl Connection {
             Stage::Queued | Stage::Draining => Time::MAX,
         };
         (now >= slice_end).then_some(EvictionCost::Reachability)
+    }
+
+    /// Whether it is a dial that the peer has not answered.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.stage, Stage::Dialing | Stage::Unanswered)
+    }
+
+    /// Whether it is a dial that has waited much longer than `answer_delay`, which other dials have needed.
+    pub fn is_overdue(&self, now: Time, answer_delay: Duration) -> bool {
+        self.is_unanswered() && now >= self.stage_start + TIME_SLICE + 4 * answer_delay.max(self.round_trip)
     }
 
     fn step_deadline(&self) -> Time {

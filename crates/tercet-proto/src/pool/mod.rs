@@ -2,9 +2,11 @@
 //!
 //! A session with datagrams never waits for a slot: the transfer scheduler admits few transfers at once, and one that finds
 //! the pool full continues in datagrams. Without datagrams, a dial waits in a queue, and an incoming connection in the
-//! kernel's. The pool then closes idle connections, those for bulk data, and those that have had their time slice.
+//! kernel's. The pool then closes idle connections, those for bulk data, those that have had their time slice, and dials
+//! that have waited much longer than others needed.
 
 mod connection;
+mod dial_queue;
 mod slots;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -19,6 +21,7 @@ pub(crate) use self::connection::CONNECTION_TIMEOUT;
 pub(crate) use self::slots::SlotKind;
 
 use self::connection::{Connection, EvictionCost, Stage, TIME_SLICE};
+use self::dial_queue::DialQueue;
 use self::slots::Slots;
 use crate::io::SessionKey;
 use crate::time::TimerSet;
@@ -36,8 +39,7 @@ pub(crate) struct Pool {
     config: Arc<Config>,
     slots: Slots,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
-    /// IDs increase, so the first has waited longest.
-    queued_dials: BTreeSet<ConnectionId>,
+    queued_dials: DialQueue,
     /// When each unused grant stops reserving a slot, since its peer may have failed.
     grants: VecDeque<Time>,
     /// The connections that were accepted while a grant was unused, except those of sessions without datagrams.
@@ -72,7 +74,7 @@ impl Pool {
     }
 
     pub fn is_queued(&self, id: ConnectionId) -> bool {
-        self.queued_dials.contains(&id)
+        self.queued_dials.contains(id)
     }
 
     pub fn eviction_count(&self) -> u64 {
@@ -127,10 +129,11 @@ impl Pool {
         let mut connection = Connection::new(now, address, kind);
         (connection.session, connection.round_trip) = (Some(session), round_trip);
         let id = self.insert(connection);
-        if kind == SlotKind::BulkDial || (self.queued_dials.is_empty() && self.slots.count_free(kind) > 0) {
+        if kind == SlotKind::BulkDial {
             self.take_slot(now, id);
         } else {
-            self.queued_dials.insert(id);
+            self.queued_dials.push(id, address);
+            self.start_queued_dials(now);
         }
         id
     }
@@ -160,6 +163,7 @@ impl Pool {
 
     /// Starts the timeout for the first packet of a dialled connection, whose length may be corrupt.
     pub fn mark_answered(&mut self, now: Time, id: ConnectionId) {
+        self.record_answer(now, id);
         self.advance_stage(now, id, Stage::Unanswered, Stage::Anonymous);
     }
 
@@ -169,6 +173,7 @@ impl Pool {
 
     /// Assigns a connection to the session whose fresh packet it has carried. Returns whether the session may write to it.
     pub fn validate(&mut self, now: Time, id: ConnectionId, session: SessionKey) -> bool {
+        self.record_answer(now, id);
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         // The connection's reader has its first session's key, and would accept that key's packets for a second one.
         let is_usable = *connection.session.get_or_insert(session) == session && connection.stage != Stage::Draining;
@@ -188,7 +193,7 @@ impl Pool {
     pub fn record_session_state(&mut self, id: ConnectionId, is_idle: bool, has_datagrams: bool, round_trip: Duration) {
         if let Some(connection) = self.connections.get_mut(&id) {
             (connection.is_session_idle, connection.is_bulk_only) = (is_idle, has_datagrams);
-            connection.round_trip = round_trip;
+            connection.round_trip = round_trip.min(connection.max_round_trip);
             if !has_datagrams {
                 self.granted_connections.remove(&id);
             }
@@ -224,6 +229,9 @@ impl Pool {
     /// Closes a connection without losing the bytes that are on it, unless its peer has never answered.
     pub fn close(&mut self, now: Time, id: ConnectionId) {
         let Some(connection) = self.connections.get(&id) else { return };
+        if connection.is_overdue(now, Duration::ZERO) {
+            self.queued_dials.record_silence(connection.address);
+        }
         match connection.stage {
             Stage::Draining => {}
             Stage::Queued | Stage::Dialing | Stage::Unanswered => self.abort(id),
@@ -249,7 +257,7 @@ impl Pool {
         let mut connection = self.connections.remove(&id)?;
         self.timers.disarm(&mut connection.timer, id);
         self.granted_connections.remove(&id);
-        if !self.queued_dials.remove(&id) {
+        if !self.queued_dials.remove(id) {
             self.slots.used_counts[connection.kind as usize] -= 1;
         }
         connection.session
@@ -282,11 +290,7 @@ impl Pool {
             if self.start_search(now) {
                 self.make_room(now);
             }
-            while self.slots.count_free(SlotKind::FallbackDial) > 0
-                && let Some(id) = self.queued_dials.pop_first()
-            {
-                self.take_slot(now, id);
-            }
+            self.start_queued_dials(now);
             if self.is_accept_waiting && self.slots.count_free(SlotKind::Accept) > 0 {
                 self.is_accept_waiting = false;
                 self.io_events.push_back(IoEvent::AcceptReady);
@@ -297,6 +301,21 @@ impl Pool {
 
     pub fn poll_io_event(&mut self) -> Option<IoEvent> {
         self.io_events.pop_front()
+    }
+
+    fn start_queued_dials(&mut self, now: Time) {
+        while self.slots.count_free(SlotKind::FallbackDial) > 0
+            && let Some(id) = self.queued_dials.pop(self.slots.compute_capacity(SlotKind::FallbackDial))
+        {
+            self.take_slot(now, id);
+        }
+    }
+
+    fn record_answer(&mut self, now: Time, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_unanswered()) {
+            connection.max_round_trip = now - connection.stage_start;
+            self.queued_dials.record_answer(id, connection.address, connection.max_round_trip);
+        }
     }
 
     fn has_waiters(&self) -> bool {
@@ -338,8 +357,15 @@ impl Pool {
         find_cost: impl Fn(&Connection) -> Option<EvictionCost>,
     ) {
         let connections = self.connections.iter().filter(|(_, connection)| connection.kind == kind);
+        let find_dial_cost = |id, connection: &Connection| {
+            let answer_delay = self.queued_dials.answer_delay.filter(|_| kind == SlotKind::FallbackDial)?;
+            (connection.is_overdue(now, answer_delay) && !self.queued_dials.is_protected(id))
+                .then_some(EvictionCost::Reachability)
+        };
         let mut candidates: Vec<_> = connections
-            .filter_map(|(&id, connection)| Some((find_cost(connection)?, connection.active_at, id)))
+            .filter_map(|(&id, connection)| {
+                Some((find_cost(connection).or_else(|| find_dial_cost(id, connection))?, connection.active_at, id))
+            })
             .collect();
         candidates.sort_unstable();
         let is_full = self.slots.count_free(kind) == 0 || self.has_waiters();

@@ -232,3 +232,75 @@ fn count_no_fallback_for_a_paused_peer_with_a_connection() {
     network.call_and_run(5000);
     assert_eq!(network.statistics(CLIENT).counters.path_fallbacks, 0);
 }
+
+#[test]
+fn keep_idle_sessions_through_a_partition_as_long_as_the_lease() {
+    use Firewall::{Accept, Drop};
+    for (udp, is_host_cut, are_clients_cut) in
+        [(Accept, true, true), (Accept, true, false), (Accept, false, true), (Drop, true, true)]
+    {
+        let mut network = Network::create_star(&Config::default(), 0);
+        network.nodes[HOST].udp = udp;
+        for _ in 0..40 {
+            let client = network.add_node(&Config::default(), false);
+            network.connect(client, HOST);
+        }
+        network.run_for(1000);
+        (1..=40).for_each(|client| network.link(client, HOST).probe());
+        network.run_for(7000);
+        // Only the sessions that renew last take part, just before they do.
+        let is_due = |network: &mut Network, client| {
+            let link = network.link(client, HOST);
+            (link.now() - link.last_arrival()).as_secs() >= 6
+        };
+        network.run_until(|network| (1..=40).filter(|&client| is_due(network, client)).count() <= 8);
+        let (clients, others): (Vec<_>, Vec<_>) = (1..=40).partition(|&client| is_due(&mut network, client));
+        assert!(!clients.is_empty());
+        others.into_iter().for_each(|client| network.link(client, HOST).close(SessionError::Idle));
+        network.run_for(5);
+        network.nodes.iter_mut().for_each(|node| node.is_paused = !std::mem::take(&mut node.errors).is_empty());
+        network.nodes[HOST].is_paused = false;
+        is_host_cut.then(|| network.set_firewall(HOST, Drop, Drop));
+        clients.iter().filter(|_| are_clients_cut).for_each(|&client| network.set_firewall(client, Drop, Drop));
+        network.max_read_bytes = Some(0);
+        network.run_for(60_000);
+        network.max_read_bytes = None;
+        network.set_firewall(HOST, udp, Accept);
+        clients.iter().for_each(|&client| network.set_firewall(client, Accept, Accept));
+        network.run_for(2000);
+        let errors = Vec::from_iter(network.nodes.iter().flat_map(|node| &node.errors));
+        assert!(errors.is_empty(), "has_udp={} is_host_cut={is_host_cut}: {errors:?}", udp == Accept);
+    }
+}
+
+#[test]
+fn report_a_killed_initiator_without_datagrams_once_its_renewal_is_overdue() {
+    for is_killed in [true, false] {
+        let mut network = Network::create_star(&Config::default(), 0);
+        network.add_node(&Config::default(), true);
+        network.nodes[HOST].udp = Firewall::Drop;
+        network.set_firewall(CLIENT, Firewall::Drop, Firewall::Reject);
+        network.connect(CLIENT, HOST);
+        network.call_and_run(1000);
+        network.close_connections();
+        network.nodes[CLIENT].is_paused = is_killed;
+        network.send_message(HOST, CLIENT, 4);
+        network.link(HOST, CLIENT).set_awaiting(true);
+        network.run_for(12_000);
+        // A live initiator behind a firewall dials again by itself.
+        assert_eq!(network.nodes[CLIENT].message_bytes, if is_killed { 0 } else { 4 });
+        assert_eq!(matches!(network.nodes[HOST].errors[..], [SessionError::PortClosed(_), ..]), is_killed);
+    }
+}
+
+#[test]
+fn report_a_killed_process_whose_firewall_drops_connections() {
+    for (waiter, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.link(waiter, peer).set_awaiting(true);
+        network.kill_node(peer);
+        network.nodes[peer].tcp = Firewall::Drop;
+        assert!(network.run_until(|network| !network.nodes[waiter].errors.is_empty()) < 6000);
+        assert!(matches!(network.nodes[waiter].errors[..], [SessionError::PortClosed(_)]));
+    }
+}

@@ -53,6 +53,7 @@ struct Socket {
     is_writable: bool,
     is_shutdown_requested: bool,
     is_write_closed: bool,
+    written_bytes: usize,
 }
 
 #[derive(Default)]
@@ -70,6 +71,8 @@ pub struct Network {
     pub dial_count: usize,
     /// The most bytes that a node reads from one connection in a millisecond.
     pub max_read_bytes: Option<usize>,
+    /// What happens to a connection once one end has written more than this many bytes.
+    pub connection_fault: Option<(usize, Firewall)>,
     /// The datagrams that were marked `is_peer_silent`.
     pub silent_datagram_count: usize,
     now: Time,
@@ -352,7 +355,16 @@ impl Network {
         for (&id, &socket) in &node.connections {
             if std::mem::take(&mut self.sockets[socket].is_writable) {
                 while let Some(record) = node.transport.connection(id).poll_record() {
-                    self.sockets[socket ^ 1].received.extend_from_slice(record.seal(&mut Vec::new()));
+                    let (bytes, written_bytes) =
+                        (record.seal(&mut Vec::new()).to_vec(), self.sockets[socket].written_bytes);
+                    self.sockets[socket].written_bytes += bytes.len();
+                    match self.connection_fault.filter(|&(max_bytes, _)| written_bytes + bytes.len() > max_bytes) {
+                        Some((_, Firewall::Drop)) => {}
+                        Some((_, Firewall::Reject)) => {
+                            [socket, socket ^ 1].into_iter().for_each(|end| self.sockets[end].is_write_closed = true)
+                        }
+                        _ => self.sockets[socket ^ 1].received.extend(bytes),
+                    }
                 }
             }
             self.sockets[socket].is_write_closed |= self.sockets[socket].is_shutdown_requested;

@@ -160,3 +160,51 @@ fn give_a_stream_a_part_of_a_path_that_messages_fill() {
         assert!((MIB / 2..3 * MIB).contains(&stream_bytes), "stream_bytes={stream_bytes}");
     }
 }
+
+#[test]
+fn send_bulk_data_in_datagrams_if_connections_open_but_carry_none() {
+    for fault in [(1200, Firewall::Drop), (20_000, Firewall::Reject), (100_000, Firewall::Drop)] {
+        for (sender, receiver, is_stream) in [(CLIENT, HOST, true), (HOST, CLIENT, true), (HOST, CLIENT, false)] {
+            let mut network = Network::create_pair(0);
+            network.connection_fault = Some(fault);
+            let channel = network.start_stream(sender, receiver, 0);
+            for index in 1..=20 {
+                match is_stream {
+                    true => network.link(sender, receiver).write_channel(channel, vec![0; MIB].into()),
+                    false => _ = network.send_message(sender, receiver, MIB),
+                }
+                let elapsed_ms = network.run_until(|network| {
+                    network.nodes[receiver].stream_bytes + network.nodes[receiver].message_bytes == index * MIB
+                });
+                assert!(elapsed_ms < 2500, "max_bytes={} index={index} elapsed_ms={elapsed_ms}", fault.0);
+            }
+            assert!(network.dial_count <= 5, "dial_count={}", network.dial_count);
+        }
+    }
+}
+
+#[test]
+fn return_bulk_data_to_connections_once_they_carry_it() {
+    let mut network = Network::create_pair(0);
+    network.connection_fault = Some((1200, Firewall::Drop));
+    let channel = network.start_stream(HOST, CLIENT, MIB);
+    network.run_until(|network| network.nodes[CLIENT].stream_bytes == MIB);
+    network.connection_fault = None;
+    network.run_for(15_000);
+    network.datagram_bytes = 0;
+    network.link(HOST, CLIENT).write_channel(channel, vec![0; 4 * MIB].into());
+    network.run_until(|network| network.nodes[CLIENT].stream_bytes == 5 * MIB);
+    assert!(network.datagram_bytes < MIB, "datagram_bytes={}", network.datagram_bytes);
+}
+
+#[test]
+fn use_a_connection_that_has_failed_bulk_data_once_datagrams_fail_too() {
+    let mut network = Network::create_pair(0);
+    network.connection_fault = Some((1200, Firewall::Drop));
+    let channel = network.start_stream(HOST, CLIENT, MIB);
+    network.run_until(|network| network.nodes[CLIENT].stream_bytes == MIB);
+    network.connection_fault = None;
+    network.nodes.iter_mut().for_each(|node| node.udp = Firewall::Drop);
+    network.link(HOST, CLIENT).write_channel(channel, vec![0; MIB].into());
+    assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == 2 * MIB) < 2500);
+}

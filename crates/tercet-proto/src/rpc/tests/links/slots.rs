@@ -194,3 +194,22 @@ fn delay_the_responders_redial_so_that_dials_do_not_cross() {
     network.nodes[CLIENT].is_paused = false;
     network.run_until(|network| network.nodes[CLIENT].message_bytes == 100);
 }
+
+#[test]
+fn reach_healthy_hosts_through_a_small_pool_while_others_are_cut_off() {
+    let mut network =
+        Network::create_star(&Config { max_connections: 4, paths: Paths::TcpOnly, ..Config::default() }, 0);
+    let (worker, healthy, cut_off) = (HOST, 1..=60, 61..=90);
+    for _ in 0..90 {
+        network.add_node(&Config::default(), true);
+    }
+    cut_off.clone().for_each(|host| network.set_firewall(host, Firewall::Drop, Firewall::Drop));
+    for (host, cut_off_host) in healthy.zip(cut_off.flat_map(|host| [Some(host), None])) {
+        cut_off_host.inspect(|&host| network.connect(worker, host));
+        network.connect(worker, host);
+        network.send_message(worker, host, 4);
+        network.run_for(100);
+    }
+    network.run_for(10_000);
+    assert_eq!(network.nodes.iter().filter(|node| node.message_bytes == 4).count(), 60);
+}
