@@ -125,6 +125,12 @@ impl Handshakes {
         self.node.lock_tickets(side).insert(peer, ticket);
     }
 
+    /// For a responder's session that has ended unconfirmed. Peers that only send first messages would otherwise fill the
+    /// store for `ticket_lifetime`.
+    pub fn erase_ticket(&mut self, peer: NodeId, session: SessionId) {
+        self.node.lock_tickets(Side::Responder).erase(peer, session);
+    }
+
     pub fn purge_tickets(&mut self, now: Time) {
         if self.ticket_purge_at.is_some_and(|deadline| deadline <= now) {
             let deadlines = [Side::Initiator, Side::Responder].map(|side| self.node.lock_tickets(side).purge(now));

@@ -123,9 +123,13 @@ impl Exchange {
         let Some((noise, payload)) = self.read_message(noise_message) else { return Step::ForgedResponse };
         let (secrets, secret) = noise.split();
         match Answer::decode(&mut payload.as_slice()) {
-            Ok(answer) => {
-                Step::Opened(source, self.mode, answer, secrets, Ticket { secret, expiry: self.ticket_expiry })
-            }
+            Ok(answer) => Step::Opened(
+                source,
+                self.mode,
+                answer,
+                secrets,
+                Ticket { secret, expiry: self.ticket_expiry, session: None },
+            ),
             Err(_) => Step::Violation("malformed handshake response"),
         }
     }

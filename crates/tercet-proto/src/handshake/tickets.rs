@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use crate::crypto::BoxedSecret;
-use crate::{NodeId, Time};
+use crate::{NodeId, SessionId, Time};
 
 /// Expired tickets are refused at once, and erased in batches at most this much later.
 const PURGE_DELAY: Duration = Duration::from_secs(60);
@@ -22,6 +22,8 @@ pub(crate) struct Ticket {
     pub secret: BoxedSecret,
     /// A resumption passes it on unchanged, so a stolen ticket opens later sessions only until then.
     pub expiry: Time,
+    /// The responder's session that it comes from.
+    pub session: Option<SessionId>,
 }
 
 impl Ticket {
@@ -59,6 +61,13 @@ impl TicketStore {
         self.tickets.remove(&peer).filter(|ticket| now < ticket.expiry)
     }
 
+    /// Erases the peer's ticket if it comes from `session`.
+    pub fn erase(&mut self, peer: NodeId, session: SessionId) {
+        if self.tickets.get(&peer).is_some_and(|ticket| ticket.session == Some(session)) {
+            self.tickets.remove(&peer);
+        }
+    }
+
     /// Erases the expired tickets, and returns when to call it again.
     pub fn purge(&mut self, now: Time) -> Option<Time> {
         self.tickets.retain(|_, ticket| now < ticket.expiry);
@@ -80,7 +89,7 @@ mod tests {
     fn create_store(capacity: usize, ticket_count: u8) -> TicketStore {
         let mut store = TicketStore::new(capacity);
         for index in 1..=ticket_count {
-            let ticket = Ticket { secret: box_secret(&[index; 32]), expiry: create_time(index) };
+            let ticket = Ticket { secret: box_secret(&[index; 32]), expiry: create_time(index), session: None };
             store.insert(NodeId::from_bytes([index; 32]), ticket);
             assert!(store.tickets.len() <= capacity);
         }

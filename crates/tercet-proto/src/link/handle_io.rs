@@ -94,6 +94,9 @@ impl LinkHandle<'_> {
                 transport.reassembly_bytes -= link.receiver.reassembly_bytes();
                 transport.link_count -= 1;
                 transport.keys_by_reset_token.remove(&link.remote_reset_token);
+                if link.unconfirmed.is_some() {
+                    transport.handshakes.erase_ticket(link.node_id, id);
+                }
                 if !link.is_initiator {
                     transport.responder.forget_session(link.node_id, link.cipher.remote_id);
                     transport.shared.mapped_addresses.remove_address(link.node_id, link.key);

@@ -206,3 +206,20 @@ fn resume_with_the_ticket_of_a_confirmed_session_that_replaces_an_unused_one() {
     let counters = network.statistics(HOST).counters;
     assert_eq!((counters.handshakes_completed, counters.handshakes_resumed, counters.tickets_rejected), (3, 1, 0));
 }
+
+#[test]
+fn keep_no_ticket_for_a_peer_that_never_answers_the_response() {
+    let mut network = Network::create_star(&Config { max_tickets: 4, ..Config::default() }, 1);
+    network.link(CLIENT, HOST).close(SessionError::Idle);
+    for _ in 0..8 {
+        let silent_peer = network.add_node(&Config::default(), false);
+        network.connect(silent_peer, HOST);
+        network.run_node(silent_peer);
+        network.nodes[silent_peer].is_paused = true;
+        network.run_for(80_000);
+    }
+    network.connect(CLIENT, HOST);
+    network.run_for(5);
+    let counters = network.statistics(HOST).counters;
+    assert_eq!((counters.handshakes_completed, counters.handshakes_resumed), (10, 1));
+}
