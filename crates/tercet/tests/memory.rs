@@ -6,7 +6,7 @@ use std::alloc::System;
 use std::time::Duration;
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
-use tercet::{ByteStream, Config, Node, NodeKey, Remote};
+use tercet::{ByteStream, Config, Grant, Node, NodeKey, Remote};
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
@@ -69,6 +69,23 @@ fn unredeemed_certificates_cost_no_memory_and_no_message() {
         let received_bytes = host.statistics().counters.bytes_received - received_before;
         println!("{GIFT_COUNT} certificates: both heaps grew by {growth} bytes; the host received {received_bytes}");
         assert!(growth < 8192 && received_bytes < 1024);
+    });
+}
+
+#[test]
+fn grant_costs_a_reference_no_more_than_its_encoded_size() {
+    run_alone(Config::default(), async |_host, sink| {
+        const REFERENCE_COUNT: i64 = 2000;
+        let (recipient, mut references) = (start_client().await, Vec::new());
+        let heap_before = get_heap_bytes();
+        for _ in 0..REFERENCE_COUNT {
+            let restricted = sink.as_reference().restrict(Grant::new().methods([""; 448]));
+            let gift: SinkRef = recipient.redeem(restricted.issue_certificate(recipient.id()).await.unwrap());
+            gift.ready().await.unwrap();
+            references.push(gift);
+        }
+        let byte_count = (get_heap_bytes() - heap_before) / REFERENCE_COUNT;
+        assert!(byte_count < 2048, "each reference takes {byte_count} bytes on its host and its holder");
     });
 }
 

@@ -79,7 +79,7 @@ define_wire_enum! {
         6 => Release { reference: ReferenceNumber, certificates: IssuedCertificates },
         /// The holder has received `Confirm`, so its handoff can no longer time out.
         7 => Accept(reference: ReferenceNumber),
-        8 => Revoke { revoker: RevokerId, last_expiry: Time },
+        8 => Revoke { revoker: RevokerId, last_expiry: Time, serials: RevokedSerials },
         /// Whether the giver holds revokers, so that the session is in use even without references.
         9 => KeepOpen(is_kept_open: bool),
         /// To a giver: the host of one of its gifts is silent, has stopped or has restarted.
@@ -231,6 +231,42 @@ impl IssuedCertificates {
         *self = Self { count: self.count + 1, last_expiry: self.last_expiry.max(expiry) };
     }
 }
+
+/// Some of the 64 numbers from `64 * index` on.
+#[derive(Clone, Copy)]
+pub(super) struct NumberBlock {
+    pub index: u64,
+    pub bitmap: u64,
+}
+
+wire_struct!(NumberBlock { index, bitmap });
+
+impl NumberBlock {
+    pub fn new(number: u64) -> Self {
+        Self { index: number / 64, bitmap: 1 << (number % 64) }
+    }
+}
+
+/// The serials of a revoker's latest certificates, in ascending order.
+#[derive(Default)]
+pub(super) struct RevokedSerials(pub Vec<NumberBlock>);
+
+impl RevokedSerials {
+    const MAX_BLOCKS: usize = 128;
+
+    pub fn record_serial(&mut self, Serial(serial): Serial) {
+        let block = NumberBlock::new(serial);
+        match self.0.last_mut() {
+            Some(last) if last.index == block.index => last.bitmap |= block.bitmap,
+            _ => {
+                self.0.drain(..(self.0.len() + 1).saturating_sub(Self::MAX_BLOCKS));
+                self.0.push(block);
+            }
+        }
+    }
+}
+
+wire_struct!(RevokedSerials { 0 <= Self::MAX_BLOCKS });
 
 /// Checkpoints of a session's certificates, oldest first. In each, the serials below `count` expire by `last_expiry`.
 /// The last covers every certificate.

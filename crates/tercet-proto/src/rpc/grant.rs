@@ -1,9 +1,10 @@
 //! Restrictions that a giver puts on a gift.
 
+use std::fmt;
 use std::time::Duration;
 
 use crate::wire::{Malformed, Wire, decode_list};
-use crate::{Limit, LimitError, MethodName, RejectReason};
+use crate::{Limit, LimitError, RejectReason};
 
 /// The method names of a grant must fit the first datagram of a handshake.
 const MAX_GRANT_BYTES: usize = 448;
@@ -21,7 +22,7 @@ const MAX_GRANT_BYTES: usize = 448;
 #[must_use]
 pub struct Grant {
     lifetime: Option<Duration>,
-    methods: Option<Vec<MethodName>>,
+    methods: Option<MethodNames>,
     forbids_onward_gifts: bool,
 }
 
@@ -38,7 +39,7 @@ impl Grant {
 
     /// Allows only the named methods. The names may total 448 bytes, counting one more for each.
     pub fn methods(self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        Self { methods: Some(names.into_iter().map(MethodName::new).collect()), ..self }
+        Self { methods: Some(names.into_iter().collect()), ..self }
     }
 
     /// Forbids passing the gift to any node other than its holder and its host.
@@ -53,7 +54,7 @@ impl Grant {
 
     /// Returns the allowed methods, if they are restricted.
     pub fn allowed_methods(&self) -> Option<impl Iterator<Item = &str>> {
-        self.methods.as_ref().map(|names| names.iter().map(MethodName::as_str))
+        self.methods.as_ref().map(MethodNames::iter)
     }
 
     /// Returns whether the gift can be passed on.
@@ -64,7 +65,7 @@ impl Grant {
     /// Returns a grant with the restrictions of both `self` and `other`.
     pub fn intersect(&self, other: &Self) -> Self {
         let methods = match (&self.methods, &other.methods) {
-            (Some(left), Some(right)) => Some(left.iter().filter(|name| right.contains(name)).cloned().collect()),
+            (Some(left), Some(right)) => Some(left.iter().filter(|name| right.contains(name)).collect()),
             (left, right) => left.as_ref().or(right.as_ref()).cloned(),
         };
         Self {
@@ -78,29 +79,60 @@ impl Grant {
     #[inline]
     pub fn check_method(&self, method: &str) -> Result<(), RejectReason> {
         match &self.methods {
-            Some(names) if !names.iter().any(|name| name == method) => Err(RejectReason::NotGranted {
+            Some(names) if !names.contains(method) => Err(RejectReason::NotGranted {
                 method: method.to_owned(),
-                granted: names.iter().map(MethodName::to_string).collect(),
+                granted: names.iter().map(str::to_owned).collect(),
             }),
             _ => Ok(()),
         }
     }
 
     pub(crate) fn check_size(&self) -> Result<(), LimitError> {
-        Limit::GrantBytes.check(self.methods.iter().flatten().map(|name| name.len() + 1).sum(), MAX_GRANT_BYTES)
+        let names = self.allowed_methods().into_iter().flatten();
+        Limit::GrantBytes.check(names.map(|name| name.len() + 1).sum(), MAX_GRANT_BYTES)
+    }
+}
+
+/// Encoded names in one buffer, since a host keeps a grant for each reference.
+#[derive(Clone, PartialEq, Eq)]
+struct MethodNames(Box<[u8]>);
+
+impl MethodNames {
+    fn iter(&self) -> impl Iterator<Item = &str> {
+        let mut input = &self.0[..];
+        std::iter::from_fn(move || Wire::decode(&mut input).ok())
+    }
+
+    fn contains(&self, method: &str) -> bool {
+        self.iter().any(|name| name == method)
+    }
+}
+
+impl<T: AsRef<str>> FromIterator<T> for MethodNames {
+    fn from_iter<I: IntoIterator<Item = T>>(names: I) -> Self {
+        let mut bytes = Vec::new();
+        names.into_iter().for_each(|name| name.as_ref().encode(&mut bytes));
+        Self(bytes.into())
+    }
+}
+
+impl fmt::Debug for MethodNames {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
     }
 }
 
 impl Wire<'_> for Grant {
     fn encode(&self, output: &mut Vec<u8>) {
         self.lifetime.encode(output);
-        self.methods.encode(output);
+        self.allowed_methods().map(Vec::from_iter).encode(output);
         self.forbids_onward_gifts.encode(output);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, Malformed> {
         let lifetime = Wire::decode(input)?;
-        let methods = bool::decode(input)?.then(|| decode_list(input, MAX_GRANT_BYTES)).transpose()?;
+        let methods = bool::decode(input)?.then(|| decode_list::<&str>(input, MAX_GRANT_BYTES)).transpose()?;
+        let methods = methods.map(MethodNames::from_iter);
         let grant = Self { lifetime, methods, forbids_onward_gifts: Wire::decode(input)? };
         grant.check_size().map(|()| grant).map_err(|_| Malformed)
     }

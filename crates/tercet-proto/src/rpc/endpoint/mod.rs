@@ -386,6 +386,11 @@ impl Endpoint {
             log_limited!(INFO, peer = %node_id, "evicted a session");
             self.0.update_session(key, |session| session.close(SessionError::Evicted));
         }
+        // An ended session is kept for its certificates.
+        let sessions = self.0.sessions.iter().filter(|&(key, _)| key != SessionKey::LOOPBACK);
+        for (_, session) in sessions.filter(|(_, session)| session.peer.node_id == node_id) {
+            self.0.tables.node.remove_issuer(session.link.id());
+        }
         keys.len()
     }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use super::HolderTimer;
 use crate::io::SessionKey;
+use crate::rpc::certificate::Claims;
+use crate::rpc::frame::RevokedSerials;
 use crate::rpc::ids::RevokerId;
 use crate::rpc::partition::{ImportMessage, Tables, Task};
 use crate::time::Timer;
@@ -17,9 +19,9 @@ pub(in crate::rpc) struct Revokers {
 
 pub(in crate::rpc) struct Revoker {
     handle_count: usize,
-    /// Each host's session, from the first gift until that host confirms or the session ends, with the last expiry of
-    /// its certificates. There are several only if a promise resolves to an object of another host.
-    hosts: Vec<(SessionKey, Time)>,
+    /// Each host's session, from the first gift until that host confirms or the session ends, with the last expiry and
+    /// the serials of its certificates. There are several only if a promise resolves to an object of another host.
+    hosts: Vec<(SessionKey, Time, RevokedSerials)>,
     is_revoked: bool,
     result: Result<(), ReferenceError>,
     /// Armed while the application waits for [`Event::Revoked`].
@@ -43,12 +45,16 @@ impl Revokers {
         self.entries.entry(id).and_modify(|revoker| revoker.handle_count += 1);
     }
 
-    /// Records a gift that the host behind `session` accepts until `expiry`.
-    pub fn bind(&mut self, id: RevokerId, session: SessionKey, expiry: Time) {
-        let Some(revoker) = self.entries.get_mut(&id) else { return };
-        match revoker.hosts.iter_mut().find(|host| host.0 == session) {
-            Some((_, last_expiry)) => *last_expiry = expiry.max(*last_expiry),
-            None => revoker.hosts.push((session, expiry)),
+    /// Records a gift of the host behind `session`, with the `claims` of its certificate if it has one.
+    pub fn bind(&mut self, id: RevokerId, session: SessionKey, claims: Option<&Claims>) {
+        let Some(Revoker { hosts, .. }) = self.entries.get_mut(&id) else { return };
+        let index = hosts.iter().position(|host| host.0 == session).unwrap_or_else(|| {
+            hosts.push((session, Time::ZERO, RevokedSerials::default()));
+            hosts.len() - 1
+        });
+        if let (Some(claims), (_, last_expiry, serials)) = (claims, &mut hosts[index]) {
+            *last_expiry = claims.expiry().max(*last_expiry);
+            serials.record_serial(claims.serial);
         }
     }
 }
@@ -59,7 +65,7 @@ impl Tables {
         let Some(revoker) = self.revokers.entries.get_mut(&id) else { return };
         revoker.handle_count -= 1;
         if revoker.handle_count == 0 {
-            for &(session, _) in revoker.hosts.iter().filter(|_| !revoker.is_revoked) {
+            for &(session, ..) in revoker.hosts.iter().filter(|_| !revoker.is_revoked) {
                 self.outbox.push(Task::Import(session, ImportMessage::ReleaseRevoker(id)));
             }
             self.holder_timers.disarm(&mut revoker.timer, HolderTimer::Revoker(id));
@@ -80,8 +86,10 @@ impl Tables {
     pub fn revoke(&mut self, id: RevokerId) {
         let Some(revoker) = self.revokers.entries.get_mut(&id) else { return };
         if !std::mem::replace(&mut revoker.is_revoked, true) {
-            for &(session, last_expiry) in &revoker.hosts {
-                self.outbox.push(Task::Import(session, ImportMessage::SendRevocation { revoker: id, last_expiry }));
+            for &mut (session, last_expiry, ref mut serials) in &mut revoker.hosts {
+                let message =
+                    ImportMessage::SendRevocation { revoker: id, last_expiry, serials: std::mem::take(serials) };
+                self.outbox.push(Task::Import(session, message));
             }
         }
         let due_at = self.now + self.config.handoff_timeout;

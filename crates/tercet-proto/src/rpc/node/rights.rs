@@ -1,10 +1,10 @@
 //! What a chain of gifts allows, and who can revoke it.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use super::lock;
 use crate::rpc::ids::ExportAddress;
+use crate::small_map::SmallMap;
 use crate::{Grant, Limit, ReferenceError, RejectReason, RevokerId, Time};
 
 /// The intersection of the grants along a chain of gifts.
@@ -61,7 +61,7 @@ impl Rights {
     pub fn register(&self, export: ExportAddress, now: Time) -> Result<(), ReferenceError> {
         Limit::RevocationDepth.check(self.groups().len(), RevokerId::MAX_DEPTH)?;
         for group in self.groups() {
-            lock(&group.0).as_mut().ok_or(ReferenceError::Revoked)?.insert(export);
+            lock(&group.0).as_mut().ok_or(ReferenceError::Revoked)?.insert(export, ());
         }
         if now < self.expiry { Ok(()) } else { Err(ReferenceError::GiftExpired) }
     }
@@ -77,18 +77,20 @@ impl Rights {
     }
 }
 
+pub(in crate::rpc) type GroupMembers = SmallMap<ExportAddress, ()>;
+
 /// The exports, in any partition, that one revoker ends; `None` once it has.
 ///
 /// An export joins before it starts a call, so a revocation either finds it or makes it fail to join.
-pub(in crate::rpc) struct RevocationGroup(Mutex<Option<BTreeSet<ExportAddress>>>);
+pub(in crate::rpc) struct RevocationGroup(Mutex<Option<GroupMembers>>);
 
 impl RevocationGroup {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Some(BTreeSet::new()))))
+        Arc::new(Self(Mutex::new(Some(GroupMembers::default()))))
     }
 
     /// Returns the members, and admits no further ones.
-    pub fn revoke(&self) -> BTreeSet<ExportAddress> {
+    pub fn revoke(&self) -> GroupMembers {
         lock(&self.0).take().unwrap_or_default()
     }
 }

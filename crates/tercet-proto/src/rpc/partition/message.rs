@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::crypto::Tag;
 use crate::io::SessionKey;
-use crate::rpc::frame::CallUpdate;
+use crate::rpc::frame::{CallUpdate, RevokedSerials};
 use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
@@ -56,7 +56,7 @@ pub(in crate::rpc) enum ImportMessage {
     RemovePlaceholder(PlaceholderNumber),
     RequestResolve(PlaceholderNumber),
     ReleaseRevoker(RevokerId),
-    SendRevocation { revoker: RevokerId, last_expiry: Time },
+    SendRevocation { revoker: RevokerId, last_expiry: Time, serials: RevokedSerials },
     ReportHostFailure(NodeId),
 }
 

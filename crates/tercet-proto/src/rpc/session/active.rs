@@ -141,20 +141,25 @@ impl ActiveSession<'_> {
     }
 
     fn end_link(&mut self, error: &ReferenceError) {
-        let last_arrival = self.context.link.last_arrival();
+        // A giver that is cut off issues certificates until its session ends. But the lease bounds what a dead one pins.
+        let last_issue = match error {
+            ReferenceError::Session(SessionError::LeaseExpired { .. }) => {
+                compute_last_issue(self.context.config(), self.context.link.last_arrival())
+            }
+            _ => self.context.now(),
+        };
         self.context.link.release();
-        self.end(error, last_arrival);
+        self.end(error, last_issue);
     }
 
     /// Breaks what this node holds through the session. Calls that it has received still run.
-    fn end(&mut self, error: &ReferenceError, last_arrival: Time) {
+    fn end(&mut self, error: &ReferenceError, last_issue: Time) {
         if self.context.peer.is_ended() {
             return;
         }
         self.context.peer.state = SessionState::Ended { at: self.context.now() };
         crate::log_line!(DEBUG, peer = ?self.context.peer.node_id, %error, "session ended");
-        let mut last_expiry = self.context.now().min(compute_last_issue(self.context.config(), last_arrival))
-            + self.context.config().certificate_ttl;
+        let mut last_expiry = self.context.now().min(last_issue) + self.context.config().certificate_ttl;
         if *error == ReferenceError::Session(SessionError::Evicted) {
             self.context.tables.node.remove_issuer(self.context.link.id());
             last_expiry = Time::ZERO;
@@ -306,7 +311,7 @@ impl ActiveSession<'_> {
                 context.tables.end_call(call, result);
             }
             StreamOwner::Export(number) => {
-                _ = self.exports.update(context, number, |export, _| export.stream_count -= 1)
+                _ = self.exports.update(context, number, |export, _| export.streams.take_element(&id))
             }
             StreamOwner::Arguments(call) => {
                 self.exports.update(context, call.reference, |export, context| match payload {

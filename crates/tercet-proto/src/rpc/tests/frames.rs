@@ -140,7 +140,11 @@ fn forget_a_revocation_with_an_unlimited_expiry_after_its_session() {
     let config = Config::default();
     let mut network = Network::new(&config);
     let reference = network.obtain_reference(CALLER, HOST);
-    let frame = ExportFrame::Revoke { revoker: network.endpoints[CALLER].create_revoker(), last_expiry: Time::MAX };
+    let frame = ExportFrame::Revoke {
+        revoker: network.endpoints[CALLER].create_revoker(),
+        last_expiry: Time::MAX,
+        serials: Default::default(),
+    };
     network.send_frame(CALLER, network.find_route(reference).session, &frame);
     for (isolated, expected_count) in [(None, 1), (Some(CALLER), 0)] {
         network.isolated = isolated;

@@ -186,7 +186,11 @@ fn keep_a_revocation_until_a_certificate_from_a_fast_clock_expires() {
     network.endpoints[CALLER].0.update_session(session, |session| {
         certificate.mac = certificate.claims.compute_mac(&session.context.peer.info().unwrap().issuing_key);
     });
-    network.send_frame(CALLER, session, &ExportFrame::Revoke { revoker, last_expiry: certificate.claims.expiry() });
+    network.send_frame(
+        CALLER,
+        session,
+        &ExportFrame::Revoke { revoker, last_expiry: certificate.claims.expiry(), serials: Default::default() },
+    );
     network.run_for(clock_error);
 
     let gift = network.endpoints[CALLEE].redeem(certificate);

@@ -8,6 +8,7 @@ mod closed_ports;
 mod deferred_start;
 mod drain;
 mod frames;
+mod host_state;
 mod limits;
 pub mod links;
 mod liveness;

@@ -7,8 +7,8 @@ use super::Export;
 use crate::rpc::frame::{CallFlags, CallUpdate, ImportFrame};
 use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::partition::ExportMessage;
+use crate::rpc::session::Context;
 use crate::rpc::session::call_queue::{IncomingCall, QueuedCall, Schedule};
-use crate::rpc::session::{Context, StreamOwner};
 use crate::{Event, MethodName, ReferenceError, RejectReason, Request, RequestError, StreamError, Time};
 
 /// An executor can lose its CPU or its interpreter's lock between its check and the method's first statement, and does
@@ -18,7 +18,7 @@ const START_GRACE_PERIOD: Duration = Duration::from_secs(1);
 impl Export {
     #[inline]
     pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
-        self.stream_count += queued.message.streams.len();
+        queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
         self.scan_at = self.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
         self.queue.push(&mut context.tables.spare_queues, queued);
     }
@@ -262,9 +262,7 @@ impl Export {
     }
 
     pub(super) fn fail_streams(&self, context: &mut Context, error: &ReferenceError) {
-        let is_own = |owner: &StreamOwner| matches!(*owner, StreamOwner::Export(number) if number == self.number);
-        let streams = context.streams.iter().filter(|(_, owner)| is_own(owner)).take(self.stream_count);
-        for id in streams.map(|(id, _)| id).collect::<Vec<_>>() {
+        for &id in self.streams.iter() {
             context.fail_stream(id, StreamError::Broken(error.clone()));
         }
     }

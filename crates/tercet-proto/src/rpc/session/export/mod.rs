@@ -5,6 +5,7 @@ mod expiry;
 mod forks;
 mod retention;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smart_default::SmartDefault;
@@ -21,7 +22,7 @@ use crate::rpc::ids::{CallName, Position, ReferenceNumber};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::partition::{ExportMessage, Phase, Revocation, TimerKey};
 use crate::time::Timer;
-use crate::{ReferenceError, SessionError, Time};
+use crate::{ReferenceError, SessionError, StreamId, Time};
 
 const ACCEPTED: Option<Time> = Some(Time::MAX);
 
@@ -63,7 +64,8 @@ pub(in crate::rpc) struct Export {
     /// True until the holder of a certificate has been told whether this node hosts its object.
     withholds_drops: bool,
     pub forks: Forks,
-    pub stream_count: usize,
+    /// The open streams of its calls and results.
+    pub streams: LazyBox<BTreeSet<StreamId>>,
     /// Revocations that wait for the start of a handler.
     revocations: LazyBox<Vec<Arc<Revocation>>>,
 
@@ -189,7 +191,7 @@ impl Export {
             ExportMessage::Discard => self.discard(context),
             ExportMessage::RemoveFork(fence, fork) => {
                 self.forks.remove((fence, fork));
-                self.scan_at = Time::ZERO;
+                self.request_scan(context.now(), Time::ZERO);
             }
             ExportMessage::QueryBusy(fork) => {
                 context.tables.outbox.post_to_export(fork, ExportMessage::Busy(self.create_busy_report(context.now())));
@@ -398,7 +400,7 @@ impl Export {
             if let Some(object) = self.object.take_if(|_| is_unused || matches!(self.state, State::Broken(_))) {
                 context.tables.release_object(object);
             }
-            if is_unused && self.stream_count == 0 {
+            if is_unused && self.streams.is_empty() {
                 self.leave_parent(context);
                 self.rights.unregister(context.create_export_address(self.number));
                 context.tables.timers.disarm(&mut self.timer, key);
@@ -422,7 +424,7 @@ impl Export {
         match self.state {
             State::Promised => Time::MAX,
             State::Unconfirmed { deadline } => deadline,
-            State::Broken(_) if self.stream_count == 0 => Time::MAX,
+            State::Broken(_) if self.streams.is_empty() => Time::MAX,
             State::Broken(_) => self.rights.expiry,
             // The calls of a ready export are checked when they start.
             _ if self.is_ready() => self.rights.expiry,

@@ -62,7 +62,7 @@ impl AwaitedCertificates {
     }
 }
 
-/// Returns when a giver has issued its last certificate at the latest. A live one is never silent for half of the lease.
+/// Returns when a giver has issued its last certificate at the latest. A reachable one is never silent for half of the lease.
 pub(in crate::rpc) fn compute_last_issue(config: &Config, last_arrival: Time) -> Time {
     last_arrival + config.lease_duration / 2
 }

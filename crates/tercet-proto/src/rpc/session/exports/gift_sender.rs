@@ -86,7 +86,8 @@ impl Exports {
             Some(Placeholder { is_requested: false, .. }) if matches!(offer, Offer::Ready(Descriptor::Promise)) => {}
             Some(Placeholder { rights, .. }) => {
                 let descriptor = self.describe(context, offer, &rights);
-                context.send(&ImportFrame::Resolve { placeholder, descriptor });
+                // The number of placeholders bounds these frames.
+                context.send_data(&ImportFrame::Resolve { placeholder, descriptor });
                 context.peer.require_delivery(&context.link);
             }
             None => context.tables.discard_offer(offer),

@@ -1,12 +1,10 @@
 //! Routes the peer's frames and other sessions' messages to the exports.
 
-use std::sync::Arc;
-
 use super::{Context, DROP_BYTES, Exports};
 use crate::crypto::{self, Secret, Tag};
 use crate::rpc::frame::{ExportFrame, ImportFrame};
 use crate::rpc::ids::{CallName, ReferenceNumber};
-use crate::rpc::partition::{ExportMessage, HolderMessage, Revocation, SessionMessage};
+use crate::rpc::partition::{ExportMessage, HolderMessage, SessionMessage};
 use crate::rpc::session::admission;
 use crate::rpc::session::export::{Fork, Source, refuse_reference};
 use crate::timers::INITIAL_TIMEOUT;
@@ -74,16 +72,8 @@ impl Exports {
                     }
                 });
             }
-            ExportFrame::Revoke { revoker, last_expiry } => {
-                let max_bytes = 2 * context.config().max_buffered_bytes_per_peer;
-                if self.ledger.byte_count() >= max_bytes && !context.is_loopback() {
-                    return Err("revocation records exceed twice max_buffered_bytes_per_peer");
-                }
-                let revocation = Arc::new(Revocation { issuer: context.address(), revoker });
-                for member in self.ledger.revoke(revoker, last_expiry, context.now()) {
-                    context.tables.outbox.post_to_export(member, ExportMessage::Revoke(revocation.clone()));
-                }
-                context.tables.outbox.acknowledge_revocation(revocation);
+            ExportFrame::Revoke { revoker, last_expiry, serials } => {
+                self.ledger.revoke(context, revoker, last_expiry, &serials.0)
             }
             ExportFrame::KeepOpen(is_kept_open) => self.is_kept_open = is_kept_open,
             ExportFrame::Issued(history) => {

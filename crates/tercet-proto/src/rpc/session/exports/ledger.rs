@@ -3,19 +3,24 @@
 //! A record lasts until the certificates that it covers have expired. The host refuses expired certificates by the same
 //! monotonic clock, so no purge can let one work twice.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use super::Context;
-use crate::rpc::ids::{ExportAddress, Serial};
-use crate::rpc::node::{RevocationGroup, Rights};
-use crate::{ReferenceError, RevokerId, Time};
+use crate::rpc::certificate::Claims;
+use crate::rpc::frame::NumberBlock;
+use crate::rpc::ids::Serial;
+use crate::rpc::node::{GroupMembers, RevocationGroup, Rights};
+use crate::rpc::partition::{ExportMessage, Revocation};
+use crate::{Limit, LimitError, ReferenceError, RevokerId, Time};
 
 const RECORD_BYTES: usize = 48;
-const GROUP_BYTES: usize = 96;
+const GROUP_BYTES: usize = 128;
 /// A purge visits every record, so it is not repeated for each expiry.
 const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Unused groups are also removed whenever the number of groups has doubled, and grown by this many.
+const MIN_GROUP_GROWTH: usize = 1024;
 
 /// Most sessions issue no certificate, so the records are allocated on demand.
 #[derive(Default)]
@@ -23,41 +28,97 @@ pub(in crate::rpc) struct Ledger(Option<Box<Records>>);
 
 #[derive(Default)]
 struct Records {
-    /// Serials are consecutive, so each record is a bitmap of 64 with their last expiry.
-    redeemed: BTreeMap<u64, (u64, Time)>,
-    revoked: BTreeMap<RevokerId, Time>,
+    redeemed: NumberSet,
+    revoked: NumberSet,
+    /// The serials of revoked certificates, which a drain need not wait for.
+    revoked_serials: NumberSet,
+    /// The last expiry of the revocations that had no room for a record. Any revocable certificate that expires by then
+    /// is refused with this error.
+    overflow: Option<(Time, LimitError)>,
     groups: BTreeMap<RevokerId, Weak<RevocationGroup>>,
+    /// The number of groups after their last purge.
+    purged_group_count: usize,
+    /// The exports that each revocation has yet to reach.
+    pending_revocations: VecDeque<(Arc<Revocation>, GroupMembers)>,
     purge_at: Option<Time>,
 }
 
+/// Serials and revokers are consecutive, so each record is the bitmap of a [`NumberBlock`] with its last expiry.
+#[derive(Default, derive_more::Deref, derive_more::DerefMut)]
+struct NumberSet(BTreeMap<u64, (u64, Time)>);
+
+impl NumberSet {
+    /// Returns whether all numbers of `block` are new.
+    fn insert_block(&mut self, block: NumberBlock, expiry: Time) -> bool {
+        let (bitmap, last_expiry) = self.entry(block.index).or_default();
+        *last_expiry = expiry.max(*last_expiry);
+        std::mem::replace(bitmap, *bitmap | block.bitmap) & block.bitmap == 0
+    }
+
+    /// Bit 0 of the result stands for `number`. The bits beyond its block are zero.
+    fn get_bits_from(&self, number: u64) -> u64 {
+        self.get(&(number / 64)).map_or(0, |&(bitmap, _)| bitmap >> (number % 64))
+    }
+}
+
+impl Records {
+    fn count_revocations(&self) -> usize {
+        self.revoked.len() + self.revoked_serials.len()
+    }
+
+    fn purge_groups(&mut self) {
+        self.groups.retain(|_, group| group.strong_count() > 0);
+        self.purged_group_count = self.groups.len();
+    }
+}
+
 impl Ledger {
-    /// Counts the records of certificates that have not expired.
+    /// Counts the records of certificates that have not expired, and the revocations under way.
     pub fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |records| records.redeemed.len() + records.revoked.len())
+        self.0.as_ref().map_or(0, |own| own.redeemed.len() + own.count_revocations() + own.pending_revocations.len())
     }
 
     pub fn byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |records| self.len() * RECORD_BYTES + records.groups.len() * GROUP_BYTES)
     }
 
-    /// Returns whether the serial was unused.
-    pub fn consume_serial(&mut self, Serial(serial): Serial, expiry: Time) -> bool {
-        let (bitmap, last_expiry) = self.open_records(expiry).redeemed.entry(serial / 64).or_default();
-        let bit = 1 << (serial % 64);
-        *last_expiry = expiry.max(*last_expiry);
-        std::mem::replace(bitmap, *bitmap | bit) & bit == 0
+    /// Checks that the record of another redemption has room.
+    pub fn check_capacity(&self, context: &Context) -> Result<(), LimitError> {
+        check_record_count(context, self.0.as_ref().map_or(0, |records| records.redeemed.len()))
     }
 
-    /// Returns the first serial from `serial` on that has no record of a redemption, or the largest serial.
+    /// Returns whether the serial was unused.
+    pub fn consume_serial(&mut self, Serial(serial): Serial, expiry: Time) -> bool {
+        self.open_records(expiry).redeemed.insert_block(NumberBlock::new(serial), expiry)
+    }
+
+    /// Returns the first serial from `serial` on that is neither redeemed nor revoked, or the largest serial.
     pub fn find_unused_serial(&self, Serial(mut serial): Serial) -> Serial {
-        let Some(records) = &self.0 else { return Serial(serial) };
-        for (&index, &(bitmap, _)) in records.redeemed.range(serial / 64..) {
-            if index != serial / 64 {
-                break;
-            }
-            serial = serial.saturating_add((bitmap >> (serial % 64)).trailing_ones().into());
+        while let Some(records) = self.0.as_ref().filter(|_| serial < u64::MAX)
+            && let bits = records.redeemed.get_bits_from(serial) | records.revoked_serials.get_bits_from(serial)
+            && let count @ 1.. = bits.trailing_ones()
+        {
+            serial = serial.saturating_add(count.into());
         }
         Serial(serial)
+    }
+
+    /// Checks that the host can still enforce the revokers of a certificate.
+    pub fn admit_revokers(&mut self, context: &Context, claims: &Claims) -> Result<(), ReferenceError> {
+        let Some(records) = self.0.as_ref().filter(|_| !claims.revokers.is_empty()) else { return Ok(()) };
+        self.check_revokers(&claims.revokers)?;
+        if let Some((_, error)) = records.overflow.filter(|&(last_expiry, _)| claims.expiry() <= last_expiry) {
+            return Err(error.into());
+        }
+        // Groups live as long as their gifts, so only the node's limit applies. They leave as much again for calls.
+        let group_bytes = records.groups.len() * GROUP_BYTES;
+        if group_bytes > context.config().max_buffered_bytes_per_peer
+            && let Err(error) = context.peer.account.check(group_bytes)
+        {
+            self.open_records(context.now() + MIN_PURGE_INTERVAL);
+            return Err(error.into());
+        }
+        Ok(())
     }
 
     /// Makes `rights` depend on each of `ids`. Their groups are first checked for use after `certificate_ttl`.
@@ -67,10 +128,11 @@ impl Ledger {
         rights: &mut Rights,
         ids: &[RevokerId],
     ) -> Result<(), ReferenceError> {
+        self.check_revokers(ids)?;
         for revoker in ids {
             let records = self.open_records(context.now() + context.config().certificate_ttl);
-            if records.revoked.contains_key(revoker) {
-                return Err(ReferenceError::Revoked);
+            if records.groups.len() >= 2 * records.purged_group_count + MIN_GROUP_GROWTH {
+                records.purge_groups();
             }
             let entry = records.groups.entry(*revoker).or_default();
             let group = entry.upgrade().unwrap_or_else(RevocationGroup::new);
@@ -80,21 +142,52 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns the exports that must acknowledge the revocation.
-    pub fn revoke(&mut self, revoker: RevokerId, last_expiry: Time, now: Time) -> BTreeSet<ExportAddress> {
-        let records = self.open_records(last_expiry.max(now + MIN_PURGE_INTERVAL));
+    /// Starts to end the gifts of `revoker`, whose certificates include `serials` and expire by `last_expiry`.
+    pub fn revoke(&mut self, context: &mut Context, revoker: RevokerId, last_expiry: Time, serials: &[NumberBlock]) {
+        let records = self.open_records(last_expiry.max(context.now() + MIN_PURGE_INTERVAL));
         // A revocation can overtake the redemptions that it must stop.
-        if now < last_expiry {
-            records.revoked.insert(revoker, last_expiry);
+        match check_record_count(context, records.count_revocations()) {
+            _ if last_expiry <= context.now() => {}
+            Ok(()) => {
+                records.revoked.insert_block(NumberBlock::new(revoker.0), last_expiry);
+                serials.iter().for_each(|&block| _ = records.revoked_serials.insert_block(block, last_expiry));
+            }
+            Err(error) => {
+                let (overflow_expiry, _) = records.overflow.get_or_insert((last_expiry, error));
+                *overflow_expiry = last_expiry.max(*overflow_expiry);
+            }
         }
         let group = records.groups.remove(&revoker).and_then(|group| group.upgrade());
-        group.map(|group| group.revoke()).unwrap_or_default()
+        let revocation = Arc::new(Revocation { issuer: context.address(), revoker });
+        records.pending_revocations.push_front((revocation, group.map(|group| group.revoke()).unwrap_or_default()));
+        self.continue_revocations(context);
+    }
+
+    /// Tells one export of its revocation, and further ones while the step has room. Returns whether any remain.
+    #[inline]
+    pub fn continue_revocations(&mut self, context: &mut Context) -> bool {
+        let Some(Records { pending_revocations, .. }) = self.0.as_deref_mut() else { return false };
+        while let Some((revocation, mut members)) = pending_revocations.pop_front() {
+            if let Some(member) = members.find_key(..) {
+                members.remove(&member);
+                context.tables.outbox.post_to_export(member, ExportMessage::Revoke(revocation.clone()));
+            }
+            match members.is_empty() {
+                true => context.tables.outbox.acknowledge_revocation(revocation),
+                false => pending_revocations.push_back((revocation, members)),
+            }
+            if !pending_revocations.is_empty() && !context.tables.take_teardown_unit() {
+                return true;
+            }
+        }
+        false
     }
 
     /// The caller must from now on refuse every certificate that expires after `max_expiry`.
     pub fn limit_revocations(&mut self, max_expiry: Time) {
         let Some(records) = &mut self.0 else { return };
-        records.revoked.values_mut().for_each(|last_expiry| *last_expiry = max_expiry.min(*last_expiry));
+        let expiries = records.revoked.values_mut().chain(records.revoked_serials.values_mut());
+        expiries.for_each(|(_, last_expiry)| *last_expiry = max_expiry.min(*last_expiry));
         self.open_records(max_expiry);
     }
 
@@ -102,15 +195,24 @@ impl Ledger {
     #[inline]
     pub fn purge(&mut self, now: Time, certificate_ttl: Duration) -> Time {
         if let Some(records) = self.0.as_mut().filter(|records| records.purge_at <= Some(now)) {
-            records.redeemed.retain(|_, (_, last_expiry)| now < *last_expiry);
-            records.revoked.retain(|_, last_expiry| now < *last_expiry);
-            records.groups.retain(|_, group| group.strong_count() > 0);
-            let expiries = records.redeemed.values().map(|record| record.1).chain(records.revoked.values().copied());
-            let expiry = expiries.chain((!records.groups.is_empty()).then(|| now + certificate_ttl)).min();
+            records.purge_groups();
+            records.overflow.take_if(|(last_expiry, _)| *last_expiry <= now);
+            let is_used = records.groups.len() + records.pending_revocations.len() > 0 || records.overflow.is_some();
+            let sets = [&mut records.redeemed, &mut records.revoked, &mut records.revoked_serials];
+            let expiries = sets.into_iter().filter_map(|set| {
+                set.retain(|_, (_, last_expiry)| now < *last_expiry);
+                set.values().map(|&(_, last_expiry)| last_expiry).min()
+            });
+            let expiry = expiries.chain(is_used.then(|| now + certificate_ttl)).min();
             records.purge_at = expiry.map(|expiry| expiry.max(now + MIN_PURGE_INTERVAL));
             self.0.take_if(|_| expiry.is_none());
         }
         self.0.as_ref().and_then(|records| records.purge_at).unwrap_or(Time::MAX)
+    }
+
+    fn check_revokers(&self, ids: &[RevokerId]) -> Result<(), ReferenceError> {
+        let is_revoked = |id: &RevokerId| self.0.as_ref().is_some_and(|own| own.revoked.get_bits_from(id.0) & 1 == 1);
+        if ids.iter().any(is_revoked) { Err(ReferenceError::Revoked) } else { Ok(()) }
     }
 
     fn open_records(&mut self, purge_at: Time) -> &mut Records {
@@ -118,4 +220,10 @@ impl Ledger {
         records.purge_at = Some(records.purge_at.map_or(purge_at, |earlier| earlier.min(purge_at)));
         records
     }
+}
+
+/// Checks that a session with `record_count` records of one kind may have more.
+fn check_record_count(context: &Context, record_count: usize) -> Result<(), LimitError> {
+    Limit::BufferedBytesPerPeer.check(record_count * RECORD_BYTES, context.config().max_buffered_bytes_per_peer)?;
+    context.peer.account.check_overdraft()
 }

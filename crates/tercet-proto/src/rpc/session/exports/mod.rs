@@ -228,7 +228,8 @@ impl Exports {
     /// Returns when to call it again.
     #[inline]
     pub(super) fn advance(&mut self, context: &mut Context) -> Time {
-        let teardown_at = if self.continue_teardown(context) { context.now() } else { Time::MAX };
+        let has_work = self.ledger.continue_revocations(context) | self.continue_teardown(context);
+        let teardown_at = if has_work { context.now() } else { Time::MAX };
         self.later_ready.free_if_empty();
         let purge_at = self.ledger.purge(context.now(), context.config().certificate_ttl);
         let expiry = self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context));

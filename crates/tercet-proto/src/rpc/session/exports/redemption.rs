@@ -10,7 +10,7 @@ use crate::rpc::partition::{ExportMessage, SessionMessage};
 use crate::rpc::session::export::{Fork, ForkRequest, Parent, Source, refuse_reference};
 use crate::rpc::session::{SessionState, imports};
 use crate::timers::compute_session_timeout;
-use crate::{Config, Limit, LimitError, ReferenceError, Time};
+use crate::{Config, LimitError, ReferenceError, Time};
 
 /// An authentic certificate, on its way to the session that issued it.
 pub(in crate::rpc) struct Redemption {
@@ -63,7 +63,7 @@ impl Exports {
     pub fn fork_local(&mut self, context: &mut Context, gift: &FencedGift, fork: Fork, inherited: &Rights) {
         let result = context.tables.find_local_route(gift).and_then(|route| {
             let FencedGift { gift, fence, made_at } = gift;
-            imports::bind_revokers(context, &gift.revokers, Time::ZERO);
+            imports::bind_revokers(context, &gift.revokers, None);
             let mut rights = Rights::new(gift.grant.clone(), *made_at, false);
             self.ledger.add_revokers(context, &mut rights, &gift.revokers)?;
             rights.restrict(inherited);
@@ -80,23 +80,24 @@ impl Exports {
 
     /// Checks the expiry and consumes the serial in one step.
     fn consume_certificate(&mut self, context: &Context, claims: &Claims) -> Result<(), ReferenceError> {
-        let (now, expiry, config) = (context.now(), claims.expiry(), context.config());
+        let (now, expiry) = (context.now(), claims.expiry());
         if expiry > compute_max_expiry(context) {
             return Err(ReferenceError::InvalidCertificate);
         }
         if expiry <= now {
             return Err(ReferenceError::CertificateExpired);
         }
-        Limit::BufferedBytesPerPeer.check(self.ledger.byte_count(), config.max_buffered_bytes_per_peer)?;
+        self.ledger.check_capacity(context)?;
         if self.ledger.consume_serial(claims.serial, expiry) { Ok(()) } else { Err(ReferenceError::AlreadyRedeemed) }
     }
 
     fn fork_export(&mut self, context: &mut Context, redemption: Redemption) -> Result<(), ReferenceError> {
         let Redemption { claims, fork, refusal } = redemption;
+        let admission = self.ledger.admit_revokers(context, &claims);
         let (names_promise, Claims { object, reference, fence, issued_at, grant, revokers, .. }) =
             (claims.names_promise(), *claims);
         let mut rights = Rights::new(grant, issued_at.min(context.now()), true);
-        let admission = self.ledger.add_revokers(context, &mut rights, &revokers);
+        let admission = admission.and_then(|()| self.ledger.add_revokers(context, &mut rights, &revokers));
         let admission = admission.and(refusal.map_or(Ok(()), |error| Err(error.into())));
         let request = ForkRequest { fork, fence, rights };
 

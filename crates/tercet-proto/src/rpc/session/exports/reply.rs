@@ -115,7 +115,7 @@ fn admit_streams(context: &mut Context, export: &mut Export, streams: &[StreamId
     if let Some(error) = error.or(context.peer.is_ended().then_some(StreamError::Stopped)) {
         streams.iter().for_each(|&stream| context.fail_stream(stream, error.clone()));
     }
-    export.stream_count += streams.len();
+    export.streams.extend(streams);
 }
 
 /// Refuses a result that the throttle has not limited, if it has no room.

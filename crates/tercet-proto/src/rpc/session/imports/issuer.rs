@@ -83,7 +83,7 @@ pub(in crate::rpc) fn issue_certificate(
     let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
     let wormhole_end = if has_wormhole { reference.import.sent_offset } else { 0 };
     let wormhole = context.link.seal_wormhole(claims.serial.0, wormhole_end).unwrap_or_default();
-    bind_revokers(context, &gift.revokers, claims.expiry());
+    bind_revokers(context, &gift.revokers, Some(&claims));
     context.link.counters().certificates_issued += 1;
     if context.imports.is_draining {
         report_certificates(context, true);
@@ -91,11 +91,11 @@ pub(in crate::rpc) fn issue_certificate(
     Some(Certificate { claims, mac, addresses, wormhole })
 }
 
-/// Records a gift that the host accepts until `expiry`.
-pub(in crate::rpc) fn bind_revokers(context: &mut Context, ids: &[RevokerId], expiry: Time) {
+/// Records a gift, with the `claims` of its certificate if it has one.
+pub(in crate::rpc) fn bind_revokers(context: &mut Context, ids: &[RevokerId], claims: Option<&Claims>) {
     for &id in ids {
         context.imports.issuer.get_or_insert_default().revokers.insert(id);
-        context.tables.revokers.bind(id, context.link.key(), expiry);
+        context.tables.revokers.bind(id, context.link.key(), claims);
     }
 }
 

@@ -122,9 +122,9 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
             context.send(&ExportFrame::RequestResolve(number));
         }
         ImportMessage::ReleaseRevoker(revoker) => issuer::remove_revoker(context, revoker, None),
-        ImportMessage::SendRevocation { revoker, last_expiry } => {
+        ImportMessage::SendRevocation { revoker, last_expiry, serials } => {
             context.imports.issuer.get_or_insert_default().pending_revocations.insert(revoker);
-            context.send(&ExportFrame::Revoke { revoker, last_expiry });
+            context.send(&ExportFrame::Revoke { revoker, last_expiry, serials });
             context.peer.require_delivery(&context.link);
         }
         ImportMessage::ReportHostFailure(host) => _ = context.send(&ExportFrame::HostFailed(host)),

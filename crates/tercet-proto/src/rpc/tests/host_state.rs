@@ -1,0 +1,198 @@
+//! What gifts, grants and revocations cost their host.
+
+use super::*;
+use crate::config::KIB;
+use crate::rpc::partition::{Phase, STEP_SIZE};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Network {
+    /// Issues a certificate from `CALLER` to `CALLEE` that `revoker` ends.
+    fn issue_revocable_certificate(&mut self, reference: ReferenceId, revoker: RevokerId) -> Certificate {
+        let [giver, recipient, _] = &mut self.endpoints;
+        let gift = Gift { revokers: vec![revoker], ..reference.into() };
+        let Poll::Ready(result) = giver.issue_certificate(&gift, recipient.0.tables.node.id) else {
+            panic!("`reference` is not confirmed");
+        };
+        result.unwrap()
+    }
+
+    /// Returns the gift at `CALLEE`. Its revoker is released.
+    fn give_revocable(&mut self, reference: ReferenceId) -> ReferenceId {
+        let revoker = self.endpoints[CALLER].create_revoker();
+        let certificate = self.issue_revocable_certificate(reference, revoker);
+        self.endpoints[CALLER].release_revoker(revoker);
+        self.endpoints[CALLEE].redeem(certificate)
+    }
+
+    fn redeem_at_callee(&mut self, certificate: Certificate) -> ReferenceState {
+        let gift = self.endpoints[CALLEE].redeem(certificate);
+        self.run_for(SECOND);
+        self.endpoints[CALLEE].reference(gift).watch_state()
+    }
+
+    fn count_healthy_gifts(&mut self, gifts: &[ReferenceId]) -> usize {
+        let is_healthy = |&gift| self.endpoints[CALLEE].reference(gift).watch_state() == ReferenceState::Healthy;
+        gifts.iter().map(is_healthy).filter(|&is_healthy| is_healthy).count()
+    }
+}
+
+fn create_small_network() -> Network {
+    let host_config = Config { max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() };
+    Network::with_configs([Config::default(), Config::default(), host_config])
+}
+
+#[test]
+fn revoke_many_gifts_in_bounded_steps() {
+    for is_giver_closed in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let (reference, revoker) = (network.obtain_reference(CALLER, HOST), network.endpoints[CALLER].create_revoker());
+        let certificates: Vec<_> = (0..2000).map(|_| network.issue_revocable_certificate(reference, revoker)).collect();
+        certificates.into_iter().for_each(|certificate| _ = network.endpoints[CALLEE].redeem(certificate));
+        network.run_for(SECOND);
+        let mut counts = vec![network.endpoints[HOST].remote_reference_count()];
+        assert_eq!(counts, [2000]);
+        network.endpoints[CALLER].revoke(revoker);
+        while counts.last() > Some(&0) {
+            assert!(!network.events[CALLER].iter().any(|event| matches!(event, Event::Revoked { result: Ok(_), .. })));
+            if is_giver_closed && counts.last() < Some(&2000) && network.endpoints[CALLER].phase() == Phase::Running {
+                network.endpoints[CALLER].close();
+            }
+            let (deadline, index) = network.find_next_deadline().unwrap();
+            assert!(deadline < Time::ZERO + 2 * SECOND, "{:?} gifts are not revoked", counts.last());
+            network.set_time(deadline);
+            network.poll_endpoint(index);
+            counts.push(network.endpoints[HOST].remote_reference_count());
+        }
+        let step_size = counts.windows(2).map(|pair| pair[0] - pair[1]).max().unwrap();
+        assert!(step_size <= 3 * STEP_SIZE, "one step revoked {step_size} gifts");
+        let events = network.take_events(CALLER);
+        assert!(is_giver_closed || events.iter().any(|event| matches!(event, Event::Revoked { result: Ok(()), .. })));
+    }
+}
+
+#[test]
+fn defer_the_scan_of_a_long_queue_when_a_gift_behind_it_ends() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    (0..10_000).for_each(|_| _ = network.start_call(reference, OutgoingCall::default()));
+    let gift = network.give_revocable(reference);
+    network.run_for(SECOND);
+    network.endpoints[CALLEE].reference(gift).release();
+    network.run_for(SECOND / 100);
+    let (giver, number) = (network.endpoints[CALLER].0.tables.node.id, network.find_route(reference).number);
+    let (_, session) = network.endpoints[HOST].0.sessions.find_live(giver).next().unwrap();
+    let scan_at = session.exports.get(number).unwrap().timer.deadline().unwrap();
+    assert!((network.now..network.now + SECOND / 10).contains(&scan_at), "the next scan is at {scan_at:?}");
+}
+
+#[test]
+fn accept_more_revocable_gifts_than_a_sessions_buffer_limit_covers() {
+    let mut network = create_small_network();
+    let reference = network.obtain_reference(CALLER, HOST);
+    let gifts: Vec<_> = (0..2000).map(|_| network.give_revocable(reference)).collect();
+    network.run_for(SECOND);
+    assert_eq!(network.count_healthy_gifts(&gifts), 2000);
+}
+
+#[test]
+fn refuse_only_revocable_gifts_when_their_revokers_fill_the_node() {
+    let host_config =
+        Config { max_buffered_bytes: 1024 * KIB, max_buffered_bytes_per_peer: 64 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let (reference, mut gifts) = (network.obtain_reference(CALLER, HOST), Vec::new());
+    for _ in 0..80 {
+        gifts.extend((0..100).map(|_| network.give_revocable(reference)));
+        network.run_for(SECOND / 100);
+    }
+    assert!((1000..4000).contains(&network.count_healthy_gifts(&gifts)));
+    let certificate = network.issue_certificate(reference);
+    assert_eq!(network.redeem_at_callee(certificate), ReferenceState::Healthy);
+}
+
+#[test]
+fn forget_the_revokers_of_released_gifts_during_a_burst() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    for _ in 0..100 {
+        let gifts: Vec<_> = (0..100).map(|_| network.give_revocable(reference)).collect();
+        network.run_for(SECOND / 100);
+        gifts.into_iter().for_each(|gift| network.endpoints[CALLEE].reference(gift).release());
+    }
+    let byte_count = network.endpoints[HOST].statistics().buffered_bytes;
+    assert!(byte_count < 256 * KIB, "buffered_bytes = {byte_count}");
+}
+
+#[test]
+fn keep_a_session_and_its_revocations_when_their_records_exceed_the_limit() {
+    let mut network = create_small_network();
+    let (reference, mut certificates) = (network.obtain_reference(CALLER, HOST), Vec::new());
+    let plain_certificate = network.issue_certificate(reference);
+    for _ in 0..4000 {
+        // The other revokers stand for those of other hosts' gifts.
+        let [revoker, ..] = [(); 64].map(|()| network.endpoints[CALLER].create_revoker());
+        certificates.push(network.issue_revocable_certificate(reference, revoker));
+        network.endpoints[CALLER].revoke(revoker);
+    }
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Healthy);
+    assert!(network.endpoints[HOST].statistics().buffered_bytes < 80 * KIB);
+    assert_eq!(network.redeem_at_callee(certificates.remove(0)), ReferenceState::Failed(ReferenceError::Revoked));
+    let state = network.redeem_at_callee(certificates.pop().unwrap());
+    assert!(matches!(state, ReferenceState::Failed(ReferenceError::Limit(_))), "{state:?}");
+    assert_eq!(network.redeem_at_callee(plain_certificate), ReferenceState::Healthy);
+    let later_gift = network.give_revocable(reference);
+    network.run_for(SECOND);
+    assert_eq!(network.count_healthy_gifts(&[later_gift]), 1);
+}
+
+#[test]
+fn drain_without_waiting_for_a_revoked_certificate() {
+    let mut network = Network::new(&Config::default());
+    let (reference, revoker) = (network.obtain_reference(CALLER, HOST), network.endpoints[CALLER].create_revoker());
+    let mut issue_revoked = |count| (0..count).map(|_| network.issue_revocable_certificate(reference, revoker)).last();
+    let revoked_certificate = issue_revoked(100).unwrap();
+    let live_certificate = network.issue_certificate(reference);
+    network.issue_revocable_certificate(reference, revoker);
+    network.endpoints[CALLER].revoke(revoker);
+    network.endpoints[HOST].start_drain();
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 1);
+    let gift = network.endpoints[CALLEE].redeem(live_certificate);
+    network.run_for(SECOND);
+    network.endpoints[CALLEE].reference(gift).release();
+    network.run_for(SECOND);
+    assert_eq!(network.endpoints[HOST].remote_reference_count(), 0);
+    assert_eq!(network.redeem_at_callee(revoked_certificate), ReferenceState::Failed(ReferenceError::Revoked));
+}
+
+#[test]
+fn void_the_certificates_of_an_evicted_giver_whose_session_has_ended() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLER].close();
+    network.run_for(SECOND);
+    let giver = network.endpoints[CALLER].0.tables.node.id;
+    network.endpoints[HOST].evict(giver);
+    assert_eq!(network.redeem_at_callee(certificate), ReferenceState::Failed(ReferenceError::InvalidCertificate));
+}
+
+#[test]
+fn keep_a_session_whose_placeholders_resolve_at_once() {
+    let caller_config = Config { max_buffered_bytes_per_peer: 256 * KIB, ..Config::default() };
+    let mut network = Network::with_configs([caller_config, Config::default(), Config::default()]);
+    let (recipient, uri) = (network.obtain_reference(CALLER, CALLEE), network.publish_object(HOST));
+    network.isolated = Some(HOST);
+    let reference = network.endpoints[CALLER].connect(&uri);
+    let mut gifts = Vec::new();
+    for _ in 0..10 {
+        let message = OutgoingMessage { references: vec![reference.into(); 400], ..OutgoingMessage::default() };
+        network.start_call(recipient, OutgoingCall { message, ..OutgoingCall::default() });
+        gifts.extend(network.answer_requests(CALLEE).into_iter().flat_map(|request| request.message.references));
+    }
+    network.isolated = None;
+    network.run_for(5 * SECOND);
+    assert_eq!(network.endpoints[CALLER].reference(recipient).watch_state(), ReferenceState::Healthy);
+    assert_eq!(network.count_healthy_gifts(&gifts), 4000);
+}
