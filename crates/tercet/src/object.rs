@@ -23,6 +23,8 @@ type Dispatch = dyn Fn(IncomingCall<'_>) -> Result<Handler, RequestError> + Send
 
 pub(crate) struct HostedObject<D: ?Sized = Dispatch> {
     summary: InterfaceSummary,
+    /// Another executor runs the methods, so their handlers hold no lock.
+    pub defers_start: bool,
     dispatch: D,
 }
 
@@ -88,7 +90,7 @@ pub(crate) fn create_object(
 ) -> Reference {
     let (serves_during_drain, summary) = (summary == AdministrationRef::__SUMMARY, InterfaceSummary(summary));
     let options = ObjectOptions { serves_during_drain, defers_start, interface: summary.abbreviate() };
-    let hosted = Arc::new(HostedObject { summary, dispatch });
+    let hosted = Arc::new(HostedObject { summary, defers_start, dispatch });
     let id = node.shared().update(|state| {
         let (key, id) = state.endpoint.create_object(options);
         state.objects.insert(key, hosted);

@@ -1,8 +1,9 @@
 //! Moves datagrams between a partition's socket and its endpoint.
 
+use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 
-use tercet_proto::{Endpoint, Time, Transmit, is_first_message, select_partition};
+use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::mailbox::Message;
 use super::platform::{Datagram, DatagramSocket};
@@ -11,11 +12,13 @@ use crate::shared::{Shared, StateGuard};
 const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
 /// Passes one batch to the endpoint, and returns whether the socket may have more. The lock stays in `guard`.
+/// `balance` counts discarded datagrams up, and the others down.
 pub(super) fn receive_batch<'a>(
     shared: &'a Shared,
     guard: &mut Option<StateGuard<'a>>,
     socket: &dyn DatagramSocket,
     ignores_readiness: bool,
+    balance: &Cell<isize>,
 ) -> bool {
     let (own_index, partition_count) = (shared.mailbox.partition_index, shared.mailbox.inboxes.len());
     let mut now = Time::ZERO;
@@ -26,8 +29,9 @@ pub(super) fn receive_batch<'a>(
             (state, now) = shared.lock_and_set_time();
             state
         });
-        // Established sessions come first, which the socket's own queue cannot ensure.
-        if state.handlers.overload.is_lagging(age) && is_first_message(contents) {
+        let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
+        balance.update(|balance| balance + if is_admitted { -1 } else { 1 });
+        if !is_admitted {
             return;
         }
         let arrival = Arrival { source, local_ip, time: now.saturating_sub(age) };

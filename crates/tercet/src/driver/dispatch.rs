@@ -146,7 +146,9 @@ impl Dispatcher {
             }
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);
             if let (Some(request), Some(target)) = (request, target) {
+                let caller = request.caller;
                 (state, now) = start_request(shared, node, request, target, start, &mut self.notifications);
+                state.handlers.overload.shares.record_start(caller, now - start);
                 self.record_handler_duration(now - start);
             } else {
                 released_object.into_iter().for_each(|object| run_destructor(node, object, start));
@@ -166,12 +168,8 @@ impl Dispatcher {
     #[inline]
     fn admit_request(&mut self, state: &mut State, request: &mut Request, now: Time) -> Option<Arc<HostedObject>> {
         let State { endpoint, handlers, objects, .. } = state;
-        if let Request { is_refusable: true, later_call_count: later_count @ 1.., deadline, arrived_at, .. } = *request
-            && request.message.streams.is_empty()
-            && let (delay, slack) = (now - arrived_at, deadline.map_or(Duration::MAX, |deadline| deadline - now))
-            && (handlers.overload.signals_lag(delay, later_count, now)
-                || !handlers.overload.admit_call((delay, slack), endpoint.queued_call_count(), now))
-        {
+        if handlers.overload.refuses_request(request, || endpoint.queued_call_count(), now) {
+            let delay = now - request.arrived_at;
             log_limited!(INFO, peer = %request.caller, ?delay, "overloaded; refusing the calls of a peer");
             endpoint.request(request.id).finish(Err(RequestError::Overloaded { delay }));
             if !request.message.references.is_empty() {

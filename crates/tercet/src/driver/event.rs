@@ -44,7 +44,7 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
     match event {
         Event::RequestCancelled(id) => state.handlers.change_status(id, StatusChange::Cancel),
         Event::RequestDeadlineChanged(id, time) => state.handlers.change_status(id, StatusChange::SetDeadline(time)),
-        Event::RequestResumed(id) => state.handlers.throttled.remove(&id).map(Notification::Wake),
+        Event::RequestResumed(id) => state.handlers.throttled.resume_handler(id).map(Notification::Wake),
         Event::StreamReady(id) => state.stream_wakers.remove(&id).map(Notification::Wake),
         Event::ObjectReleased(key) => {
             state.handlers.released_objects.extend(state.objects.remove(key));
@@ -68,7 +68,7 @@ pub(crate) fn deliver_final_events(node: &WeakNode, mut state: StateGuard<'_>) {
         notifications.extend(convert_event(&mut state, event));
     }
     notifications.extend(state.handlers.cancel_all());
-    notifications.extend(state.handlers.throttled.drain().map(|(_, waker)| Notification::Wake(waker)));
+    notifications.extend(state.handlers.throttled.resume_all().map(Notification::Wake));
     let mut objects = state.objects.remove_all();
     objects.extend(state.handlers.released_objects.drain(..));
     drop(state);

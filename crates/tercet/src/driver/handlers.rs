@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use tercet_proto::{MethodName, ObjectKey, Request, RequestId};
 
 use super::event::Notification;
 use super::overload::OverloadDetector;
+use super::throttled::ThrottledHandlers;
 use crate::context::{CallLifetime, StatusChange};
 use crate::object::HostedObject;
 
@@ -18,8 +18,7 @@ pub(crate) struct Handlers {
     pub(super) starting: Vec<StartingHandler>,
     /// The suspended handlers that have a `Context`.
     lifetimes: FxHashMap<RequestId, CallLifetime>,
-    /// The suspended handlers that wait until there is room for their result.
-    pub(super) throttled: FxHashMap<RequestId, Waker>,
+    pub(super) throttled: ThrottledHandlers,
     /// Objects whose destructors have yet to run.
     pub(super) released_objects: VecDeque<Arc<HostedObject>>,
     pub(super) overload: OverloadDetector,

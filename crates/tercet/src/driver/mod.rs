@@ -16,6 +16,7 @@ mod dispatch;
 mod event;
 mod executor;
 mod handlers;
+mod intake;
 mod listener;
 mod mailbox;
 mod maintenance;
@@ -24,14 +25,16 @@ mod offload;
 mod overload;
 pub mod platform;
 mod request;
+mod shares;
 mod spin;
 mod supervisor;
+mod throttled;
 mod timer;
 mod turn;
 mod watchdog;
 mod yielded;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -72,6 +75,8 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
 /// While calls or handshakes wait, more are read: the endpoint's queues are fair, and the socket's is not.
 const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
+/// While most datagrams are discarded, reading is cheap, and shortens the wait of the others.
+const MAX_DISCARDING_BATCHES: usize = 128;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 struct Driver {
@@ -196,13 +201,15 @@ impl Driver {
         self.turn.start_iteration(due_at.unwrap_or(now), self.has_queued_work);
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
+        let balance = Cell::new(0);
         let has_time = |&batch_index: &usize| match has_stalled {
-            _ if batch_index == 0 => true,
+            _ if batch_index == 0 || (balance.get() > 0 && batch_index < MAX_DISCARDING_BATCHES) => true,
             true => self.shared.runtime.now() < now + MAX_READ_AFTER_STALL,
             false => self.has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
         };
-        let has_datagrams =
-            (0..).take_while(has_time).all(|_| receive_batch(shared, guard, &*socket, has_stalled || self.is_due));
+        let has_datagrams = (0..)
+            .take_while(has_time)
+            .all(|_| receive_batch(shared, guard, &*socket, has_stalled || self.is_due, &balance));
         let read_end = if has_stalled || self.has_queued_work { shared.runtime.now() } else { now };
         self.dispatcher.input_duration = (read_end - now).min(MAX_READ_AFTER_STALL);
         guard.get_or_insert_with(|| shared.lock()).handlers.overload.record_read(has_datagrams, now);

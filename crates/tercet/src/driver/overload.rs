@@ -1,11 +1,16 @@
 //! Decides which calls an overloaded partition refuses (`journal/overload.md`).
 //!
-//! The endpoint shares time equally between sessions, so only those that ask for more than their share build a queue.
-//! Only their calls are refused. A long queue alone is no overload: a batch or a deep pipeline has one, and completes.
+//! The endpoint shares time equally between sessions, but with many of them every call waits for its turn. Only the
+//! calls of those that ask for more than their share are refused.
+//! A long queue alone is no overload: a batch or a deep pipeline has one, and completes.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tercet_proto::Time;
+use tercet_proto::{Request, Time, is_first_message};
+
+use super::intake::Intake;
+use super::shares::Shares;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The number of consecutive intervals in which more calls must arrive than start, unless deadlines are being missed.
@@ -31,6 +36,8 @@ pub(super) struct OverloadDetector {
     is_overloaded: bool,
     /// Since when the driver has not drained its socket. The queue is then in the socket, where its growth is hidden.
     lagging_since: Option<Time>,
+    intake: Intake,
+    pub shares: Shares,
 }
 
 impl OverloadDetector {
@@ -38,28 +45,46 @@ impl OverloadDetector {
     #[inline]
     pub fn record_idle(&mut self) {
         (self.excess_interval_count, self.is_overloaded) = (0, false);
+        self.shares.clear();
+    }
+
+    #[inline]
+    pub fn refuses_request(
+        &mut self,
+        request: &Request,
+        count_queued_calls: impl FnOnce() -> usize,
+        now: Time,
+    ) -> bool {
+        let (delay, later_count) = (now - request.arrived_at, request.later_call_count);
+        let exceeds_share = delay > TARGET_DELAY && self.shares.record_call(request.caller, later_count);
+        if !(request.is_refusable && later_count > 0 && request.message.streams.is_empty()) {
+            return false;
+        }
+        let slack = request.deadline.map_or(Duration::MAX, |deadline| deadline - now);
+        self.signals_lag(delay, later_count, now)
+            || (!self.admit_call((delay, slack), count_queued_calls(), now)
+                && (exceeds_share || is_too_late(delay, slack)))
     }
 
     #[inline]
     pub fn record_read(&mut self, is_lagging: bool, now: Time) {
         self.lagging_since = is_lagging.then(|| self.lagging_since.unwrap_or(now));
+        if !is_lagging {
+            self.intake.clear();
+        }
     }
 
     /// Returns whether to start a call that has waited for `delay`, and has `slack` until its deadline.
     #[inline]
-    pub fn admit_call(&mut self, (delay, slack): (Duration, Duration), queued_call_count: usize, now: Time) -> bool {
+    fn admit_call(&mut self, (delay, slack): (Duration, Duration), queued_call_count: usize, now: Time) -> bool {
         if now >= self.interval_end {
             let has_excess = queued_call_count + self.refused_call_count > self.initial_call_count;
-            *self = Self {
-                interval_end: now + INTERVAL,
-                initial_call_count: queued_call_count,
-                refused_call_count: 0,
-                excess_interval_count: if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 },
-                is_overloaded: self.is_overloaded && (has_excess || self.refused_call_count > 0),
-                lagging_since: self.lagging_since,
-            };
+            self.excess_interval_count = if has_excess { self.excess_interval_count.saturating_add(1) } else { 0 };
+            self.is_overloaded &= has_excess || self.refused_call_count > 0;
+            (self.interval_end, self.initial_call_count, self.refused_call_count) =
+                (now + INTERVAL, queued_call_count, 0);
         }
-        let is_too_late = slack < INTERVAL && slack * SLACK_DIVISOR < delay;
+        let is_too_late = is_too_late(delay, slack);
         self.is_overloaded |= match self.excess_interval_count {
             0 | 1 => false,
             2..OVERLOAD_INTERVAL_COUNT => is_too_late,
@@ -73,16 +98,25 @@ impl OverloadDetector {
     /// Whether to refuse a call only so that its caller backs off. Its datagram has already cost more than it will, and
     /// the calls behind a refusal wait for another pass through the socket, so few are refused, counted from the end.
     #[inline]
-    pub fn signals_lag(&self, delay: Duration, later_call_count: usize, now: Time) -> bool {
-        later_call_count % LAG_SIGNAL_INTERVAL == 1
-            && self.lagging_since.is_some_and(|since| now - since >= ONSET_DELAY && delay > TARGET_DELAY)
+    fn signals_lag(&self, delay: Duration, later_call_count: usize, now: Time) -> bool {
+        later_call_count % LAG_SIGNAL_INTERVAL == 1 && self.has_standing_lag(delay, now)
     }
 
-    /// Whether a datagram of this `age` shows a standing queue in the socket. One iteration reads the backlog of a pause.
     #[inline]
-    pub fn is_lagging(&self, age: Duration) -> bool {
-        self.lagging_since.is_some() && age > TARGET_DELAY
+    fn has_standing_lag(&self, delay: Duration, now: Time) -> bool {
+        self.lagging_since.is_some_and(|since| now - since >= ONSET_DELAY && delay > TARGET_DELAY)
     }
+
+    /// One iteration reads the backlog of a pause, which is not discarded.
+    #[inline]
+    pub fn admit_datagram(&mut self, source: SocketAddr, contents: &[u8], age: Duration, now: Time) -> bool {
+        self.lagging_since
+            .is_none_or(|since| self.intake.admit_datagram(source, is_first_message(contents), (age, now - since), now))
+    }
+}
+
+fn is_too_late(delay: Duration, slack: Duration) -> bool {
+    slack < INTERVAL && slack * SLACK_DIVISOR < delay
 }
 
 #[cfg(test)]

@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use tercet_proto::{MethodName, Phase, Request, RequestId, Time, log_limited};
+use tercet_proto::{MethodName, Request, RequestId, Time, log_limited};
 
 use super::event::Notification;
+use super::throttled::poll_reply_capacity;
 use crate::context::CallLifetime;
 use crate::object::{HandlerFuture, HandlerResult, HostedObject, convert_panic};
 use crate::payload::Attachments;
@@ -51,6 +52,7 @@ pub(super) fn start_request<'a>(
                     invocation.check_duration(node, start);
                     let (mut state, now) = shared.lock_and_set_time();
                     notifications.extend(state.handlers.suspend(id, lifetime));
+                    state.handlers.throttled.record_suspension(id, caller, now);
                     state.endpoint.request(id).mark_started();
                     if handler.is_concurrent {
                         state.endpoint.request(id).unblock_queue();
@@ -89,7 +91,9 @@ impl Invocation {
     async fn run_handler(self, node: Node, mut future: HandlerFuture) {
         let (shared, id) = (node.shared(), self.id);
         let result = poll_fn(|context| {
-            ready!(poll_reply_capacity(shared, id, context.waker()));
+            if shared.has_reply_backlog.load(Relaxed) {
+                ready!(poll_reply_capacity(&node, id, !self.object.defers_start, context.waker()));
+            }
             let start = shared.runtime.now();
             let result = self.poll_handler(&node, &mut future, context);
             self.check_duration(&node, start);
@@ -100,7 +104,7 @@ impl Invocation {
         let attachments = shared.update(|state| {
             let attachments = finish_request(state, id, result);
             shared.has_reply_backlog.store(state.endpoint.has_reply_backlog(), Relaxed);
-            state.handlers.throttled.remove(&id);
+            state.handlers.throttled.record_end(id);
             attachments
         });
         if let Some(attachments) = attachments {
@@ -125,19 +129,6 @@ impl Invocation {
         }
         now
     }
-}
-
-/// A handler allocates its own result, so only not polling it bounds the memory of many large ones.
-fn poll_reply_capacity(shared: &Shared, id: RequestId, waker: &Waker) -> Poll<()> {
-    if !shared.has_reply_backlog.load(Relaxed) {
-        return Poll::Ready(());
-    }
-    let (mut state, _) = shared.lock_and_set_time();
-    if state.endpoint.phase() == Phase::Closed || state.endpoint.request(id).poll_reply_capacity().is_ready() {
-        return Poll::Ready(());
-    }
-    state.handlers.throttled.insert(id, waker.clone());
-    Poll::Pending
 }
 
 /// The caller must start the returned value's streams after it releases the lock.

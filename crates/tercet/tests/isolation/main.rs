@@ -2,6 +2,7 @@
 //! benchmarks measure the ratios of throughput and latency.
 
 mod calls;
+mod fairness;
 mod harness;
 mod shard;
 mod streams;

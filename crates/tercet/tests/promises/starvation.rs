@@ -215,3 +215,32 @@ async fn busy_driver_runs_many_time_slices_for_each_slow_pass_over_the_run_queue
     try_join_all((0..200).map(|_| sleeper.block_thread(Duration::from_micros(500)))).await.unwrap();
     assert!(*pass_count.borrow() < 50, "200 time slices took {} passes", *pass_count.borrow());
 }
+
+/// Returns how many of about 1,000 datagrams reach the endpoint in the fifth second of a lag.
+async fn count_delivered_datagrams(age: Duration, tag: u8) -> u64 {
+    let (batch_duration, datagram) = (Some(Duration::from_millis(1)), Some((age, tag)));
+    let platform = StarvedPlatform { batch_duration, datagram, ..Default::default() };
+    let node = Node::builder().platform(Arc::new(platform.clone())).start().await.unwrap();
+    let (start, mut counts) = (platform.now(), Vec::new());
+    for end_s in [4, 5] {
+        while platform.now() - start < Duration::from_secs(end_s) {
+            tokio::task::yield_now().await;
+        }
+        counts.push(node.statistics().counters.packets_dropped);
+    }
+    counts[1] - counts[0]
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_messages_keep_a_share_of_a_socket_that_keeps_lagging() {
+    let count = count_delivered_datagrams(Duration::from_millis(900), 1).await;
+    assert!((50..100).contains(&count), "{count} of 1,000 first messages");
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_source_loses_its_old_datagrams_in_a_socket_that_keeps_lagging() {
+    for (age_ms, expected_counts) in [(900, 900..1100), (1500, 0..2)] {
+        let count = count_delivered_datagrams(Duration::from_millis(age_ms), 6).await;
+        assert!(expected_counts.contains(&count), "{count} of 1,000 datagrams with age_ms={age_ms}");
+    }
+}
