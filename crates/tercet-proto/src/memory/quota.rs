@@ -1,7 +1,7 @@
 //! Node-wide limits, shared along the tree of gifts.
 //!
-//! A node that connects through a URI has a quota under the root. The recipient of a gift has one under its giver's, so
-//! identities that a peer invents all count against that peer. A branch may hold only a fixed multiple of what is still
+//! A node that connects through a URI has a quota under that publication's, and the recipient of a gift has one under
+//! its giver's. So identities that a peer invents all count against that publication or peer. A branch may hold only a fixed multiple of what is still
 //! free (a dynamic threshold, as in shared-memory switches): the largest one is refused first, and some capacity
 //! remains for the others.
 
@@ -10,12 +10,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use crate::crypto::Tag;
 use crate::lazy_box::LazyBox;
 use crate::{Config, Limit, LimitError, NodeId};
 
-/// For each depth below the root, the most that a branch may hold, in halves of the free capacity. Deeper gifts share
-/// their giver's quota.
-const THRESHOLDS: [usize; 3] = [128, 4, 1];
+/// For each depth, the most that a branch may hold, in halves of the free capacity. Depth 0 is a publication, and depth 1
+/// a node without a giver. Deeper gifts share their giver's quota.
+const THRESHOLDS: [usize; 4] = [128, 128, 4, 1];
+/// The holders of one URI leave this part of their references free, except for those within their guarantee.
+const PUBLICATION_RESERVE_DIVISOR: usize = 8;
+/// The k-th oldest holder of a URI is guaranteed this part of `max_references`, divided by k. So later identities reduce
+/// no guarantee, and those of 65,536 holders fit the reserve.
+const GUARANTEE_DIVISOR: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Resource {
@@ -34,12 +40,24 @@ struct Branch {
     usage: [AtomicUsize; 3],
     /// The sessions and direct children that hold memory. Concurrent updates can make it negative for a moment.
     holder_count: AtomicIsize,
-    children: Mutex<LazyBox<BTreeMap<NodeId, Weak<Branch>>>>,
+    children: Mutex<LazyBox<BTreeMap<BranchKey, Weak<Branch>>>>,
 }
 
 enum Position {
     Root(Box<Root>),
-    Child { parent: Quota, node_id: NodeId, depth: u8 },
+    /// `rank` counts the older siblings at its creation, and itself.
+    Child {
+        parent: Quota,
+        key: BranchKey,
+        depth: u8,
+        rank: u32,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum BranchKey {
+    Publication(Tag),
+    Node(NodeId),
 }
 
 pub(super) struct Root {
@@ -67,24 +85,21 @@ impl Quota {
         Self::create_branch(Position::Root(Box::new(root)))
     }
 
+    /// Returns the quota of those who look up publication `id`.
+    pub fn open_publication(&self, id: Tag) -> Self {
+        self.find_root().0.open_branch(BranchKey::Publication(id), 0)
+    }
+
     /// Returns the quota of `node_id` for gifts from this quota's holder.
     pub fn open_child(&self, node_id: NodeId) -> Self {
-        let depth = match self.0.position {
-            Position::Root(_) => 0,
-            Position::Child { node_id: giver, depth, .. } => {
-                if giver == node_id || usize::from(depth) + 1 == THRESHOLDS.len() {
-                    return self.clone();
-                }
-                depth + 1
+        let key = BranchKey::Node(node_id);
+        match self.0.position {
+            Position::Root(_) => self.open_branch(key, 1),
+            Position::Child { key: giver, depth, .. } if giver == key || usize::from(depth) + 1 == THRESHOLDS.len() => {
+                self.clone()
             }
-        };
-        let mut children = self.lock_children();
-        let entry = children.entry(node_id).or_default();
-        entry.upgrade().map(Self).unwrap_or_else(|| {
-            let child = Self::create_branch(Position::Child { parent: self.clone(), node_id, depth });
-            *entry = Arc::downgrade(&child.0);
-            child
-        })
+            Position::Child { depth, .. } => self.open_branch(key, depth + 1),
+        }
     }
 
     /// Takes one unit of `resource`. Concurrent calls can exceed the limit by one unit for each other partition.
@@ -108,7 +123,8 @@ impl Quota {
         let (limit, maximum) = self.root().limits[resource as usize];
         let headrooms = self.iterate_ancestors().map(|quota| match quota.0.position {
             Position::Root(_) => 0,
-            Position::Child { depth, .. } => 2 * quota.usage(resource) / THRESHOLDS[usize::from(depth)],
+            Position::Child { depth, .. } => (2 * quota.usage(resource) / THRESHOLDS[usize::from(depth)])
+                .max(if matches!(resource, Resource::References) { quota.compute_reserve(amount) } else { 0 }),
         });
         // What the whole node holds, plus what this branch must leave free.
         let unavailable = self.find_root().0.usage(resource) + headrooms.fold(0, usize::max);
@@ -154,6 +170,29 @@ impl Quota {
             .fold(byte_count, |part, quota| part / quota.0.holder_count.load(Relaxed).max(1) as usize)
     }
 
+    /// Returns the references that a holder of a URI must leave to the others if it takes `amount` more.
+    fn compute_reserve(&self, amount: usize) -> usize {
+        let Position::Child { parent, rank, .. } = &self.0.position else { return 0 };
+        let guarantee = self.maximum(Resource::References) / GUARANTEE_DIVISOR / *rank as usize;
+        match parent.0.position {
+            Position::Child { depth: 0, .. } if self.usage(Resource::References) + amount > guarantee => {
+                parent.usage(Resource::References) / PUBLICATION_RESERVE_DIVISOR
+            }
+            _ => 0,
+        }
+    }
+
+    fn open_branch(&self, key: BranchKey, depth: u8) -> Self {
+        let mut children = self.lock_children();
+        let rank = u32::try_from(children.len() + 1).unwrap_or(u32::MAX);
+        let entry = children.entry(key).or_default();
+        entry.upgrade().map(Self).unwrap_or_else(|| {
+            let child = Self::create_branch(Position::Child { parent: self.clone(), key, depth, rank });
+            *entry = Arc::downgrade(&child.0);
+            child
+        })
+    }
+
     fn create_branch(position: Position) -> Self {
         let (usage, holder_count, children) = Default::default();
         Self(Arc::new(Branch { position, usage, holder_count, children }))
@@ -174,18 +213,18 @@ impl Quota {
         }
     }
 
-    fn lock_children(&self) -> MutexGuard<'_, LazyBox<BTreeMap<NodeId, Weak<Branch>>>> {
+    fn lock_children(&self) -> MutexGuard<'_, LazyBox<BTreeMap<BranchKey, Weak<Branch>>>> {
         self.0.children.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Drop for Branch {
     fn drop(&mut self) {
-        let Position::Child { parent, node_id, .. } = &self.position else { return };
+        let Position::Child { parent, key, .. } = &self.position else { return };
         let mut siblings = parent.lock_children();
         // Another partition may already have replaced the entry.
-        if siblings.get(node_id).is_some_and(|entry| entry.strong_count() == 0) {
-            siblings.remove(node_id);
+        if siblings.get(key).is_some_and(|entry| entry.strong_count() == 0) {
+            siblings.remove(key);
         }
     }
 }
@@ -233,7 +272,7 @@ pub(super) mod tests {
     fn bound_the_branches_of_a_long_chain_and_free_them() {
         let root = Quota::new(&Config::default());
         let last = (0..100).fold(root.clone(), |giver, index| giver.open_child(create_node_id(index)));
-        assert_eq!(last.iterate_ancestors().count(), 1 + THRESHOLDS.len());
+        assert_eq!(last.iterate_ancestors().count(), 4);
         drop(last);
         assert!(root.lock_children().is_empty());
     }

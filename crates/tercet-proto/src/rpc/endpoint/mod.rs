@@ -65,6 +65,8 @@ impl Endpoint {
             return Err(ConfigError::InvalidValue { key: "advertise", value: format!("{addresses:?}"), expected });
         }
         let count = u8::try_from(partition_count.max(1)).unwrap_or(u8::MAX);
+        let max_queued_handshakes = (config.max_queued_handshakes / usize::from(count)).max(1);
+        let config = Config { max_queued_handshakes, ..config };
         let local_node = Arc::new(LocalNode::new(key, addresses.clone(), Arc::new(config), &mut entropy));
         let mut first = Transport::new(Handshakes::new(local_node, 0, entropy), now);
         first.transfers = Transfers::new(&addresses);

@@ -5,8 +5,8 @@ mod objects;
 mod publications;
 mod rights;
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub(super) use self::issuers::Issuer;
@@ -29,13 +29,15 @@ pub(super) struct NodeState {
     pub quota: Quota,
     local: Arc<LocalNode>,
     has_imports: AtomicBool,
+    /// The live sessions with other nodes.
+    session_count: AtomicUsize,
 }
 
 impl NodeState {
     pub fn new(local: Arc<LocalNode>) -> Self {
-        let (name, objects, issuers, publications, has_imports) = Default::default();
+        let (name, objects, issuers, publications, has_imports, session_count) = Default::default();
         let quota = Quota::new(&local.config);
-        Self { id: local.key.id(), name, objects, issuers, publications, quota, local, has_imports }
+        Self { id: local.key.id(), name, objects, issuers, publications, quota, local, has_imports, session_count }
     }
 
     pub fn create_uri(&self, name: &str) -> Uri {
@@ -52,6 +54,19 @@ impl NodeState {
         if !self.has_imports() {
             self.has_imports.store(true, Relaxed);
         }
+    }
+
+    /// A check of this count can miss one new session of each other partition.
+    pub fn count_sessions(&self) -> usize {
+        self.session_count.load(Relaxed)
+    }
+
+    pub fn record_session_start(&self) {
+        self.session_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn record_session_end(&self) {
+        self.session_count.fetch_sub(1, Relaxed);
     }
 
     /// Computes the key of a handshake's credential. Expiry and single use are judged at redemption.

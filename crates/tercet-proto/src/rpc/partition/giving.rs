@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use super::{HolderMessage, Partition, SessionMessage};
+use super::{HolderMessage, Partition, SessionMessage, routing};
 use crate::io::SessionKey;
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient, State};
 use crate::rpc::ids::Route;
@@ -67,6 +67,9 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
             partition.tables.defer_gift(deferred);
         }
         HolderMessage::ReleaseGift(gift) => partition.tables.release_gift(gift),
+        HolderMessage::CloseIdleSession { max_live_count } => {
+            _ = routing::close_idle_session(partition, max_live_count)
+        }
         HolderMessage::ProbeHost(host) => {
             let sessions = partition.sessions.find_live(host).filter(|(_, session)| session.imports.len() > 0);
             for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {

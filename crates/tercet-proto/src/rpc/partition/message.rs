@@ -95,4 +95,8 @@ pub(in crate::rpc) enum HolderMessage {
     ReleaseGift(FencedGift),
     /// A recipient has found this host silent, stopped or restarted.
     ProbeHost(NodeId),
+    /// From a partition that has no idle session, while the node has more sessions than this.
+    CloseIdleSession {
+        max_live_count: usize,
+    },
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Partition, Phase};
+use super::{HolderMessage, Partition, Phase};
 use crate::handshake::Agreement;
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
@@ -75,8 +75,8 @@ fn admit_session(partition: &mut Partition, node_id: NodeId, incarnation: Incarn
     let confirmed = find_accepted_sessions(partition, node_id, true);
     let active_count = confirmed.into_iter().filter(|&key| !is_obsolete(partition, key, incarnation)).count();
     Limit::SessionsPerPeer.check(active_count + 1, max_sessions_per_peer)?;
-    close_idle_session(partition, max_sessions - 1);
-    Ok(Limit::Sessions.check(partition.sessions.live.len() + 1, max_sessions)?)
+    free_session_capacity(partition, max_sessions - 1);
+    Ok(Limit::Sessions.check(partition.tables.node.count_sessions() + 1, max_sessions)?)
 }
 
 /// Applies `max_sessions_per_peer` to the confirmed sessions of a peer, which now include `key`, and keeps an eighth of
@@ -92,7 +92,7 @@ pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKe
         log_limited!(INFO, peer = %node_id, %error, "closed a session");
         partition.update_session(oldest.unwrap_or(key), |session| session.close(error.into()));
     }
-    close_idle_session(partition, max_sessions - max_sessions / 8);
+    free_session_capacity(partition, max_sessions - max_sessions / 8);
 }
 
 /// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.
@@ -112,14 +112,22 @@ fn is_obsolete(partition: &Partition, key: SessionKey, incarnation: Incarnation)
     })
 }
 
-/// Closes the session that has been idle longest, if more than `max_live_count` are live.
-fn close_idle_session(partition: &mut Partition, max_live_count: usize) {
-    if partition.sessions.live.len() > max_live_count
-        && let Some(&(_, key)) = partition.sessions.idle.first()
-    {
+/// Closes an idle session of this partition, or else of the others, if the node has more than `max_live_count`.
+fn free_session_capacity(partition: &mut Partition, max_live_count: usize) {
+    if !close_idle_session(partition, max_live_count) {
+        partition.tables.outbox.broadcast(|| HolderMessage::CloseIdleSession { max_live_count });
+    }
+}
+
+/// Closes the session that has been idle longest, if the node has more than `max_live_count`. Returns false if that
+/// failed because the partition has no idle one.
+pub(super) fn close_idle_session(partition: &mut Partition, max_live_count: usize) -> bool {
+    if partition.tables.node.count_sessions() > max_live_count {
+        let Some(&(_, key)) = partition.sessions.idle.first() else { return false };
         log_limited!(INFO, "closed an idle session to stay within max_sessions");
         partition.update_session(key, |session| session.close(SessionError::Idle));
     }
+    true
 }
 
 /// Returns `None` if the capability needs a new session.
@@ -179,7 +187,7 @@ fn start_session(partition: &mut Partition, id: ReferenceId) -> Result<SessionKe
     let capability = tables.references[id].capability().expect("`select_session` has found a capability");
     let giver_quota = giver.and_then(|giver| sessions.get(giver)?.peer.quota()).unwrap_or(&node.quota);
     let mut peer = Peer::new(capability.host(), &node.quota);
-    Limit::Sessions.check(sessions.live.len() + 1, tables.config.max_sessions)?;
+    Limit::Sessions.check(node.count_sessions() + 1, tables.config.max_sessions)?;
     peer.assign_quota(&giver_quota.open_child(capability.host()))?;
     let (dial, credential) = capability.prepare_dial(node.id, giver, tables.now);
     let key = sessions.insert(tables, Session::new(transport.borrow_handshakes().0.generate_session_id(), peer));

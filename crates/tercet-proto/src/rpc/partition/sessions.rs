@@ -58,6 +58,7 @@ impl Sessions {
         tables.budgets.insert(key);
         if key != SessionKey::LOOPBACK {
             self.live.insert((prefix, key));
+            tables.node.record_session_start();
         }
         key
     }
@@ -86,7 +87,7 @@ impl Sessions {
             self.run_queue.push(key, tables.now < session.peer.backoff_end);
         }
         if previous_state != session.peer.state {
-            self.update_indexes(key, previous_state);
+            self.update_indexes(tables, key, previous_state);
         }
         Some(output)
     }
@@ -102,7 +103,7 @@ impl Sessions {
     }
 
     #[cold]
-    fn update_indexes(&mut self, key: SessionKey, previous_state: SessionState) {
+    fn update_indexes(&mut self, tables: &Tables, key: SessionKey, previous_state: SessionState) {
         let Session { peer, load, .. } = &*self.entries[key];
         if let SessionState::Idle { since } = previous_state {
             self.idle.remove(&(since, key));
@@ -110,8 +111,8 @@ impl Sessions {
         if let SessionState::Idle { since } = peer.state {
             self.idle.insert((since, key));
         }
-        if peer.is_ended() {
-            self.live.remove(&(peer.node_id.prefix(), key));
+        if peer.is_ended() && self.live.remove(&(peer.node_id.prefix(), key)) {
+            tables.node.record_session_end();
         }
         if peer.state == SessionState::Finished {
             self.total_load = self.total_load - *load;

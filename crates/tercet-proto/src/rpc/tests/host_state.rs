@@ -1,5 +1,7 @@
 //! What gifts, grants and revocations cost their host.
 
+use std::mem::take;
+
 use super::*;
 use crate::config::KIB;
 use crate::rpc::partition::{Phase, STEP_SIZE};
@@ -23,6 +25,12 @@ impl Network {
         let certificate = self.issue_revocable_certificate(reference, revoker);
         self.endpoints[CALLER].release_revoker(revoker);
         self.endpoints[CALLEE].redeem(certificate)
+    }
+
+    /// Replaces a node by a new process, whose key is derived from `key_seed`.
+    fn restart_node(&mut self, index: usize, key_seed: u8) {
+        let (key, addresses) = (NodeKey::from_bytes([key_seed; 32]), vec![create_address(index).into()]);
+        self.endpoints[index] = Endpoint::new(key, addresses, Config::default(), [!key_seed; 32], self.now).unwrap();
     }
 
     fn redeem_at_callee(&mut self, certificate: Certificate) -> ReferenceState {
@@ -195,4 +203,122 @@ fn keep_a_session_whose_placeholders_resolve_at_once() {
     network.run_for(5 * SECOND);
     assert_eq!(network.endpoints[CALLER].reference(recipient).watch_state(), ReferenceState::Healthy);
     assert_eq!(network.count_healthy_gifts(&gifts), 4000);
+}
+
+#[test]
+fn keep_a_givers_share_of_references_among_invented_identities() {
+    let host_config = Config { max_references: 2000, ..Config::default() };
+    let mut network = Network::with_configs([Config::default(), Config::default(), host_config]);
+    let (_, object) = network.endpoints[HOST].create_object(Default::default());
+    let [uri, other_uri] = ["a", "b"].map(|name| network.endpoints[HOST].publish(name, object.into()).unwrap());
+    let reference = network.endpoints[CALLER].connect(&uri);
+    network.run_for(SECOND);
+    for (seed, lookup_count) in (10..60).map(|seed| (seed, if seed == 10 { 2000 } else { 40 })) {
+        network.restart_node(CALLEE, seed);
+        (0..lookup_count).for_each(|_| _ = network.endpoints[CALLEE].connect(&uri));
+        network.run_for(SECOND / 10);
+    }
+    network.restart_node(CALLEE, 60);
+    let certificates: Vec<_> = (0..10).map(|_| network.issue_certificate(reference)).collect();
+    let mut gifts: Vec<_> = certificates.into_iter().map(|value| network.endpoints[CALLEE].redeem(value)).collect();
+    network.run_for(SECOND);
+    assert_eq!(network.count_healthy_gifts(&gifts), 10);
+    network.restart_node(CALLEE, 61);
+    gifts = (0..100).map(|_| network.endpoints[CALLEE].connect(&other_uri)).collect();
+    network.run_for(SECOND);
+    assert_eq!(network.count_healthy_gifts(&gifts), 100);
+}
+
+fn create_partitioned_host(config: Config) -> (Vec<Endpoint>, Uri) {
+    let (key, addresses, entropy) =
+        (NodeKey::from_bytes([1; 32]), vec![create_address(HOST).into()], Entropy::from_seed([1; 32]));
+    let mut partitions = Endpoint::new_partitioned(key, addresses, config, entropy, Time::ZERO, 8).unwrap();
+    let (_, object) = partitions[0].create_object(Default::default());
+    let uri = partitions[0].publish("object", object.into()).unwrap();
+    (partitions, uri)
+}
+
+/// Creates a node whose key is derived from its `port`.
+fn start_lookup(port: usize, uri: &Uri) -> (Endpoint, ReferenceId) {
+    let seed = [port as u8; 32];
+    let mut client = Endpoint::new(NodeKey::from_bytes(seed), Vec::new(), Config::default(), seed, Time::ZERO).unwrap();
+    let reference = client.connect(uri);
+    (client, reference)
+}
+
+fn poll_datagrams(endpoint: &mut Endpoint) -> Vec<(Transmit, Vec<u8>)> {
+    endpoint.handle_timeout();
+    while endpoint.poll_event().is_some() {}
+    endpoint.run_handshakes();
+    let mut datagram = Vec::new();
+    std::iter::from_fn(|| Some((endpoint.poll_datagram(&mut datagram, 1)?, take(&mut datagram)))).collect()
+}
+
+fn deliver_datagrams(client: &mut Endpoint, port: usize, partitions: &mut [Endpoint]) {
+    for (_, mut datagram) in poll_datagrams(client) {
+        let index = select_partition(&datagram, partitions.len()).unwrap();
+        partitions[index].handle_datagram(create_address(port), &mut datagram);
+    }
+}
+
+#[test]
+fn limit_the_queued_handshakes_of_all_partitions_together() {
+    let (mut partitions, uri) = create_partitioned_host(Config { max_queued_handshakes: 16, ..Config::default() });
+    (10..110).for_each(|port| deliver_datagrams(&mut start_lookup(port, &uri).0, port, &mut partitions));
+    let queued_count: usize = partitions.iter().map(|partition| partition.statistics().queued_handshake_count).sum();
+    assert_eq!(queued_count, 16);
+}
+
+/// Exchanges datagrams and messages between `client` and the partitions of a host, without advancing the time.
+fn exchange_with_partitions(client: &mut Endpoint, port: usize, partitions: &mut [Endpoint]) {
+    for _ in 0..10 {
+        deliver_datagrams(client, port, partitions);
+        for index in 0..partitions.len() {
+            for (transmit, mut datagram) in poll_datagrams(&mut partitions[index]) {
+                if transmit.destination == create_address(port) {
+                    client.handle_datagram(create_address(HOST), &mut datagram);
+                }
+            }
+            while let Some((target, message)) = partitions[index].poll_partition_message() {
+                partitions[target].handle_partition_message(message);
+            }
+        }
+    }
+}
+
+#[test]
+fn limit_the_sessions_of_all_partitions_together() {
+    for holds_references in [true, false] {
+        let (mut partitions, uri) = create_partitioned_host(Config { max_sessions: 8, ..Config::default() });
+        let mut success_count = 0;
+        for port in 10..50 {
+            let (mut client, reference) = start_lookup(port, &uri);
+            exchange_with_partitions(&mut client, port, &mut partitions);
+            success_count += usize::from(client.reference(reference).watch_state() == ReferenceState::Healthy);
+            if !holds_references {
+                client.reference(reference).release();
+                exchange_with_partitions(&mut client, port, &mut partitions);
+            }
+        }
+        let session_count: usize = partitions.iter().map(|partition| partition.list_peers().len()).sum();
+        assert!(session_count <= 8, "session_count = {session_count}");
+        assert_eq!(success_count, if holds_references { 8 } else { 40 });
+    }
+}
+
+#[test]
+fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    // The host pings only a session that its initiator has confirmed.
+    network.run_for(20 * SECOND);
+    network.start_call(reference, OutgoingCall::default());
+    network.answer_requests(HOST);
+    network.isolated = Some(CALLER);
+    network.run_for(50 * SECOND);
+    let certificate = network.issue_certificate(reference);
+    network.restart_node(CALLER, CALLER as u8);
+    network.isolated = None;
+    network.run_for(28 * SECOND);
+    assert_eq!(network.redeem_at_callee(certificate), ReferenceState::Healthy);
 }

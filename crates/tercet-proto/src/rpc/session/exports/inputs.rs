@@ -132,7 +132,8 @@ impl Exports {
         let publications = &context.tables.node.publications;
         let expected = publications.compute_proof(publication, context.peer.node_id);
         expected.filter(|expected| crypto::is_equal(expected, proof)).ok_or(ReferenceError::NotPublished)?;
-        self.insert(context, number, Source::Lookup, None)?;
+        let quota = context.peer.quota().is_none().then(|| context.tables.node.quota.open_publication(publication));
+        self.insert(context, number, Source::Lookup, quota.as_ref())?;
         let (fork, outbox) = (Fork::new(context, number), &mut context.tables.outbox);
         outbox.post_to_holder(outbox.partition, HolderMessage::Lookup(publication, fork));
         Ok(())
