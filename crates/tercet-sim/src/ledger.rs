@@ -57,6 +57,15 @@ pub enum Detail {
     LargePayload(CallId),
 }
 
+/// What a giver has restricted a gift to.
+pub enum Restriction {
+    /// The bit set of the methods that it allows.
+    Methods(u64),
+    /// It has expired or was revoked, at this time at the earliest.
+    End(Duration),
+    NoOnwardGifts,
+}
+
 #[derive(Default)]
 pub struct Ledger {
     pub messages: Vec<MessageDescription>,
@@ -91,15 +100,20 @@ pub struct Ledger {
     pub progress_times: FxHashMap<ReferenceId, Duration>,
     /// The references that have had a call with a large argument or result.
     pub large_payload_references: FxHashSet<ReferenceId>,
+    pub restrictions: Vec<(ReferenceId, Restriction)>,
+    /// The index of each call's method.
+    pub methods: FxHashMap<CallId, usize>,
+    /// The calls that break their reference if they are refused.
+    pub detached_calls: Vec<CallId>,
     histories: Vec<History>,
     last_id: u64,
     /// The history index and record index of each event that [`Ledger::complete_event`] may amend.
     incomplete_events: FxHashMap<Detail, (usize, usize)>,
     /// The operations whose failure explains a failure of the key.
     dependencies: FxHashMap<Operation, Vec<Operation>>,
-    /// The operations that the program restricted, cancelled or aborted.
+    /// The operations that the program cancelled or aborted.
     permitted_failures: Vec<Operation>,
-    failures: Vec<(Operation, String)>,
+    failures: Vec<(Operation, String, Duration)>,
     /// The length of `failures` when success became mandatory.
     final_failure_count: Option<usize>,
 }
@@ -150,12 +164,12 @@ impl Ledger {
         self.permitted_failures.push(operation);
     }
 
-    pub fn record_failure(&mut self, operation: Operation, cause: String) {
-        self.failures.push((operation, cause));
+    pub fn record_failure(&mut self, operation: Operation, cause: String, time: Duration) {
+        self.failures.push((operation, cause, time));
     }
 
     pub fn has_failed_revocation(&self) -> bool {
-        self.failures.iter().any(|(operation, _)| matches!(operation, Operation::Revocation(_)))
+        self.failures.iter().any(|(operation, ..)| matches!(operation, Operation::Revocation(_)))
     }
 
     /// Makes every later failure an error, in any profile.
@@ -169,7 +183,7 @@ impl Ledger {
 
     /// Checks that each failure has a cause in the program or in the faults of `profile`.
     pub fn check_failures(&self, profile: Profile) -> Result<(), String> {
-        if let Some((operation, cause)) = self.final_failure_count.and_then(|count| self.failures.get(count)) {
+        if let Some((operation, cause, _)) = self.final_failure_count.and_then(|count| self.failures.get(count)) {
             return Err(format!("no recovery after the faults ended: {cause} in {operation:?}"));
         }
         let is_spared = |nodes: &[usize; 2]| !nodes.iter().any(|node| self.faulted_nodes.contains(node));
@@ -179,16 +193,39 @@ impl Ledger {
             Operation::Call(call) | Operation::Streams(call) => self.confirmed_calls.get(&call).is_some_and(is_spared),
             Operation::Handoff(_) | Operation::Revocation(_) | Operation::Start(_) => false,
         };
-        let is_explained = |operation| {
-            !must_succeed(operation)
-                || self.list_causes(operation).iter().any(|cause| self.permitted_failures.contains(cause))
+        let is_explained = |operation, time| {
+            let is_permitted =
+                |&cause: &Operation| self.permitted_failures.contains(&cause) || self.is_forbidden(cause, time);
+            !must_succeed(operation) || self.list_causes(operation).iter().any(is_permitted)
         };
-        match self.failures.iter().find(|(operation, _)| !is_explained(*operation)) {
-            Some((operation, cause)) => {
+        match self.failures.iter().find(|(operation, _, time)| !is_explained(*operation, *time)) {
+            Some((operation, cause, _)) => {
                 Err(format!("unexpected failure in profile {profile:?}: {cause} in {operation:?}"))
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether a grant or a revocation makes `operation` fail by `time`.
+    fn is_forbidden(&self, operation: Operation, time: Duration) -> bool {
+        let is_handoff = matches!(operation, Operation::Handoff(_));
+        let causes = match operation {
+            Operation::Start(call) => self.list_causes(Operation::Call(call)),
+            _ => self.list_causes(operation),
+        };
+        let excludes_call = |methods: u64, call: &CallId| methods & (1 << self.methods[call]) == 0;
+        let mut restrictions = self.restrictions.iter().filter(|(gift, _)| causes.contains(&Operation::Handoff(*gift)));
+        restrictions.any(|(gift, restriction)| match (restriction, operation) {
+            (&Restriction::End(end), _) => end <= time,
+            (&Restriction::Methods(methods), Operation::Call(call) | Operation::Start(call)) => {
+                excludes_call(methods, &call)
+            }
+            (&Restriction::Methods(methods), Operation::Handoff(reference)) => {
+                self.detached_calls.iter().any(|call| call.reference == reference && excludes_call(methods, call))
+            }
+            (Restriction::Methods(_), _) => false,
+            (Restriction::NoOnwardGifts, _) => is_handoff && operation != Operation::Handoff(*gift),
+        })
     }
 
     /// Returns `operation` and every operation whose failure explains its own.

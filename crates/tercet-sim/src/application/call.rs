@@ -138,6 +138,7 @@ impl Application {
                 let is_strict = is_unpolled && matches!(call_use, CallUse::Detach { .. });
                 world.record_event(self.node, if is_strict { Event::Detach { call } } else { Event::Abandon { call } });
                 self.detached_calls.extend(is_pending.then_some((call, deadline)));
+                world.ledger.detached_calls.push(call);
                 self.endpoint.call(id).detach();
                 if unread_error.is_some() && deadline <= world.timeline.now {
                     world.ledger.permit_failure(Operation::Handoff(call.reference));
@@ -239,6 +240,7 @@ impl Application {
         let mut message = create_message(world, call, pipelined, false);
         self.add_attachments(world, &mut message, world.scenario.program.gift);
         let method_index = world.random.draw_integer(0..=METHODS.len() - 1);
+        world.ledger.methods.insert(call, method_index);
         let timeout = world.random.draw_bool(world.scenario.program.deliberate_failure).then(|| {
             world.ledger.permit_failure(Operation::Call(call));
             world.ledger.permit_failure(Operation::Start(call));

@@ -9,14 +9,17 @@ use tercet_proto::{Gift, Grant, ReferenceError, RevokerId};
 use super::call::METHODS;
 use super::reference::Origin;
 use super::{Application, Task};
-use crate::ledger::{Detail, Operation, StoredCertificate, to_gift_id};
+use crate::ledger::{Detail, Operation, Restriction, StoredCertificate, to_gift_id};
 use crate::simulation::World;
+
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Revoker {
     /// The reference through which the gifts were made.
     source: ReferenceId,
     gifts: Vec<ReferenceId>,
+    is_revoked: bool,
 }
 
 /// A pending redemption by the wrong node, or of a certificate that was presented before.
@@ -151,6 +154,9 @@ impl Application {
     pub(super) fn revoke_gifts(&mut self, world: &mut World, revoker: RevokerId) {
         if world.random.draw_bool(0.7) {
             world.timeline.write_trace(self.node, format_args!("revokes {:?}", self.revokers[&revoker]));
+            let Revoker { gifts, is_revoked, .. } = self.revokers.get_mut(&revoker).expect("it was not released");
+            world.ledger.restrictions.extend(gifts.iter().map(|&gift| (gift, Restriction::End(world.timeline.now))));
+            *is_revoked = true;
             self.endpoint.revoke(revoker);
         } else {
             self.revokers.remove(&revoker);
@@ -173,35 +179,48 @@ impl Application {
     fn draw_grant(&mut self, world: &mut World, name: ReferenceId) -> Grant {
         let mut grant = Grant::new();
         let mut methods = u64::MAX;
-        match world.random.draw_integer(0..=2) {
+        let restriction = match world.random.draw_integer(0..=2) {
             0 => {
                 methods = world.random.draw_integer(0..=(1 << METHODS.len()) - 1) as u64;
                 let granted = METHODS.iter().enumerate().filter(|(index, _)| methods & (1 << index) != 0);
                 grant = grant.methods(granted.map(|(_, method)| method));
+                Restriction::Methods(methods)
             }
-            1 => grant = grant.lifetime(world.random.draw_delay(Duration::from_secs(40))),
-            _ => grant = grant.no_onward_gifts(),
-        }
+            1 => {
+                let lifetime = world.random.draw_delay(Duration::from_secs(40));
+                grant = grant.lifetime(lifetime);
+                // The lifetime starts at a reading of the host's clock, which has crossed the network.
+                let min_lifetime = world.scenario.scale_to_fastest_clock(lifetime).saturating_sub(MAX_CLOCK_ERROR);
+                Restriction::End(world.timeline.now + min_lifetime)
+            }
+            _ => {
+                grant = grant.no_onward_gifts();
+                Restriction::NoOnwardGifts
+            }
+        };
         let lifetime_ms = grant.max_lifetime().map(|lifetime| world.scenario.to_bound_ms(lifetime));
         let onward_gifts = grant.allows_onward_gifts();
         world.record_event(self.node, Event::Restrict { gift: to_gift_id(name), methods, lifetime_ms, onward_gifts });
-        world.ledger.permit_failure(Operation::Handoff(name));
+        world.ledger.restrictions.push((name, restriction));
         grant
     }
 
     /// Returns some of the existing revokers of `source`, or a new one.
     fn attach_revokers(&mut self, world: &mut World, source: ReferenceId, name: ReferenceId) -> Vec<RevokerId> {
-        world.ledger.permit_failure(Operation::Handoff(name));
         let mut ids = Vec::new();
         for (&id, revoker) in self.revokers.iter_mut().filter(|(_, revoker)| revoker.source == source).take(3) {
             if world.random.draw_bool(0.5) {
                 revoker.gifts.push(name);
+                world
+                    .ledger
+                    .restrictions
+                    .extend(revoker.is_revoked.then_some((name, Restriction::End(Duration::ZERO))));
                 ids.push(id);
             }
         }
         if ids.is_empty() {
             let id = self.endpoint.create_revoker();
-            self.revokers.insert(id, Revoker { source, gifts: vec![name] });
+            self.revokers.insert(id, Revoker { source, gifts: vec![name], is_revoked: false });
             let max_delay = world.random.choose_item([1, 1, 1, 10]) * world.scenario.program.max_burst_interval;
             self.schedule_task(world, max_delay, Task::RevokeGifts(id));
             ids.push(id);

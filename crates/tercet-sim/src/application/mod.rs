@@ -244,7 +244,7 @@ impl Application {
         };
         world.timeline.count_variant(category, &result);
         if let Err(error) = result {
-            world.ledger.record_failure(operation, format!("{error:?}"));
+            world.ledger.record_failure(operation, format!("{error:?}"), world.timeline.now);
         }
     }
 }
