@@ -157,3 +157,32 @@ fn keep_no_record_of_the_dropped_calls_of_a_published_reference() {
     }
     assert_eq!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Healthy);
 }
+
+#[test]
+fn keep_a_promise_whose_call_its_callee_refuses_during_a_shutdown() {
+    let mut network = Network::new(&Config::default());
+    let (promise, creation) = network.create_promise();
+    network.endpoints[CALLEE].start_shutdown();
+    let id = network.start_call(promise, OutgoingCall::default());
+    network.run_for(SECOND);
+    network.return_new_object(CALLEE, &creation);
+    network.run_for(SECOND);
+    assert_eq!(network.find_outcome(id), Some(Err(CallError::NotExecuted(RejectReason::ShuttingDown))));
+    assert_eq!(network.endpoints[CALLER].reference(promise).poll_ready(), Poll::Ready(Ok(())));
+}
+
+#[test]
+fn blame_no_dropped_call_for_the_gift_of_a_promise_whose_callee_shuts_down() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(inbox, create_gift_call(promise.into()));
+    let gift = network.take_request(HOST).unwrap().message.references[0];
+    network.endpoints[CALLEE].start_shutdown();
+    network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    network.run_for(SECOND);
+    network.return_new_object(CALLEE, &creation);
+    network.run_for(SECOND);
+    let error = ReferenceError::Session(SessionError::Draining);
+    assert_eq!(network.endpoints[HOST].reference(gift).watch_state(), ReferenceState::Failed(error));
+}
