@@ -82,8 +82,9 @@ pub struct Ledger {
     pub overloading_callers: FxHashSet<usize>,
     /// The calls on unconfirmed references that have run. A host may still refuse their copies in a replayed first message.
     pub replayable_runs: FxHashSet<CallId>,
-    /// Whether a host refused a call whose large payload, which names the call, had not arrived.
-    pub has_unnamed_refusal: bool,
+    /// The lengths of the large payloads that had not arrived when a host refused their calls. Nothing else names those.
+    pub refused_lengths: FxHashSet<usize>,
+    pub payload_lengths: FxHashMap<CallId, usize>,
     /// The references whose call or lease timed out while their holder could not reach their host.
     pub unreachable_references: Vec<ReferenceId>,
     /// The references that were `Failed`. No call starts through them, whatever the clocks do.
@@ -256,7 +257,9 @@ impl Ledger {
         let list_events = || self.histories.iter().flat_map(|history| &history.records).map(|record| record.event);
         for event in list_events() {
             match event {
-                Event::Send { call, streaming: true, .. } if self.has_unnamed_refusal => _ = refused_calls.insert(call),
+                Event::Send { call, .. } if self.refused_lengths.contains(&self.payload_lengths[&call]) => {
+                    _ = refused_calls.insert(call)
+                }
                 Event::End { call, .. } => _ = ended_calls.insert(call),
                 _ => {}
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::LinkHandle;
 use crate::Time;
 use crate::packet::Timestamp;
 use crate::timers::INITIAL_TIMEOUT;
@@ -13,28 +14,42 @@ pub(super) struct PeerClock {
     pub latest_sample: Time,
     /// The estimate of the peer's clock at `sampled_at`.
     estimate: Time,
+    /// The same without the correction for drift, which an old sample would cause too.
+    max_estimate: Time,
     sampled_at: Time,
 }
 
 impl PeerClock {
     pub fn new(now: Time, sample: Time) -> Self {
-        Self { latest_sample: sample, estimate: sample, sampled_at: now }
+        Self { latest_sample: sample, estimate: sample, max_estimate: sample, sampled_at: now }
     }
 
     /// A sample that waited in a buffer during a pause is old, so it corrects only for drift.
     pub fn add_sample(&mut self, now: Time, sample: Time) {
         let elapsed = now - self.sampled_at;
-        let estimate = sample.max(self.estimate + (elapsed - elapsed / DRIFT_DIVISOR));
-        *self = Self { latest_sample: sample, estimate, sampled_at: now };
+        let max_estimate = sample.max(self.max_estimate + elapsed);
+        let estimate = sample.max(self.estimate + (elapsed - elapsed / DRIFT_DIVISOR)).min(max_estimate);
+        *self = Self { latest_sample: sample, estimate, max_estimate, sampled_at: now };
+    }
+
+    /// The next samples have waited in a buffer for this node's `stall`, which is no drift.
+    pub fn handle_stall(&mut self, stall: Duration) {
+        self.estimate = self.estimate + stall / DRIFT_DIVISOR;
     }
 
     /// The latest sample is at most `round_trip` old. That bound corrects the estimate of a clock that has stopped.
     pub fn limit_estimate(&mut self, round_trip: Duration) {
         self.estimate = self.estimate.min(self.latest_sample + round_trip);
+        self.max_estimate = self.max_estimate.min(self.latest_sample + round_trip);
+    }
+
+    /// Assumes that the peer's clock has run as fast as this node's since the last round trip.
+    pub fn estimate_max_time(&self, now: Time) -> Time {
+        self.max_estimate + (now - self.sampled_at)
     }
 
     pub fn estimate_time(&self, now: Time) -> Time {
-        self.estimate + (now - self.sampled_at)
+        self.estimate.min(self.max_estimate) + (now - self.sampled_at)
     }
 
     /// Returns how much longer than the latest sample a packet took that was sent before it, at `sent_at`.
@@ -46,6 +61,13 @@ impl PeerClock {
     pub fn create_timestamp(&self, now: Time) -> Timestamp {
         let age = now - self.sampled_at;
         Timestamp { sent_at: now, echo: (age <= INITIAL_TIMEOUT / 2).then(|| self.latest_sample + age) }
+    }
+}
+
+impl LinkHandle<'_> {
+    /// Like [`Self::estimate_peer_time`], but only a round trip lowers it.
+    pub fn estimate_max_peer_time(&self) -> Time {
+        self.get().map_or(self.now(), |link| link.clock.estimate_max_time(self.now()))
     }
 }
 

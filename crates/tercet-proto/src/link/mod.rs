@@ -217,6 +217,11 @@ impl Link {
         self.liveness.last_arrival
     }
 
+    /// Returns since when the peer has acknowledged none of the message channel's bytes, if it lacks any.
+    pub fn unacknowledged_since(&self) -> Option<Time> {
+        self.liveness.unacknowledged_since
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.recovery.round_trip.smoothed()
     }
@@ -349,6 +354,7 @@ impl Link {
 
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {
         self.liveness.handle_stall(now, stall);
+        self.clock.handle_stall(stall);
         self.recovery.handle_stall(now);
     }
 

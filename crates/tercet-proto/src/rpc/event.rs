@@ -164,6 +164,10 @@ pub enum Event {
     CallDropped {
         /// The arguments, which are empty if they are large and have not arrived.
         payload: Vec<u8>,
+        /// Their full length.
+        length: usize,
+        /// Why it does not run.
+        reason: crate::RejectReason,
     },
     /// A call has its outcome. After an error, the driver owes its [`CallHandle`](crate::CallHandle) a `mark_error_read`
     /// or a `detach`.

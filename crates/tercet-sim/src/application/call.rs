@@ -241,6 +241,7 @@ impl Application {
         self.add_attachments(world, &mut message, world.scenario.program.gift);
         let method_index = world.random.draw_integer(0..=METHODS.len() - 1);
         world.ledger.methods.insert(call, method_index);
+        world.ledger.payload_lengths.insert(call, message.payload.len());
         let timeout = world.random.draw_bool(world.scenario.program.deliberate_failure).then(|| {
             world.ledger.permit_failure(Operation::Call(call));
             world.ledger.permit_failure(Operation::Start(call));

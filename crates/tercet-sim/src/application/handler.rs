@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tercet_check::{CallId, Event};
-use tercet_proto::{OutgoingMessage, Request, RequestError, RequestId};
+use tercet_proto::{OutgoingMessage, RejectReason, Request, RequestError, RequestId};
 
 use super::gift::set_recipient;
 use super::message::{Role, create_message, find_description, record_large_payload};
@@ -43,13 +43,13 @@ impl Application {
     }
 
     /// Notes a refusal. The checker needs no help with a call that is dropped at its deadline.
-    pub(super) fn record_dropped_call(&self, world: &mut World, payload: &[u8]) {
+    pub(super) fn record_dropped_call(&self, world: &mut World, payload: &[u8], length: usize, reason: &RejectReason) {
         let call = (!payload.is_empty()).then(|| find_description(world, payload).call);
         world.timeline.write_trace(self.node, format_args!("drops {call:?}"));
         let is_copy = call.is_some_and(|call| world.ledger.replayable_runs.contains(&call));
-        if self.endpoint.statistics().counters.calls_refused > 0 {
+        if !matches!(reason, RejectReason::Expired { .. }) {
             world.ledger.refused_calls.extend(call.filter(|_| !is_copy));
-            world.ledger.has_unnamed_refusal |= call.is_none();
+            world.ledger.refused_lengths.extend(call.is_none().then_some(length));
         }
     }
 

@@ -177,7 +177,9 @@ impl Application {
 
     fn handle_event(&mut self, world: &mut World, event: Event) {
         match event {
-            Event::CallDropped { payload } => self.record_dropped_call(world, &payload),
+            Event::CallDropped { payload, length, reason } => {
+                self.record_dropped_call(world, &payload, length, &reason)
+            }
             Event::CallEnded { call, result, .. } => self.end_call(world, call, result),
             Event::ReferenceChanged(reference) => {
                 self.update_reference(world, reference);

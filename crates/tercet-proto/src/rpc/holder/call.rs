@@ -6,7 +6,7 @@ use super::FencedGift;
 use super::budget::Usage;
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallFlags, CallUpdate};
-use crate::rpc::ids::{Position, Waiver};
+use crate::rpc::ids::{Position, Route, Waiver};
 use crate::rpc::partition::{Outbox, Task};
 use crate::time::Timer;
 use crate::{MethodName, ReferenceId, StreamId, Time};
@@ -19,6 +19,8 @@ pub(in crate::rpc) struct Call {
     /// The session whose budget has the charge.
     pub peer: SessionKey,
     pub charge: usize,
+    /// That of its reference, which its result inherits.
+    pub callback_of: Option<Route>,
     pub(super) delivery: Delivery,
     /// How often it has let the earlier calls on its gifts go first, so that the wormhole can carry them.
     pub(super) yield_count: u8,

@@ -31,6 +31,8 @@ pub(in crate::rpc) struct Reference {
     pub peer: SessionKey,
     /// The session that delivered its certificate.
     pub giver: Option<SessionKey>,
+    /// The export of this node in whose call it arrived, also if it is the result of a call on such a reference.
+    pub callback_of: Option<Route>,
     pub object: Option<ObjectId>,
     pub interface: Option<Box<str>>,
     pub deferred_gifts: LazyBox<Vec<DeferredGift>>,

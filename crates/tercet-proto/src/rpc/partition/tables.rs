@@ -13,7 +13,7 @@ use crate::rpc::node::{NodeState, Object};
 use crate::rpc::session::SpareQueues;
 use crate::stream::StreamTable;
 use crate::time::TimerSet;
-use crate::{Config, Event, ReferenceError, ReferenceId, Time};
+use crate::{Config, Event, ReferenceError, ReferenceId, RejectReason, Time};
 
 pub(in crate::rpc) struct Tables {
     pub now: Time,
@@ -114,9 +114,9 @@ impl Tables {
         }
     }
 
-    pub fn report_dropped_call(&mut self, payload: &[u8]) {
+    pub fn report_dropped_call(&mut self, payload: &[u8], length: usize, reason: &RejectReason) {
         if self.reports_dropped_calls {
-            self.outbox.emit(Event::CallDropped { payload: payload.to_vec() });
+            self.outbox.emit(Event::CallDropped { payload: payload.to_vec(), length, reason: reason.clone() });
         }
     }
 }

@@ -311,7 +311,10 @@ impl ActiveSession<'_> {
                 context.tables.end_call(call, result);
             }
             StreamOwner::Export(number) => {
-                _ = self.exports.update(context, number, |export, _| export.streams.take_element(&id))
+                self.exports.update(context, number, |export, _| {
+                    export.streams.take_element(&id);
+                    export.stream_progress_at = export.stream_progress_at.max(progress_at);
+                });
             }
             StreamOwner::Arguments(call) => {
                 self.exports.update(context, call.reference, |export, context| match payload {

@@ -1,6 +1,6 @@
 //! Admits or refuses an incoming call.
 
-use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule};
+use super::call_queue::{Attachments, IncomingCall, QueuedCall, Schedule, estimate_local_time};
 use super::context::{StreamOwner, create_argument_terms, create_stream_terms};
 use super::drop_log::DROP_BYTES;
 use super::export::{Export, Source};
@@ -8,7 +8,7 @@ use super::imports::{receive_references, refuse_message};
 use super::{Context, Exports, Usage};
 use crate::memory::Category;
 use crate::rpc::frame::{CallFlags, CallFrame, MAX_METADATA_BYTES, MAX_METHOD_NAME_BYTES};
-use crate::rpc::ids::{CallName, Position, Waiver};
+use crate::rpc::ids::{CallName, Position, Route, Waiver};
 use crate::rpc::message::{Payload, compute_charge, count_descriptor_bytes, fits_credit};
 use crate::rpc::partition::Phase;
 use crate::stream::ChannelKind;
@@ -48,7 +48,7 @@ pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &m
             Err(reason) => {
                 log_limited!(INFO, peer = %context.peer.node_id, %reason, "refused a call");
                 let payload = if let Payload::Inline(bytes) = frame.message.payload { bytes } else { &[] };
-                context.tables.report_dropped_call(payload);
+                context.tables.report_dropped_call(payload, frame.message.payload.len(), &reason);
                 export.report_drop(context, position, (frame.flags, Waiver::NONE), reason);
             }
         }
@@ -98,7 +98,8 @@ fn check_call(context: &mut Context, export: &Export, usage: Usage, frame: &Call
 fn open_call(context: &mut Context, position: Position, charge: usize, frame: &mut CallFrame) -> QueuedCall {
     let CallFrame { reference, method, flags, timeout, made_at, promise, metadata, ref mut message } = *frame;
     let terms = create_stream_terms(reference, true, timeout);
-    let references = receive_references(context, message);
+    let references =
+        receive_references(context, message, Some(Route { session: context.link.key(), number: reference }));
     let mut streams = Vec::new();
     for _ in 0..message.stream_count {
         streams.push(context.open_channel(ChannelKind::RecvStream, terms, StreamOwner::Export(reference)));
@@ -112,11 +113,10 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
             (Vec::new(), Some((stream, length)))
         }
     };
-    let attachments = (references.len() + streams.len() > 0)
-        .then(|| Box::new(Attachments { streams: streams.clone(), references: references.clone() }));
+    let attachments = (!streams.is_empty()).then(|| Box::new(Attachments { streams: streams.clone() }));
     let arrived_at = if context.is_loopback() { context.now() } else { context.tables.arrival_time };
     let elapsed = context.link.latest_peer_time() - made_at;
-    let is_overdue = made_at + timeout <= context.link.estimate_peer_time();
+    let is_overdue = made_at + timeout <= context.link.estimate_max_peer_time();
     QueuedCall {
         call: IncomingCall {
             position,
@@ -136,6 +136,7 @@ fn open_call(context: &mut Context, position: Position, charge: usize, frame: &m
         message: IncomingMessage { payload, references, streams },
         missing_payload,
         caller_time: made_at,
+        estimated_start: estimate_local_time(&context.link, made_at),
         has_fixed_deadline: is_overdue || !flags.contains(CallFlags::COUNTS_PROGRESS),
         is_expired: false,
     }

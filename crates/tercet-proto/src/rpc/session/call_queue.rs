@@ -9,7 +9,7 @@ use crate::link::LinkHandle;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, ReferenceNumber, Waiver};
 use crate::rpc::spare::SpareBuffers;
-use crate::{IncomingMessage, MethodName, ReferenceId, StreamId, Time};
+use crate::{IncomingMessage, MethodName, StreamId, Time};
 
 /// What the host keeps of a call until it replies.
 pub(in crate::rpc) struct IncomingCall {
@@ -37,7 +37,7 @@ impl IncomingCall {
     }
 
     pub fn has_streams(&self) -> bool {
-        self.attachments.as_ref().is_some_and(|attachments| !attachments.streams.is_empty())
+        self.attachments.is_some()
     }
 
     pub fn is_detached(&self) -> bool {
@@ -66,10 +66,9 @@ pub(in crate::rpc) enum Schedule {
     Forced,
 }
 
-/// The parts of a call's arguments through which its handler can wait for the caller.
+/// Present if a call has streams, through which its handler can wait for the caller.
 pub(in crate::rpc) struct Attachments {
     pub streams: Vec<StreamId>,
-    pub references: Vec<ReferenceId>,
 }
 
 pub(in crate::rpc) struct QueuedCall {
@@ -80,6 +79,8 @@ pub(in crate::rpc) struct QueuedCall {
     pub missing_payload: Option<(StreamId, usize)>,
     /// When the timeout began, in the caller's clock.
     pub caller_time: Time,
+    /// The same in this node's clock, by an estimate that only a round trip could confirm.
+    pub estimated_start: Time,
     /// No progress restarts the timeout: the caller counts none, or has seen none because its packets were not read.
     pub has_fixed_deadline: bool,
     /// The caller has said that the call has timed out.
@@ -98,8 +99,15 @@ impl QueuedCall {
     /// Restarts the timeout at the latest packet of `link`. It restarts no further if that packet is older than it.
     pub fn restart_timeout(&mut self, link: &LinkHandle) {
         (self.call.made_at, self.caller_time) = (link.now(), link.latest_peer_time());
-        self.has_fixed_deadline = self.caller_time + self.call.timeout <= link.estimate_peer_time();
+        self.estimated_start = estimate_local_time(link, self.caller_time);
+        self.has_fixed_deadline = self.estimated_start + self.call.timeout <= link.now();
     }
+}
+
+/// Converts a past reading of the peer's clock.
+#[inline]
+pub(super) fn estimate_local_time(link: &LinkHandle, peer_time: Time) -> Time {
+    link.now().saturating_sub(link.estimate_max_peer_time() - peer_time)
 }
 
 pub(in crate::rpc) type SpareQueues = SpareBuffers<LazyBox<Calls>>;

@@ -8,6 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use super::call_queue::Schedule;
+use super::silent_giver::interrupt_handlers;
 use super::{Context, Exports};
 use crate::config::KIB;
 use crate::lazy_box::LazyBox;
@@ -31,6 +32,7 @@ pub(in crate::rpc) struct Throttle {
     suspended: LazyBox<VecDeque<CallName>>,
     /// Ready exports that a gift has waited too long for.
     pub forced: LazyBox<Vec<ReferenceNumber>>,
+    silence_check_at: Time,
 }
 
 impl Throttle {
@@ -82,7 +84,14 @@ impl Throttle {
         self.forced = LazyBox::default();
         // Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
         let deadline = if has_room && self.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
-        if table.delaying_gifts().is_empty() { deadline } else { deadline.min(self.expedite_gifts(context, table)) }
+        if table.delaying_gifts().is_empty() {
+            return deadline;
+        }
+        self.expedite_gifts(context, table);
+        if self.silence_check_at <= context.now() {
+            self.silence_check_at = interrupt_handlers(context, table);
+        }
+        deadline.min(self.silence_check_at)
     }
 
     /// The handlers of a silent peer are left to finish, since they may hold what others need.
@@ -90,27 +99,18 @@ impl Throttle {
         self.is_congested && !context.link.is_suspect() && !context.peer.is_ended()
     }
 
-    /// Keeps a peer that is silent, or reads no replies, from holding up the recipients of its gifts.
-    fn expedite_gifts(&mut self, context: &mut Context, table: &mut Exports) -> Time {
-        let (now, is_suspect) = (context.now(), context.link.is_suspect());
+    /// Keeps a peer that reads no replies from holding up the recipients of its gifts.
+    fn expedite_gifts(&mut self, context: &mut Context, table: &mut Exports) {
+        let now = context.now();
         let is_forcing = self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now);
-        let (timeout, mut deadline) = (context.config().handoff_timeout / 2, Time::MAX);
-        let numbers = table.delaying_gifts().iter().copied().take_while(|_| is_forcing || is_suspect);
-        for reference in numbers.collect::<Vec<_>>() {
-            if let Some(export) = table.get(reference).filter(|_| is_forcing) {
-                match export.queue.blocking_call().map(|call| call.position) {
-                    Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
-                    None if export.is_ready() => self.forced.push(reference),
-                    None => {}
-                }
-            }
-            if is_suspect {
-                let next_check = table
-                    .update(context, reference, |export, context| export.interrupt_blocking_call(context, timeout));
-                deadline = deadline.min(next_check.flatten().unwrap_or(Time::MAX));
+        for reference in table.delaying_gifts().iter().copied().take_while(|_| is_forcing).collect::<Vec<_>>() {
+            let Some(export) = table.get(reference) else { continue };
+            match export.queue.blocking_call().map(|call| call.position) {
+                Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
+                None if export.is_ready() => self.forced.push(reference),
+                None => {}
             }
         }
-        deadline
     }
 }
 

@@ -60,7 +60,7 @@ fn end_only_the_running_call_without_a_timeout_when_its_gift_expires() {
         [Duration::MAX, 30 * SECOND].map(|timeout| network.start_call(reference, create_call_with_timeout(timeout)));
     let requests = ids.map(|_| start_concurrent_handler(&mut network));
     network.run_for(SECOND);
-    assert!(requests.iter().all(|request| is_cancelled(&network, request)));
+    assert_eq!(requests.each_ref().map(|request| is_cancelled(&network, request)), [true, false]);
     network.endpoints[HOST].request(requests[1].id).finish(Ok(OutgoingMessage::default()));
     network.run_for(SECOND);
     let error = CallError::OutcomeUnknown(UnknownReason::BrokenReference(ReferenceError::GiftExpired));
@@ -98,4 +98,118 @@ fn report_a_timeout_in_place_of_the_result_of_a_handler_that_its_deadline_has_ca
         network.find_outcome(id),
         Some(Err(CallError::OutcomeUnknown(UnknownReason::Timeout { timeout: SECOND })))
     );
+}
+
+/// Starts a handler with a callback, confirms a gift behind it, and lets `wait` act as that handler. Returns the time
+/// from the giver's silence until what `wait` has returned holds.
+fn measure_wait_for_silent_giver<F: FnMut(&mut Network) -> bool>(
+    is_one_way: bool,
+    wait: impl FnOnce(&mut Network, ReferenceId) -> F,
+) -> Duration {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (_, callback) = network.endpoints[CALLER].create_object(Default::default());
+    network.start_call(reference, create_gift_call(callback.into()));
+    let request = network.take_request(HOST).unwrap();
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    let has_ended = wait(&mut network, request.message.references[0]);
+    network.run_for(SECOND / 10);
+    (network.cut, network.unreachable) = if is_one_way { (None, Some(CALLER)) } else { (Some([CALLER, HOST]), None) };
+    network.run_until(has_ended)
+}
+
+/// Calls `callback` from the host, and returns the result that the giver creates with `create_result`.
+fn call_back(
+    network: &mut Network,
+    callback: ReferenceId,
+    create_result: fn(&mut Endpoint) -> OutgoingCall,
+) -> IncomingMessage {
+    network.endpoints[HOST].reference(callback).start_call(create_call_with_timeout(Duration::MAX)).unwrap();
+    let (request, result) = (network.take_request(CALLER).unwrap(), create_result(&mut network.endpoints[CALLER]));
+    network.endpoints[CALLER].request(request.id).finish(Ok(result.message));
+    let find_result = |event| if let Event::CallEnded { result, .. } = event { result.ok() } else { None };
+    network.take_events(HOST).into_iter().find_map(find_result).unwrap()
+}
+
+/// Makes a call on `reference` from the host once the giver is silent, and reports whether it has ended.
+fn await_call(reference: ReferenceId) -> impl FnMut(&mut Network) -> bool {
+    let mut call = Some(OutgoingCall::default());
+    move |network| {
+        call.take().map(|call| network.endpoints[HOST].reference(reference).start_call(call).unwrap());
+        network.events[HOST].iter().any(|event| matches!(event, Event::CallEnded { .. }))
+    }
+}
+
+#[test]
+fn end_every_wait_for_a_silent_giver_that_derives_from_a_callback() {
+    let stream_wait = measure_wait_for_silent_giver(false, |network, callback| {
+        let stream = call_back(network, callback, create_stream_call).streams[0];
+        move |network| network.endpoints[HOST].stream(stream).read().is_ready()
+    });
+    let derived_wait = measure_wait_for_silent_giver(false, |network, callback| {
+        let create_result = |giver: &mut Endpoint| create_gift_call(giver.create_object(Default::default()).1.into());
+        await_call(call_back(network, callback, create_result).references[0])
+    });
+    let promise_wait = measure_wait_for_silent_giver(false, |network, callback| {
+        let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+        let (id, promise) = network.endpoints[HOST].reference(callback).start_call(call).unwrap();
+        network.endpoints[HOST].call(id).detach();
+        await_call(promise.unwrap())
+    });
+    let one_way_wait = measure_wait_for_silent_giver(true, |_, callback| await_call(callback));
+    for wait in [stream_wait, derived_wait, promise_wait, one_way_wait] {
+        assert!(
+            (4 * SECOND..=6 * SECOND).contains(&wait),
+            "{:?}",
+            [stream_wait, derived_wait, promise_wait, one_way_wait]
+        );
+    }
+}
+
+#[test]
+fn end_a_call_on_the_unconfirmed_callback_of_a_giver_that_is_cut_off() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (_, callback) = network.endpoints[CALLER].create_object(Default::default());
+    network.cut = Some([CALLER, HOST]);
+    network.start_call(reference, create_gift_call(callback.into()));
+    // The wormhole ends before the confirmation of the callback.
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    let callback = network.take_request(HOST).unwrap().message.references[0];
+    let wait = network.run_until(await_call(callback));
+    assert!(wait <= 6 * SECOND, "{wait:?}");
+}
+
+#[test]
+fn deliver_no_result_of_a_handler_that_was_cancelled_before_its_raised_timeout_arrived() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let id = network.start_call(reference, create_call_with_timeout(SECOND));
+    let request = network.take_request(HOST).unwrap();
+    network.isolated = Some(CALLER);
+    network.endpoints[CALLER].call(id).set_timeout(600 * SECOND);
+    network.run_until(|network| is_cancelled(network, &request));
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    network.isolated = None;
+    network.run_for(5 * SECOND);
+    assert!(matches!(network.find_outcome(id), Some(Err(CallError::OutcomeUnknown(_)))));
+}
+
+#[test]
+fn serve_a_session_after_more_breaks_behind_long_polls_than_it_may_have_handlers() {
+    let mut network = Network::new(&Config { max_concurrent_calls_per_peer: 4, ..Config::default() });
+    for _ in 0..3 {
+        let long_polls = [(); 4].map(|()| {
+            let reference = network.obtain_reference(CALLER, HOST);
+            network.start_call(reference, create_call_with_timeout(2 * SECOND));
+            network.discard_refusal(CALLER, reference);
+            start_concurrent_handler(&mut network)
+        });
+        for request in long_polls {
+            network.run_until(|network| is_cancelled(network, &request));
+            network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        }
+    }
 }

@@ -201,12 +201,12 @@ fn release_local_objects_as_fast_as_they_are_created() {
     }
 }
 
-/// The allocator's next size classes are 320 and 768 bytes.
+/// The allocator's next size classes are 256 and 768 bytes, and those after them a fifth larger.
 #[test]
 fn keep_exports_and_sessions_within_their_size_classes() {
     use crate::rpc::session::{Export, Session};
-    assert!(size_of::<Export>() <= 256, "an export takes {} bytes", size_of::<Export>());
-    assert!(size_of::<Session>() <= 640, "a session takes {} bytes", size_of::<Session>());
+    assert!(size_of::<Export>() <= 248, "an export takes {} bytes", size_of::<Export>());
+    assert!(size_of::<Session>() <= 648, "a session takes {} bytes", size_of::<Session>());
 }
 
 #[test]

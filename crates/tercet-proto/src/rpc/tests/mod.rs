@@ -49,6 +49,8 @@ struct Network {
     clock_lags: [Duration; 3],
     /// Two endpoints that lose each other's datagrams.
     cut: Option<[usize; 2]>,
+    /// An endpoint that receives no datagrams, while its own arrive.
+    unreachable: Option<usize>,
     /// Whether the programs read each error as soon as it is reported.
     reads_errors: bool,
     now: Time,
@@ -81,6 +83,7 @@ impl Network {
             rejected: None,
             clock_lags: Default::default(),
             cut: None,
+            unreachable: None,
             reads_errors: true,
             now: Time::ZERO,
             dial_counts: [0; 3],
@@ -137,6 +140,7 @@ impl Network {
             let destination = usize::from(transmit.destination.port() - 1);
             let is_lost = [Some(index), Some(destination)].contains(&self.isolated)
                 || [Some(index), Some(destination)].contains(&self.rejected)
+                || self.unreachable == Some(destination)
                 || [Some([index, destination]), Some([destination, index])].contains(&self.cut);
             if self.rejected == Some(destination) {
                 self.endpoints[index].handle_datagram_error(transmit.destination, DatagramError::PortClosed);

@@ -94,6 +94,12 @@ fn count_a_timeout_from_the_last_read_of_a_stream_although_its_report_is_delayed
     assert!(stall.abs_diff(Config::default().call_timeout) < SECOND, "the call ended {stall:?} after the read");
 }
 
+fn take_datagrams(endpoint: &mut Endpoint) -> Vec<Vec<u8>> {
+    while endpoint.poll_event().is_some() {}
+    let mut datagram = Vec::new();
+    std::iter::from_fn(|| endpoint.poll_datagram(&mut datagram, 1).map(|_| std::mem::take(&mut datagram))).collect()
+}
+
 /// Sends a call whose packets wait in the socket of a paused host for `pause`, during which the caller is cut off.
 /// Returns whether it starts.
 fn starts_after_pause(
@@ -109,14 +115,12 @@ fn starts_after_pause(
     network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
     network.run_for(SECOND / 10);
 
-    let (caller, mut datagrams, mut datagram) = (&mut network.endpoints[CALLER], Vec::new(), Vec::new());
+    let caller = &mut network.endpoints[CALLER];
     let call = create(caller);
     let (id, _) = caller.reference(reference).start_call(call).unwrap();
     while caller.poll_event().is_some() {}
     late_timeout.into_iter().for_each(|timeout| caller.call(id).set_timeout(timeout));
-    while caller.poll_event().is_some() || caller.poll_datagram(&mut datagram, 1).is_some() {
-        datagrams.push(std::mem::take(&mut datagram));
-    }
+    let mut datagrams = take_datagrams(caller);
     network.isolated = Some(CALLER);
     network.set_time(network.now + pause);
     datagrams.iter_mut().for_each(|datagram| network.endpoints[HOST].handle_datagram(create_address(CALLER), datagram));
@@ -200,4 +204,69 @@ fn end_a_call_that_waits_for_credit_behind_a_stream_once_that_is_quiet() {
     }
     let duration = network.run_until(|network| network.find_outcome(id).is_some());
     assert!(duration.abs_diff(Config::default().call_timeout) <= 3 * SECOND, "the call ended after {duration:?}");
+}
+
+#[test]
+fn drop_a_queued_call_whose_stream_has_made_no_progress_while_its_caller_is_cut_off() {
+    for (delay, is_started) in [(SECOND / 2, true), (3 * SECOND, false)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
+        let call = OutgoingCall { timeout: Some(SECOND), ..create_stream_call(&mut network.endpoints[CALLER]) };
+        network.start_call(reference, call);
+        let earlier_request = network.take_request(HOST).unwrap();
+        network.isolated = Some(CALLER);
+        network.run_for(delay);
+        network.endpoints[HOST].request(earlier_request.id).finish(Ok(OutgoingMessage::default()));
+        assert_eq!(network.take_request(HOST).is_some(), is_started);
+    }
+}
+
+/// Returns whether a call starts that has waited in a socket without an arrival time, as that of a connection.
+fn starts_after_unmeasured_pause(pause: Duration, is_caller_closed: bool) -> bool {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_call(reference, OutgoingCall::default());
+    let (start, caller) = (network.now, &mut network.endpoints[CALLER]);
+    let mut datagrams = take_datagrams(caller);
+    if is_caller_closed {
+        caller.close();
+        for delay in [Duration::ZERO, 2 * SECOND] {
+            caller.set_time(start + delay);
+            caller.handle_timeout();
+            datagrams.extend(take_datagrams(caller));
+        }
+    }
+    network.isolated = Some(CALLER);
+    network.set_time(network.now + pause);
+    datagrams
+        .into_iter()
+        .for_each(|mut bytes| network.endpoints[HOST].handle_datagram(create_address(CALLER), &mut bytes));
+    network.run_for(200 * SECOND);
+    !network.requests[HOST].is_empty()
+}
+
+#[test]
+fn start_no_expired_call_of_a_caller_that_has_shut_down_during_the_hosts_pause() {
+    assert_eq!([20, 50].map(|seconds| starts_after_unmeasured_pause(seconds * SECOND, true)), [true, false]);
+}
+
+#[test]
+fn start_no_call_that_has_expired_late_in_the_hosts_pause() {
+    assert_eq!([29, 31].map(|seconds| starts_after_unmeasured_pause(seconds * SECOND, false)), [true, false]);
+}
+
+#[test]
+fn keep_the_lifetime_of_a_gift_that_is_made_just_after_its_givers_pause() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_for(SECOND);
+    network.endpoints[HOST]
+        .0
+        .update_all_sessions(|session| _ = session.context.send(&ImportFrame::Name(String::new())));
+    let mut datagram = take_datagrams(&mut network.endpoints[HOST]).remove(0);
+    network.set_time(network.now + 42 * SECOND);
+    network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut datagram);
+    let age = network.now - network.issue_certificate(reference).claims.issued_at;
+    assert!(age < SECOND / 4, "the certificate is already {age:?} old");
 }

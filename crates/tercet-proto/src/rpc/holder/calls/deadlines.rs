@@ -43,13 +43,13 @@ impl Tables {
         self.apply_deadline(id);
     }
 
-    /// Ends a call whose handler the host has cancelled after `timeout`, unless the program has raised that since.
+    /// Ends a call whose handler the host has cancelled after `timeout`. Even if the program has raised that since, the
+    /// handler was told that nobody reads its result.
     pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration) {
         // A frame's durations have whole microseconds.
-        if self.calls[id].timeout.as_micros() <= timeout.as_micros() {
-            let timeout = self.calls[id].timeout;
-            self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
-        }
+        let timeout =
+            Some(self.calls[id].timeout).filter(|own| own.as_micros() == timeout.as_micros()).unwrap_or(timeout);
+        self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
     }
 
     fn apply_deadline(&mut self, id: CallId) {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use slotmap::Key;
 
-use crate::io::SessionKey;
+use super::Channel;
+use crate::rpc::frame::CallUpdate;
 use crate::rpc::holder::call::{Call, Content, Delivery, Evidence};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
@@ -74,11 +75,12 @@ impl Tables {
         credit
     }
 
-    /// Reports an unknown outcome for the running calls of a broken reference that no timeout would end.
+    /// Cancels the running calls of a broken reference that no timeout would end.
     pub fn abandon_unlimited_calls(&mut self, reference: ReferenceId, error: &ReferenceError) {
         let ids = self.references[reference].calls.sent().filter(|&id| self.calls[id].deadline() == Time::MAX);
         for id in ids.collect::<Vec<_>>() {
             self.abandon_call(id, UnknownReason::BrokenReference(error.clone()), &StreamError::Broken(error.clone()));
+            self.calls[id].update_host(&mut self.outbox, CallUpdate::Cancel);
         }
     }
 
@@ -106,10 +108,10 @@ impl Tables {
         self.references[reference].calls.mark_all_unsent();
     }
 
-    /// Reports the sent calls of `id` as timed out if it leads to `session`, which has been silent for `timeout`.
-    pub fn expire_calls(&mut self, id: ReferenceId, session: SessionKey, timeout: Duration) {
-        let Some(reference) = self.references.get(id).filter(|reference| reference.peer == session) else { return };
-        for id in reference.calls.sent().collect::<Vec<_>>() {
+    /// Reports the awaited calls of `id` as timed out, because its peer has been silent for `timeout`.
+    pub fn expire_calls(&mut self, id: ReferenceId, timeout: Duration) {
+        let list = &self.references[id].calls;
+        for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].is_detached()).collect::<Vec<_>>() {
             self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
         }
     }
@@ -126,8 +128,9 @@ impl Tables {
     /// While a stream or large payload is open, its timeout replaces the call's, unless that has a fixed deadline. A
     /// payload that only a transfer scheduler has moved to a channel changes no timeout.
     pub fn add_channel(&mut self, id: CallId, stream: StreamId, payload_bytes: Option<usize>) {
-        self.calls.channels.insert((id, stream.data().as_ffi()), (stream, payload_bytes.is_some()));
         let call = &mut self.calls.entries[id];
+        let channel = Channel { stream, is_payload: payload_bytes.is_some(), callback_of: call.callback_of };
+        self.calls.channels.insert((id, stream.data().as_ffi()), channel);
         call.has_channels |= payload_bytes.is_none_or(|byte_count| byte_count > MAX_INLINE_BYTES);
         if call.has_late_timeout {
             self.outbox.push(Task::SetStreamTimeout(stream, call.timeout));

@@ -7,18 +7,18 @@ mod handle;
 use std::collections::BTreeMap;
 
 use derive_more::Index;
-use slotmap::SlotMap;
+use slotmap::{Key, SlotMap};
 
 pub(in crate::rpc) use self::deadlines::compute_retention;
 pub use self::handle::CallHandle;
 use super::budget::Usage;
 use super::call::{Call, Content, Delivery, Evidence, Outcome};
 use super::call_list::SpareLists;
-use super::{HolderTimer, State};
+use super::{HolderTimer, Reference, State};
 use crate::io::SessionKey;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::CallFlags;
-use crate::rpc::ids::Position;
+use crate::rpc::ids::{Position, Route};
 use crate::rpc::message::MAX_INLINE_BYTES;
 use crate::rpc::partition::{Tables, Task};
 use crate::*;
@@ -28,13 +28,19 @@ pub(in crate::rpc) struct Calls {
     #[index]
     pub(super) entries: SlotMap<CallId, Call>,
     spare_lists: SpareLists,
-    /// The open streams and payloads of each call, also after its end; true for a payload.
-    channels: BTreeMap<(CallId, u64), (StreamId, bool)>,
+    /// The open streams and payloads of each call, also after its end.
+    channels: BTreeMap<(CallId, u64), Channel>,
     /// New calls. Their timers are armed after their packets are sent, if they are still waiting.
     unarmed: Vec<CallId>,
     pub pending_count: usize,
     pub counters: Counters,
     unread_errors: BTreeMap<CallId, UnreadError>,
+}
+
+struct Channel {
+    stream: StreamId,
+    is_payload: bool,
+    callback_of: Option<Route>,
 }
 
 /// An error that was reported to the driver, and that the program has not read.
@@ -55,6 +61,11 @@ impl Calls {
         self.entries.get(id).is_some_and(|call| matches!(call.delivery, Delivery::Sent { .. }))
     }
 
+    /// Returns the `callback_of` of the call that `stream` belongs to.
+    pub fn find_callback_owner(&self, id: CallId, stream: StreamId) -> Option<Route> {
+        self.channels.get(&(id, stream.data().as_ffi()))?.callback_of
+    }
+
     /// Allows the reuse of an ID whose [`Event::CallEnded`] the driver has taken.
     pub fn mark_polled(&mut self, id: CallId) {
         self.entries[id].outcome = Outcome::Polled;
@@ -73,7 +84,7 @@ impl Calls {
     }
 
     fn list_channels(&self, id: CallId) -> impl Iterator<Item = (StreamId, bool)> {
-        self.channels.range((id, 0)..=(id, u64::MAX)).map(|(_, &channel)| channel)
+        self.channels.range((id, 0)..=(id, u64::MAX)).map(|(_, channel)| (channel.stream, channel.is_payload))
     }
 }
 
@@ -90,7 +101,7 @@ impl Tables {
         // Fences are taken first, so that they exclude the call that carries them.
         let gifts = message.references.into_iter().map(|gift| self.fence_gift(gift)).collect();
         self.activate_reference(reference);
-        let peer = self.references[reference].peer;
+        let Reference { peer, callback_of, .. } = self.references[reference];
         let promise = returns_reference.then(|| self.create_reference(peer, State::Promised));
         let list = &self.references[reference].calls;
         let id = self.calls.entries.insert(Call {
@@ -98,6 +109,7 @@ impl Tables {
             position: list.next_position,
             peer,
             charge,
+            callback_of,
             has_streams: !message.streams.is_empty(),
             has_channels: !message.streams.is_empty() || message.payload.len() > MAX_INLINE_BYTES,
             content: Some(Content { method, metadata, payload: message.payload, streams: message.streams, gifts }),
@@ -107,6 +119,7 @@ impl Tables {
             progress_at: self.now,
             ..Call::default()
         });
+        promise.into_iter().for_each(|promise| self.references[promise].callback_of = callback_of);
         self.references[reference].calls.push(&mut self.calls.spare_lists, id, charge);
         self.budgets.update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge });
         self.calls.pending_count += 1;

@@ -212,25 +212,19 @@ impl Export {
         Ok(())
     }
 
-    /// Ends whatever the blocking handler may await from its caller, once that has been silent for `timeout`. Returns
-    /// when to check again.
+    /// Cancels the blocking call and fails its streams, if it has waited for `timeout` for a caller that is silent. Returns
+    /// the time from which it has.
     pub fn interrupt_blocking_call(&mut self, context: &mut Context, timeout: Duration) -> Option<Time> {
         let call = self.queue.blocking_call()?;
         // The call may have come through a wormhole, long after the caller's last packet.
-        let deadline = context.link.last_arrival().max(call.arrived_at) + timeout;
-        if context.now() < deadline {
-            return Some(deadline);
+        let (position, deadline) = (call.position, call.arrived_at + timeout);
+        if deadline <= context.now() {
+            for &stream in call.attachments.iter().flat_map(|attachments| &attachments.streams) {
+                context.fail_stream(stream, StreamError::Timeout { timeout });
+            }
+            self.update_call(context, position, CallUpdate::Cancel);
         }
-        let (position, attachments) = (call.position, call.attachments.as_deref());
-        for &stream in attachments.iter().flat_map(|attachments| &attachments.streams) {
-            context.fail_stream(stream, StreamError::Timeout { timeout });
-        }
-        let callbacks = attachments.map_or(&[][..], |attachments| &attachments.references);
-        callbacks.iter().for_each(|&callback| context.tables.expire_calls(callback, context.link.key(), timeout));
-        // The handler may call back again.
-        let next_check = (!callbacks.is_empty()).then(|| context.now() + timeout / 8);
-        self.update_call(context, position, CallUpdate::Cancel);
-        next_check
+        Some(deadline)
     }
 
     fn is_droppable(&self, call: &IncomingCall) -> bool {
@@ -246,7 +240,8 @@ impl Export {
     pub(super) fn drop_call(&mut self, context: &mut Context, position: Position, reason: RejectReason) {
         self.record_blocked_time(context.now());
         let Some(queued) = self.queue.remove_queued(position) else { return };
-        context.tables.report_dropped_call(&queued.message.payload);
+        let length = queued.missing_payload.map_or(queued.message.payload.len(), |(_, length)| length);
+        context.tables.report_dropped_call(&queued.message.payload, length, &reason);
         let terms = (queued.call.flags, queued.call.waiver);
         discard_call(context, queued);
         self.report_drop(context, position, terms, reason);

@@ -25,7 +25,15 @@ impl Export {
     #[inline]
     pub fn poll_expired(&mut self, context: &mut Context) -> Poll<bool> {
         let queued = &self.queue.queued[0];
-        let (now, deadline, arrived_at) = (context.now(), queued.deadline(), queued.call.arrived_at);
+        let (now, arrived_at) = (context.now(), queued.call.arrived_at);
+        let deadline = match queued.has_fixed_deadline {
+            // No round trip can confirm the estimate any more.
+            true if context.peer.is_ended() => queued.deadline().min(queued.estimated_start + queued.call.timeout),
+            false if queued.call.has_streams() => {
+                queued.deadline().min(self.find_stream_deadline(context, &queued.call))
+            }
+            _ => queued.deadline(),
+        };
         let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
         let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
@@ -34,7 +42,7 @@ impl Export {
         // A retransmitted first message has its original clock reading, so only its certificates limit its age.
         context.peer.first_message_bound.take_if(|_| context.link.is_confirmed());
         let max_hidden_age = context.peer.first_message_bound.map_or(Duration::ZERO, |bound| arrived_at - bound);
-        if context.link.estimate_peer_time() + max_hidden_age < caller_deadline {
+        if context.link.estimate_max_peer_time() + max_hidden_age < caller_deadline {
             return Poll::Ready(false);
         }
         // Either the call has expired on its way or the caller's clock has stopped. A round trip tells which.
@@ -42,6 +50,14 @@ impl Export {
         (self.awaits_caller_time, self.scan_at) = (true, deadline.min(now + delay));
         context.link.probe();
         Poll::Pending
+    }
+
+    /// Returns when a queued call times out unless its streams, or those ahead of them, make progress.
+    #[inline(never)]
+    fn find_stream_deadline(&self, context: &mut Context, call: &IncomingCall) -> Time {
+        let streams = call.attachments.iter().flat_map(|attachments| &attachments.streams);
+        let find_start = |&id| context.with_streams(|streams, context| streams.find_timeout_start(context, id));
+        streams.filter_map(find_start).fold(call.made_at.max(self.stream_progress_at), Time::max) + call.timeout
     }
 
     /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.

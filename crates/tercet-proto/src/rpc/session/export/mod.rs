@@ -66,6 +66,8 @@ pub(in crate::rpc) struct Export {
     pub forks: Forks,
     /// The open streams of its calls and results.
     pub streams: LazyBox<BTreeSet<StreamId>>,
+    /// The last progress of its streams that have ended.
+    pub stream_progress_at: Time,
     /// Revocations that wait for the start of a handler.
     revocations: LazyBox<Vec<Arc<Revocation>>>,
 
@@ -271,15 +273,13 @@ impl Export {
 
     pub fn release(&mut self, context: &mut Context, certificates: IssuedCertificates) {
         let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
+        // A holder releases a reference with unanswered calls only after a break has ended them.
+        self.cancel_calls(context);
         match self.state {
             _ if self.release.is_some() => {}
             // The holder has given up on the handoff.
             State::Promised | State::Unconfirmed { .. } => self.discard(context),
-            _ => {
-                // A holder releases a reference with unanswered calls only after a break has ended them.
-                self.cancel_calls(context);
-                self.mark_released(IssuedCertificates { last_expiry, ..certificates });
-            }
+            _ => self.mark_released(IssuedCertificates { last_expiry, ..certificates }),
         }
     }
 
@@ -299,7 +299,7 @@ impl Export {
         self.fail(context, ReferenceError::PipelineFailed);
     }
 
-    /// Stops the export for good. Running handlers are cancelled, but finish and reply; no other call starts.
+    /// Stops the export for good. Running handlers finish and reply; no other call starts.
     pub fn fail(&mut self, context: &mut Context, error: ReferenceError) {
         if matches!(error, ReferenceError::Revoked | ReferenceError::GiftExpired) {
             self.fail_streams(context, &error);
@@ -323,7 +323,6 @@ impl Export {
             self.send_withheld_drops(context);
         }
         self.discard_calls(context, Position(0));
-        self.cancel_calls(context);
         self.leave_parent(context);
     }
 

@@ -68,6 +68,11 @@ impl Imports {
         self.hosts_results = self.hosts_results.and(Some(is_expected));
     }
 
+    /// Returns the references whose calls wait for the peer.
+    pub(super) fn list_references(&self) -> Vec<ReferenceId> {
+        self.entries.values().chain(self.placeholders.values()).copied().collect()
+    }
+
     pub fn add_waiter(&mut self, id: ReferenceId) {
         if self.waiters.last() != Some(&id) {
             self.waiters.push(id);
