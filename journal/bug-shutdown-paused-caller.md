@@ -7,7 +7,7 @@ behind a slow link got `OutcomeUnknown` for calls that had run, and `is_clean()`
 
 **Cause.** `is_drained` counted calls, streams and placeholders, but not the unacknowledged bytes of the message channel.
 
-**Fix.** A session remembers the offset after its last reply, `Resolve` or `Revoke`. From the start of a drain it is busy until
+**Fix.** A session remembers the offset after its last reply, `Resolve` or `Revoke`. During a shutdown it is busy until
 that offset is acknowledged, and pings for an acknowledgement that the caller has deferred. The report counts the sessions
 that still lack one.
 
@@ -15,7 +15,11 @@ that still lack one.
 never stops, would take the whole timeout and make every such report unclean. Waiting for a suspect peer whose port is closed:
 a client that exits without a shutdown would cost its host 10 s. That session is counted in the report instead.
 
-**Cost.** One round trip in a drain or shutdown that follows a reply. A caller that never pauses between calls now prolongs a drain.
+**Cost.** One round trip in a drain or shutdown that follows a reply.
+
+**Failed attempt.** At first the drain needed a moment at which no session had such a frame. A model that tested the change
+showed that 20 callers with a round trip of 40 ms never leave one. The drain now finds its moment without a call as before,
+and then waits for the replies that were sent until then.
 
 **Tests.** `drain_until_a_reply_is_acknowledged` and the three after it in `rpc/tests/drain.rs`;
-`shutdown_reports_a_reply_that_was_not_acknowledged`.
+`shutdown_reports_a_reply_that_was_not_acknowledged`, `drain_waits_for_earlier_replies_but_not_for_a_gap_between_later_ones`.

@@ -128,9 +128,9 @@ impl Node {
     ///
     /// Holders see their references as draining, so that they can stop passing them on. Those references and their
     /// gifts keep working, but the node's URIs are refused, except that of its [`Administration`](crate::Administration).
-    /// The future completes when no call or stream is in progress, every reply is acknowledged, no other node holds a
-    /// reference that it received as a gift, and every certificate has been redeemed or has expired. An unused lazy gift
-    /// therefore delays it by up to [`Config::certificate_ttl`], and so does a holder that was killed, since it may have
+    /// The future completes when no call or stream is in progress, no other node holds a reference that it received as a
+    /// gift, every certificate has been redeemed or has expired, and the replies until then are acknowledged. An unused lazy
+    /// gift therefore delays it by up to [`Config::certificate_ttl`], and so does a holder that was killed, since it may have
     /// issued certificates. A holder that is cut off adds half of [`Config::lease_duration`]. The future has no timeout,
     /// and the node drains even if it is dropped.
     ///
@@ -142,8 +142,17 @@ impl Node {
     /// ```
     pub fn drain(&self) -> impl Future<Output = ()> + Send + '_ {
         self.supervisor().update_partitions(|state| state.endpoint.start_drain());
-        self.supervisor()
-            .wait_for_partitions(|endpoint| endpoint.is_drained() && endpoint.remote_reference_count() == 0)
+        async {
+            let supervisor = self.supervisor();
+            supervisor
+                .wait_for_partitions(|endpoint| endpoint.is_drained() && endpoint.remote_reference_count() == 0)
+                .await;
+            let partitions = supervisor.partitions.iter();
+            let deliveries = Vec::from_iter(partitions.map(|shared| shared.lock().endpoint.list_deliveries()));
+            supervisor
+                .wait_for_partitions(|endpoint| !deliveries.iter().any(|own| endpoint.awaits_deliveries(own)))
+                .await;
+        }
     }
 
     /// Shuts the node down gracefully.

@@ -66,6 +66,11 @@ impl SessionLink {
         self.get().is_some_and(|link| link.liveness.is_suspect())
     }
 
+    /// Whether the peer is suspect and its port has been reported closed, so that its process has probably ended.
+    pub fn is_peer_port_closed(&self, transport: &Transport) -> bool {
+        self.is_suspect() && self.get().is_some_and(|link| link.is_port_closed(transport))
+    }
+
     /// Returns the offsets of the message channel's unacknowledged bytes.
     #[inline]
     pub fn get_unacknowledged_messages(&self) -> Range<u64> {
@@ -324,9 +329,8 @@ impl LinkHandle<'_> {
         }
     }
 
-    /// Whether the peer is suspect and its port has been reported closed, so that its process has probably ended.
     pub fn is_peer_port_closed(&self) -> bool {
-        self.is_suspect() && self.get().is_some_and(|link| link.is_port_closed(self.transport))
+        self.link.is_peer_port_closed(self.transport)
     }
 
     /// Returns the established link for a change, after which it is polled.

@@ -32,7 +32,7 @@ mod spare;
 pub(crate) mod tests;
 
 pub use self::certificate::Certificate;
-pub use self::endpoint::{ConnectionHandle, Endpoint, ReferenceHandle, RequestHandle, StreamHandle};
+pub use self::endpoint::{ConnectionHandle, Deliveries, Endpoint, ReferenceHandle, RequestHandle, StreamHandle};
 pub use self::event::*;
 pub use self::grant::Grant;
 pub use self::holder::{CallHandle, ForeignGift};

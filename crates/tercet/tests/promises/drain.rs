@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
 use tercet::{Node, Remote};
+use tokio::time::sleep;
 
 use crate::network::Conditions;
 use crate::peer::{Peer, publish_store, wait_for};
@@ -74,4 +75,27 @@ async fn shutdown_reports_a_reply_that_was_not_acknowledged() {
     host.wait_for_entries(&[1]).await;
     assert!(!host.node.shutdown_within(Duration::from_millis(200)).await.is_clean());
     drop(call);
+}
+
+#[tokio::test]
+async fn drain_waits_for_earlier_replies_but_not_for_a_gap_between_later_ones() {
+    let [caller, host] = Peer::start_group().await;
+    let store = caller.connect_to(&host).await;
+    wait_for("the holder reports its certificates", host.node.drain()).await;
+    host.set_conditions_to(&caller, Conditions::HELD);
+    let call = store.append(0);
+    host.wait_for_entries(&[0]).await;
+    assert!(tokio::time::timeout(Duration::from_millis(200), host.node.drain()).await.is_err());
+
+    host.set_conditions_with(&caller, Conditions { delay: Duration::from_millis(200), ..Conditions::HEALTHY });
+    let call_steadily = async {
+        loop {
+            store.append(1).detach().unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = wait_for("the host drains", sleep(Duration::from_secs(1)).then(|()| host.node.drain())) => call.await.unwrap(),
+        () = call_steadily => {}
+    }
 }

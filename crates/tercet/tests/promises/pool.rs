@@ -37,7 +37,7 @@ async fn all_transfers_finish_with_few_connections() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "needs --release and about 16,000 descriptors"]
+#[ignore = "needs --release and over 25,000 descriptors"]
 async fn all_transfers_finish_at_full_scale() {
     transfer_between(1, 400, 64).await;
     transfer_between(5000, 1, 256).await;

@@ -1,6 +1,7 @@
 //! The public interface of a partition.
 
 mod connection;
+mod deliveries;
 mod reference;
 mod request;
 mod sockets;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 pub use self::connection::ConnectionHandle;
+pub use self::deliveries::Deliveries;
 pub use self::reference::ReferenceHandle;
 pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
@@ -420,18 +422,15 @@ impl Endpoint {
     pub fn start_shutdown(&mut self) {
         self.start_drain();
         self.0.tables.phase = self.0.tables.phase.max(Phase::ShuttingDown);
+        // Their unacknowledged frames now count as load.
+        self.0.update_all_sessions(|_| {});
     }
 
-    /// Whether no call, stream or placeholder is under way. From the start of a drain on, it also waits for what
+    /// Whether no call, stream or placeholder is under way. During a shutdown, it also waits for what
     /// [`Endpoint::count_unacknowledged_sessions`] counts, unless the peer's port is closed. False until
     /// [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
         self.0.tables.calls.pending_count == 0 && self.0.sessions.total_load.busy_count == 0 && !self.0.is_pending()
-    }
-
-    /// Counts the sessions whose peer may lack a reply, the resolution of a gift or a revocation.
-    pub fn count_unacknowledged_sessions(&self) -> usize {
-        self.0.sessions.iter().filter(|(_, session)| session.peer.lacks_delivery(&session.link)).count()
     }
 
     /// Releases and breaks every reference, and closes every session.

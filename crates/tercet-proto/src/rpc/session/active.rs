@@ -215,7 +215,8 @@ impl ActiveSession<'_> {
     pub fn compute_load(&self) -> Load {
         let usage = self.exports.usage();
         let gift_count = if self.context.is_loopback() { 0 } else { usage.gift_count };
-        let awaits_delivery = self.awaits_delivery() && !self.context.link.is_peer_port_closed();
+        let is_stopping = self.context.tables.phase >= Phase::ShuttingDown;
+        let awaits_delivery = is_stopping && self.awaits_delivery() && !self.context.link.is_peer_port_closed();
         Load {
             queued_call_count: usage.queued_count as u32,
             gift_count: gift_count + u32::from(self.exports.awaits_certificates(&self.context)),

@@ -102,8 +102,14 @@ impl Peer {
 
     /// Whether a frame that precedes the last [`Self::require_delivery`] is unacknowledged.
     pub fn lacks_delivery(&self, link: &SessionLink) -> bool {
+        self.find_required_offset(link).is_some()
+    }
+
+    /// Returns the end of those frames, if one is unacknowledged.
+    pub fn find_required_offset(&self, link: &SessionLink) -> Option<u64> {
         let Range { start, end } = link.get_unacknowledged_messages();
-        !self.is_ended() && (1..=end - start).contains(&self.required_offset.wrapping_sub(start as u32).into())
+        let byte_count = u64::from(self.required_offset.wrapping_sub(start as u32));
+        (!self.is_ended() && (1..=end - start).contains(&byte_count)).then_some(start + byte_count)
     }
 
     /// Charges the session, and from now on its memory, to `quota` unless it already has one.
