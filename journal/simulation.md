@@ -65,8 +65,10 @@ behind unanswered calls, and 8,843,662 revocations. Later code does not pass tha
 | 122780, 719942, 918763 and three more | The check was wrong: replays carry a payload through a partition. I first blamed waits for connection slots. Five of the six timed out exactly 30 s after their last progress. | Such a replay counts as possible progress of a large payload. |
 | 378451, 395940, 956227, 2083880, 2319501 | The check was wrong: UDP was blocked between a caller and an undialable node, which never dials an unconfirmed source. | That caller's calls, gifts and lease may time out. |
 
-Open: two handoffs in 540,000 fresh seeds of 379c3b9 timed out beside a pool of one connection (1230226, 1269760). They were not
-diagnosed; none has in 780,000 seeds of later commits. No single commit has passed a million seeds yet.
+Two handoffs in 540,000 fresh seeds of 379c3b9 timed out beside a pool of one connection (1230226, 1269760). None has in
+780,000 seeds of later commits. By their traces at that commit, the pool was not the main cause. In the first, the gift of a promise waited behind
+about 1 MB of calls, which reordering had slowed to 100 KB/s, as in seed 119737. In the second, a session without UDP kept dialling the false
+source of a replayed packet, as in seed 1392106. No single commit has passed a million seeds yet.
 
 ## The last two failures at a5661ef
 

@@ -32,10 +32,9 @@ impl Export {
 
     /// Discards the calls from `position` on that have not started, and tells the holder which those are.
     pub fn handle_truncation(&mut self, context: &mut Context, position: Position) {
-        self.skip_to(position);
-        let position = position.max(self.queue.first_unstarted());
-        if self.accepts_calls() || (self.error().is_none() && position < self.queue.next_position) {
-            self.fail_from(context, position, ReferenceError::CallDropped);
+        if self.accepts_calls() {
+            self.skip_to(position);
+            self.fail_from(context, position.max(self.queue.first_unstarted()), ReferenceError::CallDropped);
         }
     }
 
@@ -59,8 +58,9 @@ impl Export {
             call.apply_update(update);
             match update {
                 CallUpdate::SetTimeout(_) => {
-                    self.cancel_at = self.cancel_at.min(call.deadline().unwrap_or(Time::MAX));
-                    context.tables.outbox.emit(Event::RequestDeadlineChanged(id, call.deadline()));
+                    let deadline = call.deadline();
+                    self.request_cancellation(context.now(), deadline);
+                    context.tables.outbox.emit(Event::RequestDeadlineChanged(id, deadline));
                 }
                 CallUpdate::Cancel | CallUpdate::Expire if !was_cancelled => {
                     let elapsed = if matches!(update, CallUpdate::Expire) { call.timeout } else { Duration::ZERO };
@@ -140,7 +140,7 @@ impl Export {
         }
         let (method, message, metadata) = self.queue.start_first(schedule);
         (self.busy_since, self.is_blocker_reported) = (now, false);
-        self.cancel_at = self.cancel_at.min(deadline.unwrap_or(Time::MAX));
+        self.request_cancellation(now, deadline);
         context.link.counters().calls_handled += 1;
         *output = Some(Request {
             id: context.create_request_id(CallName { reference: self.number, position }),

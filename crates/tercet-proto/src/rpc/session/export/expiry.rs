@@ -21,6 +21,14 @@ impl Export {
         self.scan_at = self.scan_at.min(time.max(now + compute_scan_interval(self.queue.queued.len())));
     }
 
+    /// Like [`Self::request_scan`], for the deadline of a running call.
+    #[inline]
+    pub(super) fn request_cancellation(&mut self, now: Time, deadline: Option<Time>) {
+        if let Some(deadline) = deadline.filter(|&deadline| deadline < self.cancel_at) {
+            self.cancel_at = self.cancel_at.min(deadline.max(now + compute_scan_interval(self.queue.running.len())));
+        }
+    }
+
     /// Returns whether the first queued call, which could start, has expired.
     #[inline]
     pub fn poll_expired(&mut self, context: &mut Context) -> Poll<bool> {
@@ -69,7 +77,8 @@ impl Export {
                 deadline => cancel_at = cancel_at.min(deadline),
             }
         }
-        self.cancel_at = cancel_at.max(now + compute_scan_interval(self.queue.running.len()));
+        self.cancel_at = Time::MAX;
+        self.request_cancellation(now, Some(cancel_at));
         for (position, timeout) in overdue {
             context.send(&ImportFrame::Overdue { call: CallName { reference: self.number, position }, timeout });
             self.update_call(context, position, CallUpdate::Cancel);

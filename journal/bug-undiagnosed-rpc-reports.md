@@ -1,0 +1,10 @@
+# Reports about calls that did not reproduce
+
+| Report | What was run | Result |
+|---|---|---|
+| A refusal on an unresolved promise broke it | `ShuttingDown` on a promise and on its gift, in `rpc/tests/breaks.rs` | The promise stays healthy, and its gift fails as `Draining`. |
+| One `ReferenceOrder` in the random fault test of version 3 | 300 runs of the present test with 600 seeds, 12 at a time on four loaded cores | None. One run reported `UnboundedCall` for calls of several nodes that all took about 4 s. A stall of the test's process would explain that, but was not shown. |
+
+The simulator excused any failure of a restricted or revocable gift. It now excuses a call outside the grant, an onward gift that is
+forbidden, and what fails after the lifetime or the revocation. After a refusal whose payload had not arrived, it took every unknown
+streaming call for refused; it now identifies that call by its length. Neither change made a seed fail in the first 5,000.
