@@ -1,7 +1,7 @@
-# A Python `ByteStream` that had been iterated was sent empty
+# A stream that had been read was sent as an empty one
 
-- **Found by:** a model that tested the clients.
-- **Symptom:** An upload of 0 of 100,000 bytes succeeded.
-- **Cause:** Reading whole chunks left no trace in the stream.
-- **Fix:** The first read marks it, and sending it then raises `ValueError`.
-- **Test:** `crates/tercet-python/tests/test_streams.py`: `test_stream_that_was_read_is_not_sent`.
+- **Found by:** a model that tested the client helpers.
+- **Symptom:** A program hashed a stream and then uploaded it. The host stored 0 bytes, and the call succeeded.
+- **Cause:** Only a read that left a part of a chunk was noticed.
+- **Fix:** A local stream that has returned any bytes cannot be sent.
+- **Test:** `tests/api/streams.rs`: `stream_that_was_read_cannot_be_sent`.

@@ -168,7 +168,7 @@ impl Dispatcher {
     #[inline]
     fn admit_request(&mut self, state: &mut State, request: &mut Request, now: Time) -> Option<Arc<HostedObject>> {
         let State { endpoint, handlers, objects, .. } = state;
-        if handlers.overload.refuses_request(request, || endpoint.queued_call_count(), now) {
+        if handlers.overload.refuses_request(request, endpoint, now) {
             let delay = now - request.arrived_at;
             log_limited!(INFO, peer = %request.caller, ?delay, "overloaded; refusing the calls of a peer");
             endpoint.request(request.id).finish(Err(RequestError::Overloaded { delay }));

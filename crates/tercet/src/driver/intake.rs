@@ -13,7 +13,9 @@ use tercet_proto::Time;
 const MAX_FIRST_MESSAGE_AGE: Duration = Duration::from_millis(400);
 /// An older datagram needs a token of its source.
 const MAX_AGE: Duration = Duration::from_millis(1000);
-/// Both shares apply once the socket has not been drained for this long.
+/// A source with a datagram in this first part of the queue has helped to build it.
+const INITIAL_PERIOD: Duration = Duration::from_millis(400);
+/// First messages get their share once the socket has not been drained for this long.
 const ONSET_DELAY: Duration = Duration::from_millis(2100);
 /// Old first messages may be one of this many datagrams.
 const FIRST_MESSAGE_INTERVAL: usize = 16;
@@ -59,9 +61,9 @@ impl Intake {
             self.datagram_count -= usize::from(has_share) * FIRST_MESSAGE_INTERVAL;
             return has_share;
         }
-        self.take_token(source, if lag < ONSET_DELAY { INITIAL_TOKENS } else { MAX_TOKENS }, now)
+        self.take_token(source, if lag < age + INITIAL_PERIOD { INITIAL_TOKENS } else { MAX_TOKENS }, now)
             || age <= MAX_AGE
-            || lag < ONSET_DELAY
+            || lag < MAX_AGE
     }
 
     fn take_token(&mut self, source: SocketAddr, initial_count: u32, now: Time) -> bool {
@@ -88,11 +90,26 @@ mod tests {
         for lag in (0..200).map(|index| Duration::from_millis(100 * index)) {
             let has_light_source = (Duration::from_secs(10)..Duration::from_secs(12)).contains(&lag);
             for port in u16::from(!has_light_source)..100 {
-                let is_admitted =
-                    intake.admit_datagram(([127, 0, 0, 1], port).into(), false, (2 * MAX_AGE, lag), Time::ZERO + lag);
+                let is_admitted = intake.admit_datagram(
+                    ([127, 0, 0, 1], port).into(),
+                    false,
+                    (2 * MAX_AGE, lag + 2 * MAX_AGE),
+                    Time::ZERO + lag,
+                );
                 admitted_counts[usize::from(port > 0)] += usize::from(is_admitted && lag >= ONSET_DELAY);
             }
         }
         assert_eq!(admitted_counts, [20, 99 * 4]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a light source has lost a datagram")]
+    fn light_source_at_the_onset_keeps_its_datagrams() {
+        let mut intake = Intake::default();
+        for lag in (0..8).map(|index| 2 * MAX_AGE + Duration::from_millis(300 * index)) {
+            let is_admitted =
+                intake.admit_datagram(([127, 0, 0, 1], 1).into(), false, (2 * MAX_AGE, lag), Time::ZERO + lag);
+            assert!(is_admitted, "a light source has lost a datagram");
+        }
     }
 }

@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tercet_proto::{Request, Time, is_first_message};
+use tercet_proto::{Endpoint, Request, Time, is_first_message};
 
 use super::intake::Intake;
 use super::shares::Shares;
@@ -49,20 +49,19 @@ impl OverloadDetector {
     }
 
     #[inline]
-    pub fn refuses_request(
-        &mut self,
-        request: &Request,
-        count_queued_calls: impl FnOnce() -> usize,
-        now: Time,
-    ) -> bool {
+    pub fn refuses_request(&mut self, request: &Request, endpoint: &mut Endpoint, now: Time) -> bool {
         let (delay, later_count) = (now - request.arrived_at, request.later_call_count);
         let exceeds_share = delay > TARGET_DELAY && self.shares.record_call(request.caller, later_count);
         if !(request.is_refusable && later_count > 0 && request.message.streams.is_empty()) {
             return false;
         }
+        // The update that detaches a call can be behind it in the socket, and a refusal would then break its reference.
+        if self.has_standing_lag(delay, now) && !endpoint.request(request.id).is_awaited() {
+            return false;
+        }
         let slack = request.deadline.map_or(Duration::MAX, |deadline| deadline - now);
         self.signals_lag(delay, later_count, now)
-            || (!self.admit_call((delay, slack), count_queued_calls(), now)
+            || (!self.admit_call((delay, slack), endpoint.queued_call_count(), now)
                 && (exceeds_share || is_too_late(delay, slack)))
     }
 

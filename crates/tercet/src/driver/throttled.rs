@@ -15,27 +15,35 @@ use crate::{Node, NodeId};
 /// Another caller's handler counts as waiting after this long. It is also the interval between two searches for one.
 const MIN_WAIT: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a handler whose turn has come may be polled, so that it can release its lock after a short wait.
+const TURN_DURATION: Duration = Duration::from_millis(10);
 /// Handlers are polled beyond their session's share while the node uses less than this part of `max_buffered_bytes`.
 const MEMORY_DIVISOR: usize = 2;
 
 #[derive(Default)]
 pub(super) struct ThrottledHandlers {
     entries: FxHashMap<RequestId, Entry>,
-    /// The caller of each handler that has started to wait, throttled or not, and the time of that.
-    suspended: FxHashMap<RequestId, (NodeId, Time)>,
+    /// Each handler that has started to wait, throttled or not.
+    suspended: FxHashMap<RequestId, Suspension>,
     has_task: bool,
+}
+
+struct Suspension {
+    caller: NodeId,
+    since: Time,
+    turn_end: Time,
 }
 
 struct Entry {
     waker: Waker,
     /// Since when a handler that may hold a lock has waited for a poll.
     waiting_since: Option<Time>,
-    may_poll_once: bool,
+    has_turn: bool,
 }
 
 impl ThrottledHandlers {
     pub fn record_suspension(&mut self, id: RequestId, caller: NodeId, now: Time) {
-        self.suspended.insert(id, (caller, now));
+        self.suspended.insert(id, Suspension { caller, since: now, turn_end: Time::ZERO });
     }
 
     pub fn record_end(&mut self, id: RequestId) {
@@ -53,7 +61,7 @@ impl ThrottledHandlers {
 
     /// Adds the callers of the handlers that wait for something else, until `callers` has two.
     fn collect_waiting_callers(&self, now: Time, callers: &mut Vec<NodeId>) {
-        for (id, &(caller, since)) in &self.suspended {
+        for (id, &Suspension { caller, since, .. }) in &self.suspended {
             if callers.len() == 2 {
                 break;
             }
@@ -63,14 +71,15 @@ impl ThrottledHandlers {
         }
     }
 
-    /// Allows one poll of the handler that has waited longest, among those that may delay one of `waiting_callers`.
-    fn allow_poll(&mut self, waiting_callers: &[NodeId]) -> Option<Waker> {
+    /// Starts the turn of the handler that has waited longest, among those that may delay one of `waiting_callers`.
+    fn start_turn(&mut self, waiting_callers: &[NodeId]) -> Option<Waker> {
         let is_other = |caller| waiting_callers.iter().any(|&waiting| waiting != caller);
         let entries = self.entries.iter_mut().filter(|(id, entry)| {
-            entry.waiting_since.is_some() && self.suspended.get(id).is_some_and(|&(caller, _)| is_other(caller))
+            entry.waiting_since.is_some()
+                && self.suspended.get(id).is_some_and(|suspension| is_other(suspension.caller))
         });
         let (_, entry) = entries.min_by_key(|(id, entry)| (entry.waiting_since, **id))?;
-        entry.may_poll_once = true;
+        entry.has_turn = true;
         Some(entry.waker.clone())
     }
 }
@@ -79,13 +88,17 @@ impl ThrottledHandlers {
 pub(super) fn poll_reply_capacity(node: &Node, id: RequestId, may_hold_locks: bool, waker: &Waker) -> Poll<()> {
     let shared = node.shared();
     let (mut guard, now) = shared.lock_and_set_time();
-    let (state, entry) = (
-        &mut *guard,
-        Entry { waker: waker.clone(), waiting_since: may_hold_locks.then_some(now), may_poll_once: false },
-    );
+    let (state, entry) =
+        (&mut *guard, Entry { waker: waker.clone(), waiting_since: may_hold_locks.then_some(now), has_turn: false });
     let throttled = &mut state.handlers.throttled;
     let previous = throttled.entries.remove(&id);
-    if previous.as_ref().is_some_and(|entry| entry.may_poll_once)
+    let has_turn = throttled.suspended.get_mut(&id).is_some_and(|suspension| {
+        if previous.as_ref().is_some_and(|entry| entry.has_turn) {
+            suspension.turn_end = now + TURN_DURATION;
+        }
+        now < suspension.turn_end
+    });
+    if has_turn
         || state.endpoint.phase() == Phase::Closed
         || state.endpoint.request(id).poll_reply_capacity().is_ready()
     {
@@ -117,7 +130,7 @@ async fn poll_for_other_callers(node: WeakNode) {
             supervisor.collect_statistics().buffered_bytes < shared.settings.config.max_buffered_bytes / MEMORY_DIVISOR;
         let mut state = shared.lock();
         let throttled = &mut state.handlers.throttled;
-        let waker = throttled.allow_poll(if has_memory { &waiting_callers } else { &[] });
+        let waker = throttled.start_turn(if has_memory { &waiting_callers } else { &[] });
         if waker.is_some() {
             delay = POLL_INTERVAL;
         } else if delay < MIN_WAIT {

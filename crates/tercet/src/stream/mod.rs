@@ -46,7 +46,7 @@ const MAX_CLOCK_READS: u32 = 256;
 /// the call with `.timeout(Duration::MAX)`.
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
-/// relay it explicitly with [`ByteStream::from_stream`].
+/// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read.
 ///
 /// ```
 /// use tercet::ByteStream;
@@ -78,6 +78,8 @@ struct Inner {
     origin: Mutex<Origin>,
     /// The rest of a chunk that was read partially.
     unread: Bytes,
+    /// Whether a local source has returned any bytes.
+    is_read: bool,
     progress: Progress,
 }
 
@@ -196,7 +198,7 @@ impl ByteStream {
 
     pub(crate) fn take_source(&self) -> Result<Source, &'static str> {
         let mut origin = self.0.origin.lock();
-        if matches!(*origin, Origin::Remote(_)) || !self.0.unread.is_empty() {
+        if matches!(*origin, Origin::Remote(_)) || self.0.is_read {
             return Err("a received or partially read `ByteStream` cannot be passed on; \
                 pass a reference to its source, or relay it with `ByteStream::from_stream`");
         }
@@ -207,7 +209,12 @@ impl ByteStream {
     }
 
     fn new(origin: Origin) -> Self {
-        Self(Box::new(Inner { origin: Mutex::new(origin), unread: Bytes::new(), progress: Progress::default() }))
+        Self(Box::new(Inner {
+            origin: Mutex::new(origin),
+            unread: Bytes::new(),
+            is_read: false,
+            progress: Progress::default(),
+        }))
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
@@ -215,7 +222,11 @@ impl ByteStream {
             return Poll::Ready(Ok(Some(std::mem::take(&mut self.0.unread))));
         }
         match self.0.origin.get_mut() {
-            Origin::Local(source) => source.poll_chunk(context, usize::MAX),
+            Origin::Local(source) => {
+                let result = ready!(source.poll_chunk(context, usize::MAX));
+                self.0.is_read |= matches!(result, Ok(Some(_)));
+                Poll::Ready(result)
+            }
             Origin::Remote(receiver) => receiver.poll_chunk(context),
             Origin::Sent => Poll::Ready(Err(io::Error::other("the `ByteStream` was sent in a call"))),
         }
@@ -254,7 +265,7 @@ impl AsyncBufRead for ByteStream {
 
     #[inline]
     fn consume(mut self: Pin<&mut Self>, length: usize) {
-        let Inner { origin, unread, progress } = &mut *self.0;
+        let Inner { origin, unread, progress, .. } = &mut *self.0;
         unread.advance(length);
         if let (Origin::Remote(receiver), 1.., 1..) = (origin.get_mut(), length, unread.len())
             && progress.timer.as_ref().is_none_or(|timer| timer.is_finished())

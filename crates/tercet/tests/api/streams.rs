@@ -303,3 +303,12 @@ async fn save_keeps_a_file_private_and_replaces_only_regular_files() -> Result<(
     assert!(!socket_path.is_file());
     Ok(())
 }
+
+#[tokio::test]
+async fn stream_that_was_read_cannot_be_sent() -> Result<()> {
+    let (_client, host) = start_pair().await;
+    let mut stream = ByteStream::from(vec![1; 100]);
+    stream.chunk().await?;
+    assert_contains(expect_not_executed(host.service.upload(stream).await), "cannot be passed on");
+    Ok(())
+}

@@ -1,7 +1,8 @@
 //! Calls run and time out in a process that lacks CPU time. Work advances the node's clock explicitly.
 
+use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -23,7 +24,17 @@ struct StarvedPlatform {
     datagram: Option<(Duration, u8)>,
     /// The reads that did not depend on the readiness of the socket, which is never reported.
     forced_read_count: Arc<Mutex<usize>>,
+    /// The socket's own queue, and that of its only peer.
+    queues: [Arc<Mutex<DatagramQueue>>; 2],
 }
+
+#[derive(Debug, Default)]
+struct DatagramQueue {
+    delay: Duration,
+    datagrams: VecDeque<(Instant, Vec<u8>)>,
+}
+
+const PEER_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
 impl StarvedPlatform {
     fn advance_clock(&self, duration: Duration) {
@@ -32,8 +43,8 @@ impl StarvedPlatform {
 }
 
 impl Platform for StarvedPlatform {
-    fn bind(&self, _: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
-        Ok(Sockets { datagram_sockets: vec![Box::new(self.clone())], listener: None, local_address: None })
+    fn bind(&self, local_address: Option<SocketAddr>, _: usize, _: &Config) -> io::Result<Sockets> {
+        Ok(Sockets { datagram_sockets: vec![Box::new(self.clone())], listener: None, local_address })
     }
 
     fn dial(&self, _: SocketAddr, _: Option<IpAddr>) -> BoxFuture<io::Result<Box<dyn StreamSocket>>> {
@@ -67,11 +78,19 @@ impl DatagramSocket for StarvedPlatform {
             let source = ([127, 0, 0, 1], 1).into();
             deliver(Datagram { source, local_ip: None, age, segment_size: 12, contents: &mut [tag; 12] });
         }
+        let (mut queue, now) = (self.queues[0].lock().unwrap(), self.now());
+        let delay = queue.delay;
+        while let Some((sent_at, mut contents)) = queue.datagrams.pop_front_if(|(sent_at, _)| *sent_at + delay <= now) {
+            let (age, segment_size) = (now - sent_at, contents.len());
+            deliver(Datagram { source: PEER_ADDRESS, local_ip: None, age, segment_size, contents: &mut contents });
+        }
         *self.forced_read_count.lock().unwrap() += usize::from(ignores_readiness);
         self.batch_duration.map(|duration| self.advance_clock(duration)).is_some()
     }
 
-    fn send(&self, transmits: &[Transmit], _: &[u8]) -> usize {
+    fn send(&self, transmits: &[Transmit], mut contents: &[u8]) -> usize {
+        let datagrams = transmits.iter().map(|transmit| contents.split_off(..transmit.length).unwrap().to_vec());
+        self.queues[1].lock().unwrap().datagrams.extend(datagrams.map(|datagram| (self.now(), datagram)));
         transmits.len()
     }
 }
@@ -123,9 +142,10 @@ async fn timeout_does_not_wait_for_a_socket_that_never_drains() {
     assert!(lateness <= Duration::from_secs(1), "the timeout was {lateness:?} late");
 }
 
-#[tokio::test(start_paused = true)]
-async fn timeout_waits_for_few_passes_over_a_long_run_queue() {
-    const PASS_DURATION: Duration = Duration::from_secs(1);
+const PASS_DURATION: Duration = Duration::from_secs(1);
+
+/// Returns a service on a runtime whose other tasks take `PASS_DURATION` together.
+async fn start_service_behind_long_run_queue() -> (StarvedPlatform, ServiceRef) {
     const TASK_COUNT: u32 = 300;
     let platform = StarvedPlatform::default();
     let service = start_service(&platform).await;
@@ -140,6 +160,21 @@ async fn timeout_waits_for_few_passes_over_a_long_run_queue() {
             Poll::<()>::Pending
         }));
     }
+    (platform, service)
+}
+
+/// A plain timer wakes its task directly, and needs only the pass that reaches it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "later than a plain timer")]
+async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
+    let (platform, service) = start_service_behind_long_run_queue().await;
+    let lateness = measure_lateness(&platform, service, TIMEOUT).await;
+    assert!(lateness <= PASS_DURATION * 5 / 4, "{lateness:?} is later than a plain timer");
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_waits_for_few_passes_over_a_long_run_queue() {
+    let (platform, service) = start_service_behind_long_run_queue().await;
     for pass_count in 0..6 {
         let lateness = measure_lateness(&platform, service.clone(), TIMEOUT + pass_count * PASS_DURATION).await;
         // One pass to the driver, one to the caller, and one because a driver on a simulated platform always yields. It
@@ -243,4 +278,30 @@ async fn busy_source_loses_its_old_datagrams_in_a_socket_that_keeps_lagging() {
         let count = count_delivered_datagrams(Duration::from_millis(age_ms), 6).await;
         assert!(expected_counts.contains(&count), "{count} of 1,000 datagrams with age_ms={age_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn host_with_a_lagging_socket_refuses_only_calls_that_are_known_to_be_awaited() {
+    let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(1)), ..Default::default() };
+    let peer_platform =
+        StarvedPlatform { queues: [1, 0].map(|index| platform.queues[index].clone()), ..platform.clone() };
+    let host = Node::builder().platform(Arc::new(platform.clone())).listen(PEER_ADDRESS).start().await.unwrap();
+    let caller = Node::builder().platform(Arc::new(peer_platform)).start().await.unwrap();
+    let uri = host.publish("service", &ServiceRef::new(&host, platform.clone())).unwrap();
+    let service: ServiceRef = caller.connect(&uri).await.unwrap();
+    let wait_for = async |duration| {
+        let end = platform.now() + duration;
+        while platform.now() < end {
+            tokio::task::yield_now().await;
+        }
+    };
+    platform.queues[0].lock().unwrap().delay = Duration::from_millis(700);
+    wait_for(Duration::from_secs(3)).await;
+
+    let calls = [(); 3].map(|()| service.compute(Duration::ZERO));
+    wait_for(Duration::from_millis(300)).await;
+    calls.into_iter().for_each(|call| call.detach().unwrap());
+    service.compute(Duration::ZERO).await.unwrap();
+    let error = try_join_all([(); 3].map(|()| service.compute(Duration::ZERO))).await.unwrap_err();
+    assert!(error.to_string().contains("overloaded"), "{error}");
 }

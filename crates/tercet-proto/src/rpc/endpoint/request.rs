@@ -33,6 +33,12 @@ impl RequestHandle<'_> {
         result.unwrap_or_else(|| Err(RequestError::Refused("the host has stopped".into())))
     }
 
+    /// Whether the caller is known to await the outcome.
+    pub fn is_awaited(&mut self) -> bool {
+        let find_flags = |export: &mut Export, position| Some(export.queue.find_running(position)?.flags);
+        self.update_export(find_flags).flatten().is_some_and(|flags| flags.allows_skip())
+    }
+
     /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
     pub fn poll_reply_capacity(&mut self) -> Poll<()> {
         let poll =
