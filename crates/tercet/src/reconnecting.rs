@@ -241,7 +241,9 @@ impl Connector {
                 }
                 Err(error) if logged_error.as_ref() == Some(&error) => {}
                 Err(error) => {
-                    shared.write_log(|| log_limited!(INFO, %peer, %address, %error, "cannot reconnect"));
+                    if error != ReferenceError::Session(SessionError::LocalShutdown) {
+                        shared.write_log(|| log_limited!(INFO, %peer, %address, %error, "cannot reconnect"));
+                    }
                     *self.last_error.lock() = logged_error.insert(error).clone();
                     self.first_attempt_ended.cancel();
                 }

@@ -22,9 +22,50 @@ impl<S: Subscriber> Layer<S> for LineRecorder {
     }
 }
 
+#[tercet::interface]
+trait Relay {
+    async fn echo(&self, reference: RelayRef) -> RelayRef;
+    async fn check_ready(&self, reference: RelayRef) -> bool;
+}
+
+struct SlowRelay;
+
+impl Relay for SlowRelay {
+    async fn echo(&self, reference: RelayRef) -> RelayRef {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        reference
+    }
+
+    async fn check_ready(&self, reference: RelayRef) -> bool {
+        reference.ready().await.is_ok()
+    }
+}
+
+/// Gives a pipelined reference that its callee does not host, and shuts down a node with a `Reconnecting`.
+async fn run_without_faults() -> anyhow::Result<()> {
+    let builder = Node::builder().listen("127.0.0.1:0".parse()?);
+    let (callee, recipient, giver) =
+        tokio::try_join!(builder.clone().start(), builder.clone().start(), builder.start())?;
+    let callee_uri = callee.publish("relay", &RelayRef::new(&callee, SlowRelay))?;
+    let callee_relay = Reconnecting::<RelayRef>::new(&giver, callee_uri);
+    let relay: RelayRef = giver.connect(&recipient.publish("relay", &RelayRef::new(&recipient, SlowRelay))?).await?;
+    let call = callee_relay.ready().await?.echo(relay.clone());
+    // Only a promise whose call was sent gets a certificate.
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    assert!(relay.check_ready(call.pipeline()).await?);
+    giver.shutdown().await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    Ok(())
+}
+
 #[tokio::test]
 async fn lines_name_both_nodes_and_do_not_repeat_for_each_attempt() -> anyhow::Result<()> {
     tracing::subscriber::set_global_default(tracing_subscriber::registry().with(LineRecorder))?;
+    run_without_faults().await?;
+    let lines = LINES.lock().unwrap().clone();
+    let is_unexpected = |text: &String| text.contains("refused") || text.contains("cannot reconnect");
+    assert!(!lines.iter().flat_map(BTreeMap::values).any(is_unexpected), "{lines:?}");
+
     let host = Node::builder().name("host").listen("127.0.0.1:0".parse()?).start().await?;
     let config = Config { handoff_timeout: Duration::from_secs(2), ..Config::default() };
     let client = Node::builder().name("client").config(config).start().await?;

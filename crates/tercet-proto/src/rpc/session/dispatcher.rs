@@ -27,8 +27,10 @@ impl Dispatcher {
         {
             return;
         }
-        let schedule = if has_room { Schedule::Normal } else { Schedule::Forced };
-        while let Some(number) = if has_room { table.pop_ready() } else { self.throttle.forced.pop() } {
+        while let Some((number, schedule)) = match has_room {
+            true => table.pop_ready().zip(Some(Schedule::Normal)),
+            false => self.throttle.pop_forced(context, table),
+        } {
             table.update(context, number, |export, context| export.start_call(context, schedule, output));
             if let Some(request) = output {
                 request.later_call_count = table.usage().queued_count;
@@ -62,7 +64,7 @@ impl Dispatcher {
     #[inline]
     pub fn is_runnable(&self, table: &Exports) -> bool {
         if self.throttle.stalled_since.is_some() {
-            !self.throttle.forced.is_empty()
+            self.throttle.has_forced()
         } else {
             table.has_ready() && self.find_deferral_end(table).is_none()
         }

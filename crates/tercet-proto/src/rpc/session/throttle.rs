@@ -1,7 +1,10 @@
 //! Limits the memory of one session's replies, whose sizes are unknown before their handlers finish.
 //!
 //! While the unacknowledged replies exceed the session's share, no call starts, and the handlers of methods with large
-//! results are not polled. A confirmed gift overrides both once it has waited for [`MAX_GIFT_DELAY`].
+//! results are not polled. Nor does a call start while `max_concurrent_calls_per_peer` handlers run.
+//!
+//! Once the gift of another session has waited for [`MAX_GIFT_DELAY`], the calls before it have twice both limits, as that
+//! session has limits of its own. If no reply has been acknowledged for as long, they start whatever their results take.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -30,12 +33,22 @@ pub(in crate::rpc) struct Throttle {
     pub stalled_since: Option<Time>,
     large_methods: LazyBox<VecDeque<MethodName>>,
     suspended: LazyBox<VecDeque<CallName>>,
-    /// Ready exports that a gift has waited too long for.
-    pub forced: LazyBox<Vec<ReferenceNumber>>,
+    /// Present from when gifts wait in a session without room, until none waits.
+    delay: Option<Box<GiftDelay>>,
     silence_check_at: Time,
 }
 
+struct GiftDelay {
+    since: Time,
+    /// Ready exports that a gift has waited too long for.
+    forced: Vec<ReferenceNumber>,
+}
+
 impl Throttle {
+    pub fn has_forced(&self) -> bool {
+        self.delay.as_ref().is_some_and(|delay| !delay.forced.is_empty())
+    }
+
     /// Returns whether a call can start.
     #[inline]
     pub fn update(&mut self, context: &Context, table: &Exports) -> bool {
@@ -44,6 +57,19 @@ impl Throttle {
             && (table.usage().running_count < context.config().max_concurrent_calls_per_peer || context.is_loopback());
         self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
         has_room
+    }
+
+    /// Returns an export that may start a call although the session has no room.
+    pub fn pop_forced(&mut self, context: &Context, table: &Exports) -> Option<(ReferenceNumber, Schedule)> {
+        let Some(schedule) = self.select_forced_schedule(context, table) else {
+            self.delay.as_mut()?.forced.clear();
+            return None;
+        };
+        let number = self.delay.as_mut()?.forced.pop()?;
+        if schedule == Schedule::Normal {
+            self.stalled_since = Some(context.now());
+        }
+        Some((number, schedule))
     }
 
     pub fn record_large_reply(&mut self, context: &Context, table: &Exports, method: MethodName) {
@@ -76,22 +102,55 @@ impl Throttle {
         // Each resumed handler may add a large reply, so each change of the session resumes only one.
         if !self.suspended.is_empty()
             && !self.suspends_handlers(context)
-            && let Some(name) = self.suspended.pop_front()
+            && let index = self.select_suspended_index(table)
+            && let Some(name) = self.suspended.remove(index)
         {
             self.suspended.free_if_empty();
             resume_call(context, table, name, Schedule::Normal);
         }
-        self.forced = LazyBox::default();
+        self.delay.iter_mut().for_each(|delay| delay.forced.clear());
         // Nothing reports that other sessions have freed memory, or that a resumed handler has gone back to waiting.
         let deadline = if has_room && self.suspended.is_empty() { Time::MAX } else { context.now() + RETRY_INTERVAL };
         if table.delaying_gifts().is_empty() {
+            self.delay = None;
             return deadline;
+        }
+        if let Some(since) = self.stalled_since {
+            self.delay.get_or_insert_with(|| Box::new(GiftDelay { since, forced: Vec::new() }));
         }
         self.expedite_gifts(context, table);
         if self.silence_check_at <= context.now() {
             self.silence_check_at = interrupt_handlers(context, table);
         }
         deadline.min(self.silence_check_at)
+    }
+
+    /// Prefers a call that a gift waits for.
+    fn select_suspended_index(&self, table: &Exports) -> usize {
+        let names = self.suspended.iter().take_while(|_| !table.delaying_gifts().is_empty());
+        names
+            .map(|name| table.delaying_gifts().contains(&name.reference))
+            .position(|is_awaited| is_awaited)
+            .unwrap_or(0)
+    }
+
+    fn is_stalled(&self, now: Time) -> bool {
+        self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now)
+    }
+
+    /// Returns how the calls that gifts wait for can start while the session has no room, if at all.
+    fn select_forced_schedule(&self, context: &Context, table: &Exports) -> Option<Schedule> {
+        let is_overdue = self.delay.as_ref().is_some_and(|delay| delay.since + MAX_GIFT_DELAY <= context.now());
+        if !is_overdue
+            || (table.usage().running_count >= 2 * context.config().max_concurrent_calls_per_peer
+                && !context.is_loopback())
+        {
+            None
+        } else if self.is_stalled(context.now()) {
+            Some(Schedule::Forced)
+        } else {
+            check_reply_memory(context, 2).is_ok().then_some(Schedule::Normal)
+        }
     }
 
     /// The handlers of a silent peer are left to finish, since they may hold what others need.
@@ -102,13 +161,21 @@ impl Throttle {
     /// Keeps a peer that reads no replies from holding up the recipients of its gifts.
     fn expedite_gifts(&mut self, context: &mut Context, table: &mut Exports) {
         let now = context.now();
-        let is_forcing = self.stalled_since.is_some_and(|since| since + MAX_GIFT_DELAY <= now);
+        let is_stalled = self.is_stalled(now);
+        let can_start = self.stalled_since.is_some() && self.select_forced_schedule(context, table).is_some();
+        // The calls through a gift in this session have no room either.
+        let has_foreign_fork = |&number| table.get(number).is_some_and(|export| export.forks.has_foreign());
+        let is_forcing = (is_stalled || can_start) && table.delaying_gifts().iter().any(has_foreign_fork);
         for reference in table.delaying_gifts().iter().copied().take_while(|_| is_forcing).collect::<Vec<_>>() {
             let Some(export) = table.get(reference) else { continue };
             match export.queue.blocking_call().map(|call| call.position) {
-                Some(position) => resume_call(context, table, CallName { reference, position }, Schedule::Forced),
-                None if export.is_ready() => self.forced.push(reference),
-                None => {}
+                Some(position) if is_stalled => {
+                    resume_call(context, table, CallName { reference, position }, Schedule::Forced)
+                }
+                None if can_start && export.is_ready() => {
+                    self.delay.iter_mut().for_each(|delay| delay.forced.push(reference))
+                }
+                _ => {}
             }
         }
     }

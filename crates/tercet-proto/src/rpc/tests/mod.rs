@@ -17,6 +17,7 @@ mod order;
 mod replays;
 mod retention;
 mod sessions;
+mod throttle;
 mod timeouts;
 mod wide_messages;
 

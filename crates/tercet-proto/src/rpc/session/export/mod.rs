@@ -465,5 +465,8 @@ pub(super) fn refuse_reference(
 }
 
 fn log_refusal(context: &Context, error: &ReferenceError) {
-    crate::log_limited!(INFO, peer = %context.peer.node_id, %error, "refused a certificate or a lookup");
+    // The gift of a promise is refused whenever it loses a race or its result is hosted elsewhere, and then continues.
+    if *error != ReferenceError::PipelineFailed {
+        crate::log_limited!(INFO, peer = %context.peer.node_id, %error, "refused a certificate or a lookup");
+    }
 }

@@ -5,7 +5,7 @@ use crate::error::truncate_text;
 use crate::rpc::frame::{CallFlags, ImportFrame};
 use crate::rpc::holder::Offer;
 use crate::rpc::ids::CallName;
-use crate::rpc::message::{Descriptor, Message, Payload};
+use crate::rpc::message::{Descriptor, Message, Payload, compute_charge, count_descriptor_bytes};
 use crate::rpc::session::ActiveSession;
 use crate::rpc::session::backoff::compute_backoff_end;
 use crate::rpc::session::call_queue::{IncomingCall, Schedule};
@@ -25,13 +25,17 @@ impl ActiveSession<'_> {
         offers: Vec<Offer>,
     ) -> Option<()> {
         let Self { exports, dispatcher, context, .. } = self;
-        let is_large = result.as_ref().is_ok_and(|reply| reply.payload.len() > LARGE_REPLY_BYTES);
+        let is_large = result.as_ref().is_ok_and(|reply| estimate_reply_bytes(reply, &offers) > LARGE_REPLY_BYTES);
         let (mut call, reply, rights) = exports.update(context, name.reference, |export, context| {
             let is_blocking = export.queue.blocking_call().is_some_and(|call| call.position == name.position);
             let call = export.queue.finish(name.position)?;
             context.peer.incoming_latency.add_sample(context.now() - call.arrived_at);
             let result = match result {
-                Ok(reply) => admit_reply(context, export, &call, reply, !offers.is_empty()).map(|()| reply),
+                Ok(reply) => {
+                    let admission =
+                        if is_large { admit_large_reply(context, &call, reply, !offers.is_empty()) } else { Ok(()) };
+                    admission.inspect(|()| record_reply(context, export, &call, reply)).map(|()| reply)
+                }
                 Err(error) => Err(convert_error(error.clone(), &call, is_blocking)),
             };
             let reply = result.map_err(|error| send_error(context, export, name, &call, error)).ok();
@@ -43,6 +47,8 @@ impl ActiveSession<'_> {
             let references =
                 rights.map_or(Vec::new(), |rights| exports.describe_result(context, &mut call, offers, &rights));
             send_reply(context, name, &call, reply, references);
+        } else {
+            offers.into_iter().for_each(|offer| context.tables.discard_offer(offer));
         }
         context.peer.require_delivery(&context.link);
         if is_large {
@@ -76,13 +82,21 @@ fn send_reply(
 }
 
 #[inline]
-fn admit_reply(
-    context: &mut Context,
-    export: &mut Export,
-    call: &IncomingCall,
-    reply: &mut OutgoingMessage,
-    has_gifts: bool,
-) -> Result<(), CallError> {
+fn estimate_reply_bytes(reply: &OutgoingMessage, offers: &[Offer]) -> usize {
+    let count_bytes = |offer: &Offer| match offer {
+        Offer::Ready(descriptor) => count_descriptor_bytes(std::slice::from_ref(descriptor)),
+        _ => 0,
+    };
+    let byte_count = reply.payload.len() + offers.iter().map(count_bytes).sum::<usize>();
+    if offers.len() + reply.streams.len() == 0 {
+        byte_count
+    } else {
+        compute_charge(byte_count, offers.len(), reply.streams.len())
+    }
+}
+
+#[inline]
+fn record_reply(context: &mut Context, export: &mut Export, call: &IncomingCall, reply: &OutgoingMessage) {
     if !reply.streams.is_empty() {
         admit_streams(context, export, &reply.streams);
     }
@@ -92,18 +106,6 @@ fn admit_reply(
         let stream_bytes = lengths.fold(0, u64::saturating_add);
         context.tables.bulk_methods.record_result(&call.method, reply.payload.len() as u64, stream_bytes);
     }
-    if reply.payload.len() > LARGE_REPLY_BYTES {
-        let has_attachments = has_gifts || !reply.streams.is_empty();
-        if context.peer.is_ended()
-            || (call.is_detached() && !call.flags.contains(CallFlags::AWAITED) && !has_attachments)
-        {
-            // Nobody will read it.
-            reply.payload = Vec::new();
-        } else if !has_attachments && (context.link.is_suspect() || call.schedule == Schedule::Forced) {
-            return admit_large_reply(context);
-        }
-    }
-    Ok(())
 }
 
 #[inline(never)]
@@ -119,9 +121,25 @@ fn admit_streams(context: &mut Context, export: &mut Export, streams: &[StreamId
 }
 
 /// Refuses a result that the throttle has not limited, if it has no room.
-#[cold]
-fn admit_large_reply(context: &mut Context) -> Result<(), CallError> {
-    let Err(error) = check_reply_memory(context, if context.link.is_suspect() { 1 } else { 2 }) else { return Ok(()) };
+fn admit_large_reply(
+    context: &mut Context,
+    call: &IncomingCall,
+    reply: &mut OutgoingMessage,
+    has_gifts: bool,
+) -> Result<(), CallError> {
+    let has_attachments = has_gifts || !reply.streams.is_empty();
+    if context.peer.is_ended() || (call.is_detached() && !call.flags.contains(CallFlags::AWAITED) && !has_attachments) {
+        // Nobody will read it.
+        reply.payload = Vec::new();
+        return Ok(());
+    }
+    let multiple = match call.schedule {
+        _ if context.link.is_suspect() => 1,
+        Schedule::Forced => 2,
+        _ => return Ok(()),
+    };
+    let Err(error) = check_reply_memory(context, multiple) else { return Ok(()) };
+    reply.streams.iter().for_each(|&stream| context.fail_stream(stream, StreamError::Stopped));
     log_limited!(INFO, peer = %context.peer.node_id, %error, "discarded a result");
     context.link.counters().replies_discarded += 1;
     let cause = format!("the host discarded the result, since earlier ones were not acknowledged: {error}");

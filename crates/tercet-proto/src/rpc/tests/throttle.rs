@@ -1,0 +1,106 @@
+//! The limits on a session's handlers and replies, and the gifts that wait behind them.
+
+use super::*;
+use crate::config::{KIB, MIB};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_network(host_config: Config) -> Network {
+    Network::with_configs([Config::default(), Config::default(), host_config])
+}
+
+impl Network {
+    /// Starts the requests of `HOST` as concurrent ones, and returns them.
+    fn start_concurrent_handlers(&mut self, duration: Duration) -> Vec<Request> {
+        let (end, mut requests) = (self.now + duration, Vec::new());
+        while self.now < end {
+            self.run_for(SECOND / 100);
+            for request in std::mem::take(&mut self.requests[HOST]) {
+                self.endpoints[HOST].request(request.id).unblock_queue();
+                requests.push(request);
+            }
+        }
+        requests
+    }
+
+    fn start_calls(&mut self, reference: ReferenceId, count: usize, payload: u8) {
+        (0..count).for_each(|_| _ = self.start_call(reference, create_call(vec![payload])));
+    }
+}
+
+#[test]
+fn limit_the_handlers_that_a_gift_can_start() {
+    for (recipient, expected_count) in [(CALLER, 10), (CALLEE, 20)] {
+        let mut network = create_network(Config { max_concurrent_calls_per_peer: 10, ..Config::default() });
+        let (reference, recipient_id) =
+            (network.obtain_reference(CALLER, HOST), network.endpoints[recipient].0.tables.node.id);
+        network.start_calls(reference, 100, 0);
+        let Poll::Ready(certificate) = network.endpoints[CALLER].issue_certificate(&reference.into(), recipient_id)
+        else {
+            panic!("`reference` is not confirmed");
+        };
+        network.endpoints[recipient].redeem(certificate.unwrap());
+        assert_eq!(network.start_concurrent_handlers(10 * SECOND).len(), expected_count);
+    }
+}
+
+#[test]
+fn open_a_gift_while_its_givers_other_handlers_finish_slowly() {
+    let mut network = create_network(Config { max_concurrent_calls_per_peer: 10, ..Config::default() });
+    let [queue, reference] = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    network.start_calls(queue, 100, 0);
+    let mut polls = network.start_concurrent_handlers(SECOND / 2);
+    network.start_calls(reference, 10, 1);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(create_call(vec![2])).unwrap();
+    let mut payloads = Vec::new();
+    for step in 0..230 {
+        if step % 100 == 0 {
+            network.endpoints[HOST].request(polls.pop().unwrap().id).finish(Ok(OutgoingMessage::default()));
+        }
+        for request in network.start_concurrent_handlers(SECOND / 100) {
+            if request.message.payload != [0] {
+                network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+                payloads.push(request.message.payload[0]);
+            }
+        }
+    }
+    assert_eq!(payloads, [&[1; 10][..], &[2]].concat());
+}
+
+#[test]
+fn limit_the_results_with_attachments_of_a_suspect_caller() {
+    for (payload_bytes, reference_count, stream_count) in [(30 * KIB, 1, 0), (30 * KIB, 0, 1), (0, 200, 0)] {
+        let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
+        let reference = network.obtain_reference(CALLER, HOST);
+        // A certificate makes a descriptor large, and a local object shows whether it is released.
+        let foreign_object = network.obtain_reference(HOST, CALLEE);
+        network.start_calls(reference, 100, 0);
+        let requests = network.start_concurrent_handlers(2 * SECOND);
+        assert_eq!(requests.len(), 100);
+        network.isolated = Some(CALLER);
+        network.endpoints[HOST].request(requests[0].id).finish(Ok(OutgoingMessage::default()));
+        network.run_for(4 * SECOND);
+        for request in &requests[1..] {
+            let host = &mut network.endpoints[HOST];
+            let (_, object) = host.create_object(Default::default());
+            let gifts = std::iter::once(object).chain(std::iter::repeat(foreign_object)).take(reference_count);
+            let result = OutgoingMessage {
+                payload: vec![0; payload_bytes],
+                references: gifts.map(Gift::from).collect(),
+                streams: (0..stream_count).map(|_| host.create_stream(None)).collect(),
+            };
+            host.request(request.id).finish(Ok(result));
+            host.reference(object).release();
+        }
+        network.run_for(SECOND);
+        let statistics = network.endpoints[HOST].statistics();
+        assert!(statistics.buffered_bytes < MIB / 2, "buffered_bytes = {}", statistics.buffered_bytes);
+        assert!(statistics.object_count < 20, "object_count = {}", statistics.object_count);
+        network.isolated = None;
+        network.run_for(5 * SECOND);
+        let is_end = |event: &&Event| matches!(event, Event::CallEnded { .. });
+        assert_eq!(network.events[CALLER].iter().filter(is_end).count(), 100);
+    }
+}
