@@ -120,11 +120,10 @@ impl<R: Remote> ReplicaSet<R> {
     /// Fails like [`choose_by_load`](Self::choose_by_load).
     pub async fn choose_by_key(&self, key: &[u8]) -> Result<Replica<R>, ReplicaError> {
         let mut receiver = self.receiver.clone();
-        let initial_members = receiver.borrow().clone();
         let wait = async {
             loop {
                 let members = receiver.borrow_and_update().clone();
-                let connecting = match find_by_key(&members, key, |_| true) {
+                let connecting = match find_by_key(&members, key, true) {
                     Ok(replica) => return Some(replica),
                     Err(connecting) => connecting,
                 };
@@ -141,10 +140,9 @@ impl<R: Remote> ReplicaSet<R> {
             }
         };
         let replica = apply_handoff_timeout(&self.node, wait).await.flatten().or_else(|| {
-            // The first attempt of an initial member has had all of `handoff_timeout`.
-            let is_initial = |member: &Member<R>| initial_members.values().any(|initial| initial.uri == member.uri);
+            // A member that is still connecting now counts as failed.
             let members = self.receiver.borrow().clone();
-            find_by_key(&members, key, |member| !is_initial(member)).ok()
+            find_by_key(&members, key, false).ok()
         });
         replica.ok_or(ReplicaError::Unavailable)
     }
@@ -256,11 +254,11 @@ fn wait_until_ready<R: Remote>(members: &Members<R>) -> FuturesUnordered<impl Fu
     members.values().map(|member| member.handle.ready()).collect()
 }
 
-/// Fails with the member to wait for, if one with a higher hash is in its first attempt and satisfies `may_wait`.
+/// Fails with the member to wait for, if one with a higher hash is in its first attempt and `may_wait` is true.
 fn find_by_key<'a, R: Remote>(
     members: &'a Members<R>,
     key: &[u8],
-    may_wait: impl Fn(&Member<R>) -> bool,
+    may_wait: bool,
 ) -> Result<Replica<R>, Option<&'a Member<R>>> {
     let mut ids = Vec::from_iter(members.keys().copied());
     while let Some(id) = choose_id_by_key(ids.iter().copied(), key) {
@@ -269,7 +267,7 @@ fn find_by_key<'a, R: Remote>(
         let is_connecting = member.handle.is_first_attempt_pending();
         match member.acquire_replica() {
             Some(replica) => return Ok(replica),
-            None if is_connecting && may_wait(member) => return Err(Some(member)),
+            None if is_connecting && may_wait => return Err(Some(member)),
             None => ids.retain(|other_id| *other_id != id),
         }
     }

@@ -44,7 +44,8 @@ pub(super) struct Dispatcher {
     /// How long the iteration has spent on a backlog of datagrams and on handshakes.
     /// Calls get as long, or a flood would leave them no time.
     pub input_duration: Duration,
-    /// Set while a driver that replaces another only delivers events, because user code may block it at once too.
+    /// Set in a driver's first iteration if its predecessor has run user code, which may block this one at once too.
+    /// That iteration starts none.
     pub is_catching_up: bool,
     /// The driver has woken a task that may be in this thread's LIFO slot.
     pub has_woken_task: bool,
@@ -144,6 +145,7 @@ impl Dispatcher {
             if (has_more_work && self.try_start_helper()) | wakes_tasks | std::mem::take(&mut self.has_woken_task) {
                 shared.runtime.share_woken_task();
             }
+            heartbeat.has_run_user_code.store(true, Relaxed);
             let (node, start) = (node.get_or_init(|| self.node.upgrade()), now);
             if let (Some(request), Some(target)) = (request, target) {
                 let caller = request.caller;

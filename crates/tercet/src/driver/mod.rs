@@ -77,6 +77,8 @@ const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
 const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
 /// While most datagrams are discarded, reading is cheap, and shortens the wait of the others.
 const MAX_DISCARDING_BATCHES: usize = 128;
+/// A driver that user code blocks in its second iteration runs timers only in its first.
+const CATCH_UP_TIMER_STEPS: usize = 16;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
 
 struct Driver {
@@ -129,8 +131,8 @@ impl Driver {
     }
 
     /// Runs until the endpoint has closed or the watchdog has replaced this driver.
-    async fn run(mut self, is_replacement: bool) {
-        self.dispatcher.is_catching_up = is_replacement;
+    async fn run(mut self, is_catching_up: bool) {
+        self.dispatcher.is_catching_up = is_catching_up;
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         self.shared.mailbox.set_driver_waker(|| self.heartbeat.record_progress().then_some(waker));
         self.run_iterations().await;
@@ -143,7 +145,6 @@ impl Driver {
     async fn run_iterations(&mut self) -> Option<()> {
         let shared = self.shared.clone();
         // A predecessor has left datagrams unread and timers due.
-        let catch_up_end = shared.runtime.now() + MAX_READ_AFTER_STALL;
         self.deadline = self.dispatcher.is_catching_up.then_some(Time::ZERO);
         while self.heartbeat.record_progress() {
             self.is_due = self.serve_endpoint(&shared, true).await?;
@@ -155,11 +156,7 @@ impl Driver {
                 self.is_due |= self.serve_endpoint(&shared, false).await? || self.has_jobs;
                 self.has_queued_work = true;
             }
-            if self.dispatcher.is_catching_up {
-                let now = shared.runtime.now();
-                self.dispatcher.is_catching_up =
-                    now < catch_up_end && self.deadline.is_some_and(|due_at| due_at <= now);
-            }
+            self.dispatcher.is_catching_up = false;
             if self.is_due {
                 self.turn.share_thread(&shared.runtime).await;
             } else {
@@ -214,7 +211,9 @@ impl Driver {
         self.dispatcher.input_duration = (read_end - now).min(MAX_READ_AFTER_STALL);
         guard.get_or_insert_with(|| shared.lock()).handlers.overload.record_read(has_datagrams, now);
         if due_at.is_some() {
-            shared.relock(guard.take()).0.endpoint.handle_timeout();
+            let (mut state, _) = shared.relock(guard.take());
+            let step_count = if self.dispatcher.is_catching_up { CATCH_UP_TIMER_STEPS } else { 1 };
+            (0..step_count).for_each(|_| state.endpoint.handle_timeout());
         }
         Some(has_datagrams)
     }

@@ -183,11 +183,12 @@ async fn run_partition(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_p
     let offload = Offload::new(shared.clone(), Arc::downgrade(&socket), thread_permits);
     let mut error_reports = pin!(report_datagram_errors(node.supervisor(), &*socket));
     let mut replaced_drivers = JoinSet::new();
-    for replacement_count in 0_u64.. {
+    let mut is_catching_up = false;
+    loop {
         let heartbeat = Arc::<Heartbeat>::default();
         let mut driver = shared
             .runtime
-            .spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run(replacement_count > 0));
+            .spawn(Driver::new(node.clone(), &socket, offload.clone(), heartbeat.clone()).run(is_catching_up));
         tokio::select! {
             biased;
             result = &mut driver => {
@@ -197,8 +198,10 @@ async fn run_partition(node: WeakNode, socket: Arc<dyn DatagramSocket>, thread_p
                 return;
             }
             () = &mut error_reports => return,
-            () = heartbeat.retire_when_blocked(shared) => {}
+            () = heartbeat.clone().retire_when_blocked(shared) => {}
         }
+        // Drivers that are only preempted must not keep each other from starting calls.
+        is_catching_up = heartbeat.has_run_user_code.load(Relaxed);
         shared.blocked_driver_count.fetch_add(1, Relaxed);
         let node = node.clone();
         let join_driver = async move {

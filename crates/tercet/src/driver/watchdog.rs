@@ -30,6 +30,7 @@ pub(super) struct Heartbeat {
     /// The driver had work at the last check, and has made no progress since.
     is_suspect: AtomicBool,
     is_replaced: AtomicBool,
+    pub has_run_user_code: AtomicBool,
 }
 
 struct Monitor {
@@ -58,6 +59,8 @@ impl Heartbeat {
         }
         monitor.blocked.notified().await;
         monitor.heartbeat.is_replaced.store(true, Relaxed);
+        // The driver may have become idle since the check.
+        shared.mailbox.wake_driver();
     }
 }
 

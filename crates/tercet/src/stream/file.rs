@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
@@ -21,12 +21,15 @@ use super::buffer::{BufferAllocator, MIN_READ_BYTES, ReadBuffer};
 
 /// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
+const MAX_PREFIX_BYTES: usize = 512;
 
 pub(crate) struct FileReader {
     file: Arc<File>,
     pub(super) expected_length: Option<u64>,
     /// The length and modification time of a regular file when the stream was created.
     initial_version: Option<(u64, Option<SystemTime>)>,
+    /// The first bytes of a regular file, by which an append is told from a rewrite.
+    prefix: Vec<u8>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
     /// Present while a pipe, socket or terminal has nothing to read. It is never read, so its mode does not matter.
@@ -43,6 +46,7 @@ impl FileReader {
             file: Arc::new(file),
             expected_length,
             initial_version,
+            prefix: Vec::new(),
             allocator: BufferAllocator::default(),
             read: None,
             readiness: None,
@@ -57,26 +61,31 @@ impl FileReader {
         let chunk = ready!(self.poll_chunk(context, max_length))?;
         if chunk.is_empty() {
             self.check_end()?;
+        } else if self.is_regular() {
+            self.prefix.extend_from_slice(&chunk[..chunk.len().min(MAX_PREFIX_BYTES - self.prefix.len())]);
         }
         Poll::Ready(Ok(chunk))
     }
 
-    /// Fails if the reads have ended because the file was truncated. The length of an unchanged file can be false.
+    /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
     fn check_end(&mut self) -> io::Result<()> {
         let Some(initial_version @ (initial_length, _)) = self.initial_version else { return Ok(()) };
         let version @ (length, _) = get_version(&self.file.metadata()?);
-        if version != initial_version
-            && let position = self.file.stream_position()?
-            && !(initial_length..=length).contains(&position)
-        {
-            return Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                format!(
-                    "the file of initially {initial_length} bytes was truncated; it was read up to offset {position}"
-                ),
-            ));
+        if version == initial_version {
+            return Ok(());
         }
-        Ok(())
+        let position = self.file.stream_position()?;
+        if length > initial_length && (initial_length..=length).contains(&position) {
+            let Some(expected_length) = self.expected_length else { return Ok(()) };
+            let mut prefix = vec![0; self.prefix.len()];
+            if self.file.read_exact_at(&mut prefix, initial_length - expected_length).is_ok() && prefix == self.prefix {
+                return Ok(());
+            }
+        }
+        let message = format!(
+            "the file of initially {initial_length} bytes was truncated or rewritten; it was read up to offset {position}"
+        );
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {

@@ -120,8 +120,9 @@ impl ByteStream {
             .await
     }
 
-    /// Creates a stream of the bytes of `file`, from its current position. The stream fails if the file is truncated
-    /// before its end is read, and includes what is appended until then.
+    /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
+    /// end is read, and fails after any other change. A rewrite to a greater length with the same first 512 bytes counts as
+    /// an append.
     pub fn from_file(file: File) -> Self {
         Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }

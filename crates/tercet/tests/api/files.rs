@@ -159,7 +159,7 @@ async fn save_follows_symbolic_links_except_those_of_descriptors() -> Result<()>
 #[tokio::test]
 async fn file_that_is_truncated_fails_its_stream_and_one_that_grows_does_not() -> Result<()> {
     let (_client, host) = start_pair().await;
-    for (new_length, is_valid) in [(0, false), (99_999, false), (100_000, true), (200_000, true)] {
+    for (new_length, is_valid) in [(0, false), (99_999, false), (200_000, true)] {
         let mut file = tempfile::NamedTempFile::new()?;
         file.write_all(&generate_bytes(100_000))?;
         let stream = ByteStream::open(&file).await?;
@@ -195,5 +195,19 @@ async fn overlapping_saves_do_not_share_a_file() -> Result<()> {
     drop(writer);
     first_save.await?.unwrap_err();
     assert_eq!(fs::read_to_string(&path)?, "new");
+    Ok(())
+}
+
+#[tokio::test]
+async fn file_that_is_rewritten_while_it_is_read_fails_its_stream() -> Result<()> {
+    for (new_length, unchanged_length) in [(100_000, 0), (100_000, 10_000), (200_000, 0)] {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, vec![1; 100_000])?;
+        file.as_file().set_modified(std::time::SystemTime::UNIX_EPOCH)?;
+        let mut stream = ByteStream::open(&file).await?;
+        stream.chunk().await?;
+        fs::write(&file, [vec![1; unchanged_length], vec![2; new_length - unchanged_length]].concat())?;
+        assert_contains(read_to_end(stream).await.map(drop).unwrap_err(), "rewritten");
+    }
     Ok(())
 }

@@ -228,3 +228,31 @@ async fn node_whose_driver_has_panicked_says_that_it_has_stopped() -> Result<()>
     expect_not_executed(host.service.append(2).await);
     Ok(())
 }
+
+/// Blocks the driver outside any handler, as a preemption does.
+struct BlockingWaker(AtomicUsize);
+
+impl std::task::Wake for BlockingWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, SeqCst);
+        std::thread::sleep(Duration::from_millis(25));
+    }
+}
+
+#[tokio::test]
+async fn calls_start_while_every_driver_is_replaced() -> Result<()> {
+    const CALL_COUNT: usize = 200;
+    let host = BlockerHost::start(Builder::new_multi_thread().worker_threads(4)).await?;
+    let (other, blocking_waker) = (Host::start(&host.node).await, Arc::new(BlockingWaker(0.into())));
+    let waker = blocking_waker.clone().into();
+    let start_call = |index| {
+        let mut call = other.service.with_timeout(Duration::from_millis(100 + 30 * index as u64)).append_then_wait(0);
+        _ = std::pin::Pin::new(&mut call).poll(&mut std::task::Context::from_waker(&waker));
+        call
+    };
+    let _calls = Vec::from_iter((0..CALL_COUNT).map(start_call));
+    wait_until(|| blocking_waker.0.load(SeqCst) >= 5).await;
+    host.blocker.as_reference().describe().await?;
+    assert!(blocking_waker.0.load(SeqCst) < CALL_COUNT, "the call has waited for the end of the replacements");
+    Ok(())
+}

@@ -96,7 +96,15 @@ async fn key_of_a_member_that_never_answers_moves_after_its_first_attempt() {
     let silent_uri = Uri::new(&NodeKey::generate(), "object", [silent_socket.local_addr().unwrap().into()]);
     let ids = [host.id(), silent_uri.node_id()];
     let key = (0..=u8::MAX).find(|&key| tercet::choose_id_by_key(ids, &[key]) == Some(ids[1])).unwrap();
-    let replicas = ReplicaSet::<ServiceRef>::new(&client, [publish_server(&host), silent_uri]);
+    let uris = vec![publish_server(&host), silent_uri];
+    let replicas = ReplicaSet::<ServiceRef>::new(&client, uris.clone());
+    assert_eq!(replicas.choose_by_key(&[key]).await.unwrap().id, host.id());
+
+    let replicas = ReplicaSet::<ServiceRef>::new(&client, []);
+    replicas.follow_uris(futures_util::stream::once(async {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        uris
+    }));
     assert_eq!(replicas.choose_by_key(&[key]).await.unwrap().id, host.id());
 }
 
