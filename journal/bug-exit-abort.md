@@ -10,3 +10,4 @@
 - **Cost:** An interceptor or property that blocks delays the exit by 1 s, and can still abort it if it then returns during the
   finalization.
 - **Test:** `crates/tercet-python/tests/test_blocking.py`: `test_interpreter_exits_cleanly_while_a_native_call_runs_python_code`.
+- **Open:** `test_interpreter_exits_cleanly_if_a_blocked_interceptor_returns_during_the_finalization` is expected to fail.

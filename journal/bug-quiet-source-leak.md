@@ -7,3 +7,4 @@
   refuses `close`, so it still ends at its next `yield`.
 - **Cost:** One more thread for each blocking iterator that has `close` and is no generator.
 - **Test:** `crates/tercet-python/tests/test_messages.py`: `test_closing_the_stream_closes_a_blocking_source_that_waits`.
+- **Open:** `test_closing_the_stream_closes_a_generator_that_waits` is expected to fail.

@@ -1,5 +1,6 @@
 """Use without an event loop, and from several threads and processes."""
 
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -110,3 +111,31 @@ def test_interpreter_exits_cleanly_while_a_native_call_runs_python_code(statemen
         is_called.wait()
     """)
     assert (process.returncode, process.stderr) == (0, "")
+
+
+@pytest.mark.xfail(sys.version_info < (3, 14), strict=True, raises=AssertionError, reason="the exit waits only 1 s")
+def test_interpreter_exits_cleanly_if_a_blocked_interceptor_returns_during_the_finalization() -> None:
+    process = run_script("""
+        import resource, threading, time
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        is_called, lock = threading.Event(), threading.Lock()
+
+        class Blocker(tercet.Interceptor):
+            def before_call(self, method, metadata):
+                is_called.set()
+                lock.acquire()
+
+        class Output:
+            closed = False
+            def flush(self, lock=lock, sleep=time.sleep, is_finalizing=sys.is_finalizing):
+                if is_finalizing() and lock.locked():
+                    lock.release()
+                    sleep(5)
+
+        lock.acquire()
+        tercet.set_interceptors([Blocker()])
+        threading.Thread(target=host.host(Echo()).echo, daemon=True).start()
+        is_called.wait()
+        sys.stdout = Output()
+    """)
+    assert process.returncode == 0

@@ -307,7 +307,17 @@ async def test_interceptors_see_the_calls_that_the_library_answers(
     assert names == ["Shard.$describe", "Administration.evict", "Shard.$describe", "Administration.health"]
 
 
-@pytest.mark.parametrize("blob", ["b'x' * 2**21", "{'Ok': 'x' * 2**21}"])
+@pytest.mark.parametrize(
+    "blob",
+    [
+        "b'x' * 2**21",
+        "{'Ok': 'x' * 2**21}",
+        pytest.param(
+            "bytearray(2**21)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="mutable data is copied at once"),
+        ),
+    ],
+)
 def test_results_that_wait_for_their_caller_are_not_copied(blob: str) -> None:
     process = run_script(f"""
         import contextlib, resource

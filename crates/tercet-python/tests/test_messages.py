@@ -213,3 +213,20 @@ async def test_reader_that_never_waits_lets_other_tasks_run(receive: ReceiveStre
     await asyncio.sleep(0.5)
     other_task = asyncio.create_task(asyncio.sleep(0))
     assert any([other_task.done() async for _ in stream])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python cannot close a running generator")
+async def test_closing_the_stream_closes_a_generator_that_waits(receive: ReceiveStream) -> None:
+    has_message, is_closed = threading.Event(), threading.Event()
+
+    def generate_blocking() -> Iterator[bool]:
+        try:
+            yield has_message.wait()
+        finally:
+            is_closed.set()
+
+    (await receive(generate_blocking())).close()
+    try:
+        assert await asyncio.to_thread(is_closed.wait, 1)
+    finally:
+        has_message.set()
