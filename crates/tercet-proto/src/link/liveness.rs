@@ -159,6 +159,8 @@ impl Liveness {
 
     /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+        // Until its next ping, the link may only have been idle.
+        let stall = stall.min(now - self.next_ping_at().min(self.lease_expiry()));
         self.last_arrival = self.last_arrival + stall;
         self.unacknowledged_since = self.unacknowledged_since.map(|since| since + stall);
         let is_suspect = self.probe.take().is_some_and(|probe| probe.is_suspect);

@@ -138,11 +138,13 @@ define_wire_enum! {
         26 => Name(name: String),
         /// The handler was cancelled because `timeout` has passed. Its reply must not overtake the caller's timer.
         27 => Overdue { call: CallName, timeout: Duration },
+        /// The gift behind the placeholder waits for this host.
+        28 => SilentHost { placeholder: PlaceholderNumber, host: NodeId },
     }
 }
 
 impl ImportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 16..=27;
+    const TAGS: RangeInclusive<u8> = 16..=28;
 }
 
 pub(super) struct RedeemFrame {

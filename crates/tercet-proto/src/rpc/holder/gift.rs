@@ -6,7 +6,7 @@ use super::State;
 use crate::io::SessionKey;
 use crate::rpc::ids::{Fence, PlaceholderNumber, Route, SessionAddress};
 use crate::rpc::message::Descriptor;
-use crate::rpc::partition::{HolderMessage, Tables};
+use crate::rpc::partition::{HolderMessage, SessionMessage, Tables};
 use crate::{CallId, Certificate, Gift, Limit, NodeId, ReferenceError, RevokerId, Time};
 
 /// A certificate that was computed ahead is not sent once this part of its TTL has passed.
@@ -166,6 +166,9 @@ impl Tables {
         let id = deferred.gift.gift.reference;
         let State::Foreign(foreign) = &self.references[id].state else {
             self.outbox.schedule_reference(id);
+            if let Some(host) = &self.references[id].handoff.silent_host {
+                self.outbox.post(deferred.recipient.session, SessionMessage::SilentHost(deferred.placeholder, **host));
+            }
             return self.references[id].deferred_gifts.push(deferred);
         };
         let message = HolderMessage::DeferGift(DeferredGift { gift: foreign.gift.clone(), ..deferred });

@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::{Capability, HolderTimer, Reference, Speculation, State};
 use crate::io::SessionKey;
 use crate::rpc::ids::Route;
-use crate::rpc::partition::{ImportMessage, Tables, Task};
+use crate::rpc::partition::{ImportMessage, SessionMessage, Tables, Task};
 use crate::time::Timer;
 use crate::timers::PROBE_INTERVAL;
-use crate::{Certificate, Event, ReferenceError, ReferenceId, Time};
+use crate::{Certificate, Event, NodeId, ReferenceError, ReferenceId, Time};
 
 impl Tables {
     /// Creates a reference with one handle.
@@ -152,6 +152,20 @@ impl Tables {
         }
     }
 
+    /// Tells the recipients of the reference's placeholders, so that all nodes of a chain look for a working path at the
+    /// same time. Returns whether this is the first report.
+    pub fn report_silent_host(&mut self, id: ReferenceId, host: NodeId) -> bool {
+        let Some(reference) = self.references.get_mut(id).filter(|reference| reference.handoff.silent_host.is_none())
+        else {
+            return false;
+        };
+        reference.handoff.silent_host = Some(Box::new(host));
+        for gift in reference.deferred_gifts.iter() {
+            self.outbox.post(gift.recipient.session, SessionMessage::SilentHost(gift.placeholder, host));
+        }
+        true
+    }
+
     pub fn handle_handoff_timeout(&mut self, id: ReferenceId) {
         let reference = &mut self.references[id];
         reference.timer = Timer::default();
@@ -162,6 +176,9 @@ impl Tables {
             }
             State::Waiting | State::Unconfirmed { .. } => {
                 self.holder_timers.arm(&mut reference.timer, HolderTimer::Reference(id), reference.handoff.deadline);
+                if let Some(object) = reference.object {
+                    self.report_silent_host(id, object.host);
+                }
                 self.report_host_failure(id);
             }
             State::Failing(ref error) => {

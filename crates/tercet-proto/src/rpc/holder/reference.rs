@@ -11,7 +11,7 @@ use crate::lazy_box::LazyBox;
 use crate::rpc::frame::IssuedCertificates;
 use crate::rpc::ids::{PlaceholderNumber, Position, Route};
 use crate::time::Timer;
-use crate::{ForeignGift, ObjectId, ReferenceError, ReferenceId, Time};
+use crate::{ForeignGift, NodeId, ObjectId, ReferenceError, ReferenceId, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Reference {
@@ -99,6 +99,8 @@ pub(in crate::rpc) struct Handoff {
     /// Present while the giver's `Resolve` is awaited.
     pub placeholder: Option<(SessionKey, PlaceholderNumber)>,
     pub speculation: Option<Speculation>,
+    /// The host for which it has waited long. The recipients of its placeholders are told.
+    pub silent_host: Option<Box<NodeId>>,
 }
 
 /// The handoff of a promise, whose calls go to the promise's callee before anyone knows that it is the host.

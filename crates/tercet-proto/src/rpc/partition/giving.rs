@@ -71,8 +71,7 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
             _ = routing::close_idle_session(partition, max_live_count)
         }
         HolderMessage::ProbeHost(host) => {
-            let sessions = partition.sessions.find_live(host).filter(|(_, session)| session.imports.len() > 0);
-            for key in sessions.map(|(key, _)| key).collect::<Vec<_>>() {
+            for key in partition.sessions.find_live(host).map(|(key, _)| key).collect::<Vec<_>>() {
                 partition.update_link(key, |link| link.probe());
             }
         }

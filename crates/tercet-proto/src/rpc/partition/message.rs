@@ -48,6 +48,7 @@ pub(in crate::rpc) enum SessionMessage {
     /// Every export has acknowledged the peer's revocation.
     Revoked(RevokerId),
     Resolve(PlaceholderNumber, Box<Offer>),
+    SilentHost(PlaceholderNumber, NodeId),
 }
 
 /// From a reference or a revoker to a session of its own partition.
@@ -93,7 +94,7 @@ pub(in crate::rpc) enum HolderMessage {
     /// Another partition has sent a placeholder for a gift that it has borrowed.
     DeferGift(DeferredGift),
     ReleaseGift(FencedGift),
-    /// A recipient has found this host silent, stopped or restarted.
+    /// A recipient or a giver has found this host silent, stopped or restarted.
     ProbeHost(NodeId),
     /// From a partition that has no idle session, while the node has more sessions than this.
     CloseIdleSession {

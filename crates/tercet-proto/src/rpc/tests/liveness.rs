@@ -68,6 +68,48 @@ fn suspect_a_silent_host_within_three_seconds_of_giving_it_out() {
 }
 
 #[test]
+fn probe_a_silent_host_at_the_end_of_a_chain_of_unconfirmed_gifts() {
+    [Duration::ZERO, SECOND].into_iter().for_each(check_probe_after_two_hops);
+}
+
+/// `delay` precedes the second hop.
+fn check_probe_after_two_hops(delay: Duration) {
+    let mut network = Network::new(&Config::default());
+    let own_reference = network.obtain_reference(CALLEE, HOST);
+    let (inbox, giver_id) = (network.obtain_reference(CALLER, CALLER), network.endpoints[CALLER].0.tables.node.id);
+    let Poll::Ready(Ok(certificate)) = network.endpoints[CALLEE].issue_certificate(&own_reference.into(), giver_id)
+    else {
+        panic!("`own_reference` is not confirmed");
+    };
+    network.isolated = Some(HOST);
+    // `CALLER` passes the gift to itself first, and so forwards the report of an earlier hop.
+    let mut call = OutgoingCall::default();
+    call.message.references.push(network.endpoints[CALLER].redeem(certificate).into());
+    network.endpoints[CALLER].reference(inbox).start_call(call).unwrap();
+    let gift = network.take_request(CALLER).unwrap().message.references[0];
+    network.run_for(delay);
+    network.give_reference(gift);
+    network.run_for(3 * SECOND);
+    assert_eq!(network.endpoints[CALLEE].reference(own_reference).watch_state(), ReferenceState::Suspect);
+}
+
+#[test]
+fn break_the_references_of_a_silent_host_no_later_than_a_stall_explains() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_until(|network| network.find_next_deadline().unwrap().0 > network.now + 7 * SECOND);
+    network.isolated = Some(HOST);
+    // The node is idle until its renewal, and misses that by 2.5 to 5 s.
+    let start = network.now;
+    network.set_time(start + 12 * SECOND);
+    network.run_for(10 * SECOND);
+    network.run_until(|network| {
+        matches!(network.endpoints[CALLER].reference(reference).watch_state(), ReferenceState::Broken(_))
+    });
+    assert!((72..76).contains(&(network.now - start).as_secs()), "{:?}", network.now - start);
+}
+
+#[test]
 fn move_a_lookup_from_a_silent_session_to_a_new_one() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);

@@ -118,6 +118,9 @@ impl Exports {
             }
             SessionMessage::Revoked(revoker) => _ = context.send(&ImportFrame::Revoked(revoker)),
             SessionMessage::Resolve(placeholder, offer) => self.resolve_placeholder(context, placeholder, *offer),
+            SessionMessage::SilentHost(placeholder, host) => {
+                _ = context.send(&ImportFrame::SilentHost { placeholder, host })
+            }
         }
     }
 

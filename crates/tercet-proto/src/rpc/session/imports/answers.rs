@@ -6,7 +6,7 @@ use crate::rpc::frame::{ExportFrame, ImportFrame, encode_with_prefix};
 use crate::rpc::holder::{Capability, Evidence, State};
 use crate::rpc::ids::{CallName, Position, Waiver};
 use crate::rpc::message::{Message, Payload, compute_charge};
-use crate::rpc::partition::{Tables, Task};
+use crate::rpc::partition::{HolderMessage, Tables, Task};
 use crate::rpc::session::context::{StreamOwner, create_stream_terms};
 use crate::stream::ChannelKind;
 use crate::*;
@@ -71,6 +71,11 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Revoked(revoker) if tables.revokers.is_revoked(revoker) == Some(false) => {}
         ImportFrame::Revoked(revoker) => issuer::remove_revoker(context, revoker, None),
         ImportFrame::Resolve { placeholder, descriptor } => handle_resolve(context, placeholder, descriptor),
+        ImportFrame::SilentHost { placeholder, host } => {
+            if tables.report_silent_host(*imports.placeholders.get(&placeholder)?, host) {
+                tables.outbox.broadcast(|| HolderMessage::ProbeHost(host));
+            }
+        }
         ImportFrame::Name(name) => *context.peer.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
         ImportFrame::Draining if imports.is_draining => {}
         ImportFrame::Draining => {
