@@ -12,4 +12,5 @@ failed as invalid after 13 s of its 30 s.
 issued nothing, whose objects must be dropped within 7/6 of the lease. A giver that stopped issuing after half a lease would fail
 the gifts that work today.
 
-**Test.** `honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart`
+**Test.** `honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart`.
+`honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_lease_expired` is expected to fail.

@@ -306,8 +306,8 @@ fn limit_the_sessions_of_all_partitions_together() {
     }
 }
 
-#[test]
-fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart() {
+/// Redeems a certificate 28 s after its giver has issued it, 50 s into a partition.
+fn redeem_certificate_from_partition(is_giver_restarted: bool) -> ReferenceState {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);
     // The host pings only a session that its initiator has confirmed.
@@ -317,8 +317,22 @@ fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart() {
     network.isolated = Some(CALLER);
     network.run_for(50 * SECOND);
     let certificate = network.issue_certificate(reference);
-    network.restart_node(CALLER, CALLER as u8);
-    network.isolated = None;
+    if is_giver_restarted {
+        network.restart_node(CALLER, CALLER as u8);
+        network.isolated = None;
+    }
     network.run_for(28 * SECOND);
-    assert_eq!(network.redeem_at_callee(certificate), ReferenceState::Healthy);
+    network.redeem_at_callee(certificate)
+}
+
+#[test]
+fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart() {
+    assert_eq!(redeem_certificate_from_partition(true), ReferenceState::Healthy);
+}
+
+/// A known limit (`journal/bug-certificate-of-cut-giver.md`).
+#[test]
+#[should_panic(expected = "Failed(InvalidCertificate)")]
+fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_lease_expired() {
+    assert_eq!(redeem_certificate_from_partition(false), ReferenceState::Healthy);
 }
