@@ -7,8 +7,11 @@
 
 **Cause.** Only one call that outlasted the limit and the slack, and had an `end`, counted as a stall.
 
-**Fix.** The waits of a reference's calls add up, without their overlaps, and an unfinished call waits until its holder's last
-event. A detached call counts if it ran later.
+**Fix.** A window of that length also counts if calls were pending for half of it, and an unfinished call waits until its
+holder's last event. A detached call counts if it ran later.
+
+**Failed attempt.** Adding up all waits since the confirmation. A model that tested the change showed a false violation: a
+wait during the host's pause was added to a later one, but lay outside the window that was checked for pauses.
 
 **Rejected.** Counting from the first wait to the last: two short calls that expire 20 s apart prove no stall. Adding the waits
 of refused calls, or of a detached call that never ran: an open gift can refuse them.

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::timing::{Operation, Start, TimingChecker};
+use super::waits::Waits;
 use super::{BlockHash, Summary};
 use crate::report::add_violation;
 use crate::{CallId, Counts, Digest, Event, GiftId, ObjectId, Options, Outcome, Record, ReferenceId, Report};
@@ -26,7 +27,7 @@ pub(crate) struct HeldReference {
     pub held_until_us: u64,
     /// When the holder learned that the handoff had failed, unless it had released the reference.
     pub failed_us: Option<u64>,
-    /// When the waits of the calls since the confirmation first added up to `max_gift_delay` and the slack, less that sum.
+    /// The start of the first period after the confirmation in which calls waited for longer than `max_gift_delay`.
     pub stalled_since_us: Option<u64>,
     pub call_count: u32,
     /// The bit set of the methods of the ordinary calls.
@@ -127,26 +128,15 @@ struct ReferenceState {
     last_fence: u32,
     /// The position and the time of each result that had the highest position so far.
     results: Vec<(u32, u64)>,
-    /// The time during which calls have waited since the confirmation, up to `counted_until_us`.
-    waited_us: u64,
-    counted_until_us: u64,
+    waits: Waits,
 }
 
 impl ReferenceState {
-    /// Notes that a call was pending during `period_us`. The wait of a call that `was_refused` counts only by itself,
-    /// since an open gift can refuse any number of calls.
     fn record_wait(&mut self, period_us: Range<u64>, was_refused: bool, options: &Options) {
         let (Some(confirmed_us), Some(bound)) = (self.held.working_since_us, options.max_gift_delay) else { return };
-        let mut waited_us = period_us.end.saturating_sub(period_us.start.max(confirmed_us));
-        if !was_refused {
-            self.waited_us += waited_us.min(period_us.end.saturating_sub(self.counted_until_us));
-            self.counted_until_us = self.counted_until_us.max(period_us.end);
-            waited_us = waited_us.max(self.waited_us);
-        }
-        if options.exceeds_bound(waited_us, bound) {
-            let since_us = period_us.end.saturating_sub(waited_us);
-            self.held.stalled_since_us = Some(since_us.min(self.held.stalled_since_us.unwrap_or(u64::MAX)));
-        }
+        let max_wait_us = bound.saturating_add(options.slack).as_micros().try_into().unwrap_or(u64::MAX);
+        let since_us = self.waits.add_wait(period_us.start.max(confirmed_us)..period_us.end, was_refused, max_wait_us);
+        self.held.stalled_since_us = self.held.stalled_since_us.into_iter().chain(since_us).min();
     }
 }
 
@@ -289,8 +279,7 @@ impl<'a> HolderSummarizer<'a> {
             is_released: false,
             last_fence: 0,
             results: Vec::new(),
-            waited_us: 0,
-            counted_until_us: 0,
+            waits: Waits::default(),
         };
         insert_new(&mut self.references, id, state)
     }

@@ -4,6 +4,7 @@
 mod holder;
 mod host;
 mod timing;
+mod waits;
 
 use std::ops::Range;
 

@@ -320,9 +320,14 @@ fn stalled_gift_is_reported_whatever_its_calls_timeouts() {
     };
     for outcome in [Outcome::Unknown, Outcome::Expired] {
         repeat_calls(20, outcome).assert_violations([StalledGift]);
-        repeat_calls(7, outcome).complete_call(RECIPIENT).assert_violations([]);
+        repeat_calls(4, outcome).complete_call(RECIPIENT).assert_violations([]);
     }
     repeat_calls(20, Outcome::NotExecuted).assert_violations([]);
+    // The host's pause explains the first wait, and the second one is short.
+    let paused = confirmed.send_method(RECIPIENT, 0, true).advance_seconds(7).end_call(RECIPIENT, 0, Outcome::Unknown);
+    let resumed = paused.add_event(HOST, Event::Pause { duration_us: 7_000_000 }).advance_seconds(20);
+    let expired = resumed.send_call(RECIPIENT).advance_seconds(2).end_call(RECIPIENT, 1, Outcome::Expired);
+    expired.assert_violations([]);
 
     let (sent, call) =
         (confirmed.send_method(RECIPIENT, 0, true), CallId { reference: get_reference(RECIPIENT), position: 0 });
