@@ -324,13 +324,15 @@ impl UntypedCall {
                     match (&refusal, &self.parent) {
                         (Some(error), _) => state.calls.remove_observers(id, Some(error)),
                         (None, None) if !self.cancels_on_drop => state.endpoint.call(id).detach(),
-                        // The pipelined reference needs the call.
-                        (None, Some(_)) if !self.cancels_on_drop && self.is_pipelined.load(Relaxed) => {
-                            state.endpoint.call(id).detach();
-                            if let Some(nested) = state.calls.find_nested(id) {
-                                nested.follows_cancellation = true;
-                                nested.update_call(state.endpoint.call(id));
-                            }
+                        // The pipelined reference needs the call, so its cancellation waits for that of the parent.
+                        (None, Some(_))
+                            if !self.cancels_on_drop
+                                && self.is_pipelined.load(Relaxed)
+                                && let Some(nested) = state.calls.find_nested(id) =>
+                        {
+                            nested.is_dropped = true;
+                            state.endpoint.call(id).mark_awaited();
+                            nested.forward_cancellation(state.endpoint.call(id));
                         }
                         (None, _) => state.endpoint.call(id).cancel(),
                     }

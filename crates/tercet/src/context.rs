@@ -193,8 +193,8 @@ pub(crate) struct NestedCall {
     started_at: Instant,
     /// The program's own limit, which `parent` can shorten.
     pub timeout: Option<Duration>,
-    /// Set if no [`Call`](crate::Call) is left to pass the cancellation on.
-    pub follows_cancellation: bool,
+    /// Set if no [`Call`](crate::Call) is left to pass the cancellation on, or to read the error.
+    pub is_dropped: bool,
 }
 
 impl NestedCall {
@@ -202,7 +202,7 @@ impl NestedCall {
     pub(crate) fn new(parent: &CallLifetime, shared: &Arc<Shared>, timeout: Option<Duration>) -> Self {
         let index = parent.0.nested_calls.lock().insert((Arc::downgrade(shared), CallId::default()));
         let started_at = tokio::time::Instant::now().into_std();
-        Self { parent: parent.clone(), index, started_at, timeout, follows_cancellation: false }
+        Self { parent: parent.clone(), index, started_at, timeout, is_dropped: false }
     }
 
     pub(crate) fn set_id(&self, id: CallId) {
@@ -218,8 +218,13 @@ impl NestedCall {
     pub(crate) fn update_call(&self, mut call: CallHandle<'_>) {
         match self.parent.get_status().is_cancelled {
             false => call.set_timeout(self.compute_timeout()),
-            true if self.follows_cancellation => call.cancel(),
-            true => {}
+            true => self.forward_cancellation(call),
+        }
+    }
+
+    pub(crate) fn forward_cancellation(&self, mut call: CallHandle<'_>) {
+        if self.is_dropped && self.parent.get_status().is_cancelled {
+            call.cancel();
         }
     }
 }

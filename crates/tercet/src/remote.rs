@@ -123,7 +123,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     ///
     /// They have the handler's [`deadline`](Context::deadline), unless they are given a shorter timeout. They are
     /// cancelled when the handler's call is cancelled while they are awaited, and when they are dropped. One that was
-    /// [pipelined](crate::Call::pipeline) continues after its drop, until the handler's call is cancelled. After that
+    /// [pipelined](crate::Call::pipeline) continues after its drop, until the handler's call is cancelled, but later calls
+    /// do not depend on it. After that
     /// cancellation or the deadline, they are not executed, and after the cancellation the streams in their results fail. See [`NestedCallError`](crate::NestedCallError) for an
     /// example.
     #[must_use = "only calls on the returned reference have the context"]

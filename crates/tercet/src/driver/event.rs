@@ -50,10 +50,16 @@ pub(super) fn convert_event(state: &mut State, event: Event) -> Option<Notificat
             state.handlers.released_objects.extend(state.objects.remove(key));
             None
         }
-        Event::CallEnded { call, result } => match state.calls.complete(call, result) {
-            Ok(waker) => Some(Notification::Wake(waker)),
-            Err(reply) => reply.map(Notification::DropMessage),
-        },
+        Event::CallEnded { call, result } => {
+            // A dropped nested call counts as cancelled, so later calls and gifts do not depend on it.
+            if result.is_err() && state.calls.find_nested(call).is_some_and(|nested| nested.is_dropped) {
+                state.endpoint.call(call).mark_error_read();
+            }
+            match state.calls.complete(call, result) {
+                Ok(waker) => Some(Notification::Wake(waker)),
+                Err(reply) => reply.map(Notification::DropMessage),
+            }
+        }
         Event::ReferenceChanged(id) => state.reference_waiters.remove(&id).map(Notification::WakeAll),
         Event::Revoked { revoker, result } => Some(Notification::Revoked(state.revocations.remove(&revoker)?, result)),
         _ => None,

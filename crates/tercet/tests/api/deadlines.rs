@@ -20,6 +20,7 @@ test_matrix!(
     nested_failure_is_a_result_of_the_outer_call,
     late_timeout_moves_the_deadline_of_a_nested_call_that_is_not_polled,
     nested_call_can_be_pipelined,
+    pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_reference,
     cancellation_reaches_a_nested_call_that_was_pipelined,
     cancelling_a_refused_call_lets_gifts_proceed,
     cancellation_ends_the_read_of_a_nested_result,
@@ -92,6 +93,21 @@ trait Relay {
         log.append(1).await.unwrap();
         read_to_end(stream).await.unwrap_err();
         log.append(2).await.unwrap();
+    }
+
+    /// Returns the result of a call through a gift, after a pipelined call has expired behind a blocked one.
+    async fn expire_pipeline(
+        &self,
+        context: Context,
+        target: ServiceRef,
+        keeps_call: bool,
+    ) -> Result<usize, NestedCallError> {
+        target.append_after_permit(1).detach()?;
+        let call = target.with_context(&context).with_timeout(Duration::from_millis(100)).take_reference();
+        let (pipelined, call) = (call.pipeline(), keeps_call.then_some(call));
+        pipelined.closed().await;
+        drop(call);
+        Ok(ServiceRef::new(context.node(), Server::default()).append_to(target, 2).await?.unwrap())
     }
 
     async fn panic(&self, target: ServiceRef) -> Result<(), NestedCallError> {
@@ -249,5 +265,18 @@ async fn cancellation_ends_the_read_of_a_nested_result() -> Result<()> {
     host.server.wait_for_log(&[1]).await;
     call.cancel();
     host.server.wait_for_log(&[1, 2]).await;
+    Ok(())
+}
+
+async fn pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_reference() -> Result<()> {
+    for keeps_call in [false, true] {
+        let (client, host) = start_pair().await;
+        host.service.store_reference(host.service.clone()).await?;
+        let call = RelayRef::new(&client, ()).expire_pipeline(host.service.clone(), keeps_call);
+        wait_until(|| host.node.statistics().counters.calls_expired == 1).await;
+        host.server.permits.add_permits(1);
+        assert_eq!(call.await?, Ok(2));
+        assert!(host.server.stored.lock().unwrap().is_some(), "keeps_call = {keeps_call}");
+    }
     Ok(())
 }
