@@ -12,6 +12,14 @@ fn create_call_with_timeout(timeout: Duration) -> OutgoingCall {
     OutgoingCall { timeout: Some(timeout), ..OutgoingCall::default() }
 }
 
+/// Returns a reference with a lifetime of one second.
+fn obtain_expiring_reference(network: &mut Network) -> ReferenceId {
+    let (_, object) = network.endpoints[HOST].create_object(Default::default());
+    let gift = Gift { grant: Grant::new().lifetime(SECOND), ..object.into() };
+    let uri = network.endpoints[HOST].publish("object", gift).unwrap();
+    network.endpoints[CALLER].connect(&uri)
+}
+
 fn start_concurrent_handler(network: &mut Network) -> Request {
     let request = network.take_request(HOST).unwrap();
     network.endpoints[HOST].request(request.id).unblock_queue();
@@ -52,10 +60,7 @@ fn cancel_the_handlers_of_calls_that_their_holder_has_ended_by_a_break() {
 #[test]
 fn end_only_the_running_call_without_a_timeout_when_its_gift_expires() {
     let mut network = Network::new(&Config::default());
-    let (_, object) = network.endpoints[HOST].create_object(Default::default());
-    let gift = Gift { grant: Grant::new().lifetime(SECOND), ..object.into() };
-    let uri = network.endpoints[HOST].publish("object", gift).unwrap();
-    let reference = network.endpoints[CALLER].connect(&uri);
+    let reference = obtain_expiring_reference(&mut network);
     let ids =
         [Duration::MAX, 30 * SECOND].map(|timeout| network.start_call(reference, create_call_with_timeout(timeout)));
     let requests = ids.map(|_| start_concurrent_handler(&mut network));
@@ -70,10 +75,7 @@ fn end_only_the_running_call_without_a_timeout_when_its_gift_expires() {
 #[test]
 fn start_no_call_through_an_expired_gift_whose_timer_has_not_fired() {
     let mut network = Network::new(&Config::default());
-    let (_, object) = network.endpoints[HOST].create_object(Default::default());
-    let gift = Gift { grant: Grant::new().lifetime(SECOND), ..object.into() };
-    let uri = network.endpoints[HOST].publish("object", gift).unwrap();
-    let reference = network.endpoints[CALLER].connect(&uri);
+    let reference = obtain_expiring_reference(&mut network);
     network.run_for(SECOND / 2);
     network.start_call(reference, OutgoingCall::default());
     network.poll_endpoint(CALLER);
