@@ -273,10 +273,12 @@ impl Export {
 
     pub fn release(&mut self, context: &mut Context, certificates: IssuedCertificates) {
         let last_expiry = certificates.last_expiry.min(context.now() + context.config().certificate_ttl);
+        if self.release.is_some() {
+            return;
+        }
         // A holder releases a reference with unanswered calls only after a break has ended them.
         self.cancel_calls(context);
         match self.state {
-            _ if self.release.is_some() => {}
             // The holder has given up on the handoff.
             State::Promised | State::Unconfirmed { .. } => self.discard(context),
             _ => self.mark_released(IssuedCertificates { last_expiry, ..certificates }),
