@@ -17,4 +17,4 @@ for a connection. That second rule also shortened the slowest gift under [short 
 **Cost.** The links of a partition share the window, so one peer's reordering delays the repairs of the others by up to that limit.
 
 **Tests.** `repair_a_loss_but_no_reordering_once_a_datagram_was_late` and `move_a_short_backlog_to_a_connection_if_losses_slow_its_datagrams` in
-`rpc/tests/links/recovery.rs`.
+`rpc/tests/links/recovery.rs`, and `reordering_is_no_loss` in the simulator.

@@ -38,7 +38,7 @@ fn overloaded_host_keeps_its_goodput() {
 #[test]
 fn stampede_fills_the_link_without_a_collapse() {
     std::thread::scope(|scope| {
-        for seed in 0..12 {
+        for seed in (0..12).chain([14]) {
             scope.spawn(move || {
                 assert_run_passes(generate_plan(Scenario::Stampede, seed, 500, 4), &["link bytes sent"])
             });

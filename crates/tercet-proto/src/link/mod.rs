@@ -177,6 +177,7 @@ impl Link {
             }
             Role::Responder { response, early_bytes, packet_length } => {
                 self.unconfirmed = Some(Box::new(Unconfirmed { response, ticket }));
+                transport.transfers.record_new_session(transport.now);
                 if source.connection.is_none() {
                     self.datagram.record_arrival(transport, source, packet_length);
                     self.acks.is_urgent = true;

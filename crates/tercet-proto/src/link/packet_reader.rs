@@ -102,11 +102,10 @@ impl Link {
     }
 
     fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], packet_length: usize) {
-        let (sample, previous_minimum) = (times[2] - times[0], self.min_round_trip());
+        let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
-        let (peer, is_minimum) = (self.datagram.peer_address.ip(), self.min_round_trip() != previous_minimum);
         let is_bulk = packet_length.max(self.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
-        transport.transfers.add_round_trip(peer, &mut self.recovery.one_way_delays, times, is_minimum, is_bulk);
+        transport.transfers.add_round_trip(peer, &mut self.recovery.path_delays, times, is_bulk);
         transport.round_trip.add_sample(sample);
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{MIN_WINDOW_BYTES, StreamFrame, StreamTable};
+use super::{MIN_WINDOW_BYTES, StreamFrame, StreamTable, rank_payload};
 use crate::io::SessionKey;
 use crate::link::{Backlog, LinkHandle, MAX_SHORT_STREAM_BYTES};
 use crate::memory::MemoryAccount;
@@ -60,6 +60,17 @@ impl StreamContext<'_, '_> {
             self.update_scheduler(direction, |scheduler, now, key| scheduler.consume_allowance(now, key, byte_count));
         }
         byte_count
+    }
+
+    /// Like [`Self::take_allowance`], for a payload.
+    pub(super) fn take_payload_allowance(
+        &mut self,
+        direction: Direction,
+        demand: usize,
+        remaining_bytes: usize,
+    ) -> usize {
+        self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
+        self.take_allowance(direction, demand, rank_payload(remaining_bytes))
     }
 
     pub(super) fn is_contended(&mut self, direction: Direction) -> bool {

@@ -9,7 +9,7 @@ use std::task::{Poll, ready};
 use bytes::Bytes;
 
 use super::usage::{ChannelMap, Metered, Usage};
-use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId, rank_payload};
+use super::{INITIAL_CREDIT_BYTES, MIN_WINDOW_BYTES, PayloadKind, StreamContext, StreamFrame, StreamId};
 use crate::config::KIB;
 use crate::deficit::Deficit;
 use crate::link::Backlog;
@@ -262,7 +262,7 @@ impl Senders {
         while let Some(&channel) = self.writable_payloads.first()
             && let Some(&Sender { source: Source::Payload(ref bytes), offset, limit, .. }) = self.channels.get(channel)
             && let (start, end) = (offset as usize, limit.map_or(bytes.len(), |limit| limit as usize))
-            && let length @ 1.. = context.take_allowance(Outgoing, end - start, rank_payload(bytes.len() - start))
+            && let length @ 1.. = context.take_payload_allowance(Outgoing, end - start, bytes.len() - start)
         {
             let bytes = bytes.slice(start..start + length);
             self.channels.update(channel, |payload, _| payload.write(context, channel, bytes));

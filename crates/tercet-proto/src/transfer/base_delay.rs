@@ -1,47 +1,83 @@
-//! The round trip without queueing, by subnet. A session that starts behind a standing queue cannot measure its own.
+//! The round trip of each session's path without queueing.
+//!
+//! A session that starts behind the node's queue cannot measure that queue, so it subtracts what the others measure.
 
-use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use ipnet::IpNet;
-
+use super::one_way_delay::UNIT_MICROS;
 use crate::Time;
 
-const MAX_SUBNETS: usize = 1024;
 /// A minimum is used for one to two of these periods, since a route can change.
-const PERIOD: Duration = Duration::from_secs(30);
+const PERIOD_SECONDS: u64 = 30;
+/// Measurements of the node's queue count for one to two of these periods, each extended by a round trip.
+const QUEUE_PERIOD: Duration = Duration::from_millis(50);
+/// The node's queue may have doubled since they were made, and grown by this.
+const QUEUE_MARGIN: Duration = Duration::from_millis(4);
 
-#[derive(Default)]
-pub(super) struct BaseDelays {
-    subnets: BTreeMap<IpNet, Minimum>,
-    /// The base and the queueing delay of the latest sample.
-    latest: (Duration, Duration),
+/// All durations are in units of `UNIT_MICROS`, and saturate at about a second.
+#[derive(smart_default::SmartDefault)]
+pub(super) struct BaseDelay {
+    /// Those of the previous and the current period.
+    #[default([u16::MAX; 2])]
+    minimums: [u16; 2],
+    /// The lowest queueing delay so far, which limits what a new minimum can include.
+    #[default(u16::MAX)]
+    min_delay: u16,
+    /// It wraps.
+    period: u16,
 }
 
-struct Minimum {
-    previous: Duration,
-    current: Duration,
-    period_end: Time,
-}
-
-impl BaseDelays {
-    /// Returns the lowest recent sample of the subnet of `peer`.
-    pub fn add_sample(&mut self, now: Time, peer: IpAddr, sample: Duration) -> Duration {
-        let subnet = IpNet::new_assert(peer, if peer.is_ipv4() { 24 } else { 64 }).trunc();
-        if self.subnets.len() == MAX_SUBNETS && !self.subnets.contains_key(&subnet) {
-            self.subnets.pop_first();
+impl BaseDelay {
+    /// Returns the queueing delay of `sample`. `find_queue_delay` returns what the node's queue can have added to it.
+    #[inline]
+    pub fn add_sample(&mut self, now: Time, sample: Duration, find_queue_delay: impl FnOnce() -> Duration) -> Duration {
+        let count_units =
+            |duration: Duration| (duration.as_micros() as u64 / UNIT_MICROS).min((u16::MAX - 1).into()) as u16;
+        let (period, sample) = (((now - Time::ZERO).as_secs() / PERIOD_SECONDS) as u16, count_units(sample));
+        match period.wrapping_sub(std::mem::replace(&mut self.period, period)) {
+            0 => {}
+            1 if self.minimums[1] < u16::MAX => self.minimums = [self.minimums[1], u16::MAX],
+            _ => *self = Self { period, ..Self::default() },
         }
-        let start_period = |previous| Minimum { previous, current: sample, period_end: now + PERIOD };
-        // The first sample of a subnet has passed the same queue as the latest one.
-        let first_base = sample.saturating_sub(self.latest.1).max(self.latest.0);
-        let minimum = self.subnets.entry(subnet).or_insert_with(|| start_period(first_base));
-        if now >= minimum.period_end {
-            *minimum = start_period(if now < minimum.period_end + PERIOD { minimum.current } else { sample });
-        }
-        minimum.current = minimum.current.min(sample);
-        let base = minimum.current.min(minimum.previous);
-        self.latest = (base, sample - base);
-        base
+        let delay = sample.checked_sub(self.minimums[0].min(self.minimums[1])).unwrap_or_else(|| {
+            let delay = if self.min_delay == 0 { 0 } else { count_units(find_queue_delay()).min(self.min_delay) };
+            self.minimums[1] = sample.saturating_sub(delay);
+            sample - self.minimums[1]
+        });
+        (self.minimums[1], self.min_delay) = (self.minimums[1].min(sample), self.min_delay.min(delay));
+        Duration::from_micros(u64::from(delay) * UNIT_MICROS)
     }
+}
+
+/// What the sessions with transfers have measured recently, in all partitions.
+#[derive(Default)]
+pub(super) struct RecentDelays {
+    /// The lowest base delay and the highest queueing delay, of the previous and the current period.
+    periods: [Option<(Duration, Duration)>; 2],
+    period_end: Time,
+    expiry: Time,
+}
+
+impl RecentDelays {
+    pub fn add_samples(&mut self, now: Time, min_base: Duration, max_delay: Duration) {
+        if now >= self.period_end {
+            let period = QUEUE_PERIOD + min_base;
+            self.periods = [self.periods[1].filter(|_| now < self.expiry), None];
+            (self.period_end, self.expiry) = (now + period, now + 2 * period);
+        }
+        self.periods[1] = self.periods[1].into_iter().chain([(min_base, max_delay)]).reduce(merge_extremes);
+    }
+
+    /// Returns the most that the node's queue can have added to `round_trip`. Too little would let each new session raise
+    /// the queue further.
+    pub fn find_queue_delay(&self, now: Time, round_trip: Duration) -> Duration {
+        let extremes = self.periods.into_iter().flatten().reduce(merge_extremes).filter(|_| now < self.expiry);
+        extremes.map_or(Duration::ZERO, |(min_base, max_delay)| {
+            round_trip.saturating_sub(min_base).min(2 * max_delay + QUEUE_MARGIN)
+        })
+    }
+}
+
+fn merge_extremes(first: (Duration, Duration), second: (Duration, Duration)) -> (Duration, Duration) {
+    (first.0.min(second.0), first.1.max(second.1))
 }

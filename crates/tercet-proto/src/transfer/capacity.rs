@@ -3,7 +3,9 @@
 //! It follows the throughput: upward always, and downward only behind a standing queue. Weights of averages are for one round.
 
 pub(super) const MIN_RATE: f64 = 250e3;
-pub(super) const INITIAL_ESTIMATE: f64 = 12.5e6;
+const INITIAL_ESTIMATE: f64 = 12.5e6;
+const INITIAL_GROWTH: f64 = 1.0;
+pub(super) const INITIAL_RATE: f64 = INITIAL_ESTIMATE * (1.0 + VELOCITY_PER_GROWTH * INITIAL_GROWTH);
 const RISE_WEIGHT: f64 = 0.15;
 const RISE_WEIGHT_PER_VELOCITY: f64 = 4.0;
 /// For each withheld round.
@@ -20,7 +22,7 @@ pub(super) struct Capacity {
     #[default(INITIAL_ESTIMATE)]
     pub estimate: f64,
     /// A slow average of `estimate`.
-    #[default(INITIAL_ESTIMATE / (1.0 + MAX_GROWTH))]
+    #[default(INITIAL_ESTIMATE / (1.0 + INITIAL_GROWTH))]
     past_estimate: f64,
 }
 

@@ -9,7 +9,9 @@ use crate::io::SessionKey;
 /// The sessions with an open transfer, and those with any recent bulk data, that need no schedule.
 pub(super) const MAX_UNSCHEDULED_TRANSFERS: usize = 4;
 pub(super) const MAX_UNSCHEDULED_SESSIONS: usize = 24;
-/// A session counts for this long after a message, or after the end of its transfers.
+/// More new sessions announce a stampede, whose first transfers would fill the link's queue before the schedule starts.
+const MAX_UNSCHEDULED_NEW_SESSIONS: usize = 2;
+/// A session counts for this long after its start, after a message, or after the end of its transfers.
 pub(super) const MESSAGE_PERIOD: Duration = Duration::from_millis(20);
 /// An open transfer counts for this long after its latest bytes.
 pub(super) const TRANSFER_PERIOD: Duration = Duration::from_millis(500);
@@ -17,22 +19,31 @@ pub(super) const TRANSFER_PERIOD: Duration = Duration::from_millis(500);
 /// A partition's index, and its key for a session.
 pub(super) type SessionName = (u8, SessionKey);
 
-/// The sessions that count longest, in ascending order of the time until which they do.
 #[derive(Default)]
-pub(super) struct Contention([(Time, SessionName); MAX_UNSCHEDULED_SESSIONS + 1]);
+pub(super) struct Contention {
+    /// The sessions that count longest, in ascending order of the time until which they do.
+    sessions: [(Time, SessionName); MAX_UNSCHEDULED_SESSIONS + 1],
+    /// When the latest sessions that peers have opened stop being new, in ascending order.
+    new_sessions: [Time; MAX_UNSCHEDULED_NEW_SESSIONS + 1],
+}
 
 impl Contention {
+    pub fn record_new_session(&mut self, now: Time) {
+        self.new_sessions[0] = now + MESSAGE_PERIOD;
+        self.new_sessions.sort();
+    }
+
     pub fn record_session(&mut self, name: SessionName, expiry: Time) {
-        let index = self.0.iter().rposition(|session| session.1 == name);
-        if let Some(index) = index.or((expiry >= self.0[0].0).then_some(0)) {
-            self.0[index] = (expiry, name);
-            self.0.sort_by_key(|session| session.0);
+        let index = self.sessions.iter().rposition(|session| session.1 == name);
+        if let Some(index) = index.or((expiry >= self.sessions[0].0).then_some(0)) {
+            self.sessions[index] = (expiry, name);
+            self.sessions.sort_by_key(|session| session.0);
         }
     }
 
     /// Returns until when transfers need grants.
     pub fn find_end(&self) -> Time {
-        let transfer_expiry = self.0[MAX_UNSCHEDULED_SESSIONS - MAX_UNSCHEDULED_TRANSFERS].0;
-        self.0[0].0.max(transfer_expiry.saturating_sub(MESSAGE_PERIOD))
+        let transfer_expiry = self.sessions[MAX_UNSCHEDULED_SESSIONS - MAX_UNSCHEDULED_TRANSFERS].0;
+        self.sessions[0].0.max(self.new_sessions[0]).max(transfer_expiry.saturating_sub(MESSAGE_PERIOD))
     }
 }

@@ -10,12 +10,15 @@ use crate::time::Timer;
 const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_LONG_BYTES: u64 = 256 << 10;
 /// The oldest flow needs several times the limit on bytes in flight to use its share of the link.
 pub(super) const MAX_SATURATION: u8 = 4;
 
 #[derive(Default)]
 pub(super) struct Flow {
     started_at: Time,
+    /// Since when none of its transfers was about to end.
+    pub passed_over_at: Time,
     active_at: Time,
     pub transferred_bytes: u64,
     /// The granted bytes that the session has not taken yet.
@@ -50,7 +53,7 @@ pub(super) struct Priority {
     /// Its bytes in flight, in multiples of their limit. More would probably wait for the flow's path.
     pub saturation: u8,
     pub remaining_bytes: u64,
-    pub started_at: Time,
+    started_at: Time,
 }
 
 impl Flow {
@@ -59,7 +62,7 @@ impl Flow {
         if self.request.is_some() {
             self.active_at = now;
         } else if elapsed >= IDLE_TIMEOUT && self.charged_bytes == 0 {
-            (self.started_at, self.active_at, self.transferred_bytes) = (now, now, 0);
+            (self.started_at, self.passed_over_at, self.active_at, self.transferred_bytes) = (now, now, now, 0);
         } else if let milliseconds @ 1.. = elapsed.as_millis() as u64 {
             self.transferred_bytes =
                 self.transferred_bytes.saturating_sub(milliseconds * TRICKLE_BYTES_PER_MILLISECOND);
@@ -86,16 +89,37 @@ impl Flow {
             Some(self.request.filter(|earlier| !earlier.is_predicted).map_or(request, |earlier| earlier.min(request)));
     }
 
-    pub fn compute_priority(&self, max_charged_bytes: usize) -> Option<Priority> {
-        let multiple = if self.is_backlogged { usize::MAX } else { self.charged_bytes / max_charged_bytes };
+    /// In the fallback a backlog is expected, unless it lasts.
+    pub fn compute_priority(&self, max_charged_bytes: usize, is_fallback: bool) -> Option<Priority> {
+        let multiple = if self.is_backlogged && (!is_fallback || self.is_late()) {
+            usize::MAX
+        } else {
+            self.charged_bytes / max_charged_bytes
+        };
         let saturation = multiple.min(MAX_SATURATION.into()) as u8;
         Some(Priority { saturation, remaining_bytes: self.request?.remaining_bytes, started_at: self.started_at })
+    }
+
+    /// Whether its transfers are worth a connection.
+    pub fn is_long(&self) -> bool {
+        self.transferred_bytes.max(self.request.map_or(0, |request| request.remaining_bytes)) > MIN_LONG_BYTES
+    }
+
+    /// Whether most of its bytes in flight have waited for its path.
+    pub fn is_late(&self) -> bool {
+        self.in_flight_bytes > 2 * self.charged_bytes
     }
 
     pub fn set_in_flight(&mut self, byte_count: usize) {
         let previous = std::mem::replace(&mut self.in_flight_bytes, byte_count);
         self.charged_bytes = (self.charged_bytes + byte_count).saturating_sub(previous);
         self.recent_bytes = (self.recent_bytes + byte_count.saturating_sub(previous)).min(self.charged_bytes);
+    }
+}
+
+impl Request {
+    pub fn ends_within(self, byte_count: usize) -> bool {
+        !self.is_predicted && self.remaining_bytes <= byte_count as u64
     }
 }
 

@@ -7,6 +7,7 @@
 mod base_delay;
 mod capacity;
 mod contention;
+mod fallback;
 mod flow;
 mod foreign_delay;
 mod lengths;
@@ -21,8 +22,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use self::base_delay::BaseDelays;
-pub(crate) use self::one_way_delay::OneWayDelays;
+use self::base_delay::BaseDelay;
+use self::one_way_delay::OneWayDelays;
 pub(crate) use self::scheduler::TransferScheduler;
 use crate::config::KIB;
 use crate::io::SessionKey;
@@ -49,11 +50,17 @@ pub(crate) struct Usage {
     pub round_trip: Duration,
 }
 
+/// The delays of one session's path without queueing.
+#[derive(Default)]
+pub(crate) struct PathDelays {
+    round_trip: BaseDelay,
+    one_way: OneWayDelays,
+}
+
 /// One partition's schedulers, indexed by [`Direction`].
 #[derive(Default)]
 pub(crate) struct Transfers {
     schedulers: [TransferScheduler; 2],
-    base_delays: BaseDelays,
     /// Peers at these addresses do not use the link, and their round trips would hide its queue.
     own_addresses: Vec<IpAddr>,
 }
@@ -68,29 +75,27 @@ impl Transfers {
     /// Creates the schedulers of another partition, which share the node's rates.
     pub fn create_partition(&self, index: u8) -> Self {
         let schedulers = self.schedulers.each_ref().map(|scheduler| scheduler.create_partition(index));
-        Self { schedulers, own_addresses: self.own_addresses.clone(), ..Self::default() }
+        Self { schedulers, own_addresses: self.own_addresses.clone() }
     }
 
-    /// `is_minimum` tells whether `sample` is the lowest of its session, and `is_bulk` whether that session has transfers.
-    /// Other sessions may use another interface.
+    /// `is_bulk` tells whether the session has transfers. Other sessions may use another interface.
     #[inline]
-    pub fn add_round_trip(
-        &mut self,
-        peer: IpAddr,
-        one_way_delays: &mut OneWayDelays,
-        times: [Time; 3],
-        is_minimum: bool,
-        is_bulk: bool,
-    ) {
-        let (now, sample) = (times[2], times[2] - times[0]);
-        let is_contended = self.schedulers.iter().any(|scheduler| scheduler.is_contended(now));
-        if (is_minimum || (is_bulk && is_contended)) && !self.own_addresses.contains(&peer) {
-            let delay = sample - self.base_delays.add_sample(now, peer, sample);
-            let delays = one_way_delays.split_delay(times, delay);
-            for (scheduler, delay) in self.schedulers.iter_mut().zip(delays).filter(|_| is_bulk) {
+    pub fn add_round_trip(&mut self, peer: IpAddr, path: &mut PathDelays, times: [Time; 3], is_bulk: bool) {
+        let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
+        let find_queue_delay =
+            || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
+        let delay = path.round_trip.add_sample(now, sample, find_queue_delay);
+        let delays = path.one_way.split_delay(times, delay);
+        if is_bulk && !self.own_addresses.contains(&peer) {
+            for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
                 scheduler.add_delay(now, delay, sample);
             }
         }
+    }
+
+    /// Records a session that a peer has opened.
+    pub fn record_new_session(&mut self, now: Time) {
+        self.schedulers.iter_mut().for_each(|scheduler| scheduler.record_new_session(now));
     }
 
     /// While the CPU is the bottleneck, more transfers would only delay each other and the handshakes.

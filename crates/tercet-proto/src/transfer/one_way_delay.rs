@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-const UNIT_MICROS: u64 = 16;
+pub(super) const UNIT_MICROS: u64 = 16;
 /// The minimums rise by one unit in this many, which covers the drift of the clocks.
 const UNITS_PER_DRIFT_STEP: u64 = 4096;
 

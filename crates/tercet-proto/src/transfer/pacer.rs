@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use super::base_delay::RecentDelays;
 use super::contention::Contention;
-use super::rate::{Observations, RateController};
+use super::rate::{MAX_QUEUE_DEPTH, Observations, RateController};
 use crate::Time;
-use crate::config::MIB;
+use crate::config::{KIB, MIB};
 
 /// The link counts as congested for this long after it last had a backlog.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(100);
@@ -18,9 +19,20 @@ const MAX_DEBT: Duration = Duration::from_millis(20);
 const GRANT_DURATION: Duration = Duration::from_micros(200);
 /// On a slow link, a grant fills this many datagrams of the base size, or fewer if the link's queue is short.
 const MIN_GRANT_DATAGRAMS: usize = 8;
+const SHORT_QUEUE_DATAGRAMS: usize = 3;
 const DATAGRAM_DATA_BYTES: usize = 1160;
-const DEPTH_PER_DATAGRAM: Duration = Duration::from_micros(300);
 const MAX_GRANT_BYTES: usize = MIB;
+/// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
+const CHARGE_LIFETIME: Duration = Duration::from_millis(10);
+const FALLBACK_CHARGE_LIFETIME: Duration = Duration::from_secs(1);
+/// In the fallback, this much of the link's time may be in flight beyond a round trip, or be made up for after a pause.
+/// Payloads may take twice as much in advance.
+const FALLBACK_HORIZON: Duration = Duration::from_millis(400);
+const MIN_FALLBACK_NODE_BYTES: usize = 512 * KIB;
+/// The flows that together may fill that limit. More would compete in the kernel with the connections of payloads.
+const FALLBACK_FLOW_COUNT: usize = 3;
+/// In the fallback, payloads and long streams get at least this much at once, which is worth a connection.
+pub(super) const FALLBACK_GRANT_BYTES: usize = 64 * KIB;
 
 #[derive(Default)]
 pub(super) struct Pacer {
@@ -29,8 +41,15 @@ pub(super) struct Pacer {
     free_at: Time,
     /// The time of granted bytes that were not used. It halves the cost of the next grants.
     refund: Duration,
+    /// In the fallback, the time of pauses and of further unused bytes. It pays for bytes beyond a reservation.
+    spare_time: Duration,
+    /// In the fallback, when the payloads so far would have passed the link by themselves.
+    payloads_free_at: Time,
     pub contention: Contention,
+    pub recent_delays: RecentDelays,
     congested_until: Time,
+    /// When a partition last reported.
+    running_at: Time,
 }
 
 /// A partition's copy of the pacer's state.
@@ -42,6 +61,8 @@ pub(super) struct PacerStatus {
     /// congestion window, and leave as one burst.
     pub max_node_bytes: usize,
     pub max_flow_bytes: usize,
+    pub charge_lifetime: Duration,
+    pub is_fallback: bool,
 }
 
 /// The right to grant `byte_count` bytes from `start` on.
@@ -53,11 +74,22 @@ pub(super) struct Reservation {
 
 impl Pacer {
     pub fn status(&self) -> PacerStatus {
+        let RateController { fallback, peak_round_trip, queue_depth, .. } = &self.controller;
+        let (max_node_bytes, max_flow_bytes, charge_lifetime) = if fallback.is_active() {
+            let window = fallback.min_rate * (FALLBACK_HORIZON + fallback.min_round_trip()).as_secs_f64();
+            let window = (window as usize).max(MIN_FALLBACK_NODE_BYTES);
+            (window, window / FALLBACK_FLOW_COUNT, FALLBACK_CHARGE_LIFETIME)
+        } else {
+            let window = self.count_bytes((*peak_round_trip + MAX_BURST) * 6 / 5);
+            (window, self.count_bytes(*queue_depth / 16), CHARGE_LIFETIME)
+        };
         PacerStatus {
             contended_until: self.contention.find_end().max(self.congested_until),
             congested_until: self.congested_until,
-            max_node_bytes: self.count_bytes((self.controller.peak_round_trip + MAX_BURST) * 6 / 5),
-            max_flow_bytes: self.count_bytes(self.controller.queue_depth / 16),
+            max_node_bytes,
+            max_flow_bytes,
+            charge_lifetime,
+            is_fallback: fallback.is_active(),
         }
     }
 
@@ -65,16 +97,33 @@ impl Pacer {
         self.congested_until = now + CONGESTION_PERIOD;
     }
 
+    /// Excludes from the measurements the part of the period from `start` to `end` in which no partition ran.
+    pub fn skip_pause(&mut self, start: Time, end: Time) {
+        let pause = end - start.max(self.running_at);
+        self.controller.skip_pause(pause);
+        self.spare_time += pause;
+        self.running_at = self.running_at.max(end);
+    }
+
     /// Also charges the observed bytes that had no grant, or refunds unused ones.
     pub fn add_observations(&mut self, now: Time, observations: Observations) {
+        self.running_at = self.running_at.max(now);
+        if let Some(min_base) = observations.min_base {
+            self.recent_delays.add_samples(now, min_base, observations.max_delay);
+        }
         self.controller.observations.merge(observations);
         self.controller.update_rate(now);
         let byte_count = observations.admitted_bytes;
         let duration = self.compute_duration(byte_count.unsigned_abs());
+        self.spare_time = self.spare_time.min(self.find_horizon());
         if byte_count < 0 {
+            self.spare_time += (self.refund + duration).saturating_sub(MAX_REFUND);
             self.refund = (self.refund + duration).min(MAX_REFUND);
         } else if byte_count > 0 {
-            self.free_at = (self.find_start(now) + duration).min(now + MAX_DEBT).max(self.free_at);
+            let cost = duration.saturating_sub(self.spare_time);
+            self.spare_time -= duration - cost;
+            self.free_at =
+                (self.find_start(now) + cost).min(now + MAX_DEBT + 2 * self.find_horizon()).max(self.free_at);
             if self.free_at > now + MAX_BURST {
                 self.record_backlog(now);
             }
@@ -91,10 +140,24 @@ impl Pacer {
         is_free
     }
 
+    /// Charges up to `demand` bytes of a payload, which pass the other transfers, and returns their number.
+    pub fn admit_payload(&mut self, now: Time, demand: usize) -> usize {
+        let (fallback, start) = (&self.controller.fallback, self.payloads_free_at.max(now));
+        let rate = fallback.min_rate.max(fallback.find_peak_throughput());
+        let available = (rate * (now + 2 * self.find_horizon() - start).as_secs_f64()) as usize;
+        if available < demand.clamp(1, FALLBACK_GRANT_BYTES) {
+            return 0;
+        }
+        let byte_count = demand.min(available);
+        self.payloads_free_at = start + Duration::from_secs_f64(byte_count as f64 / rate);
+        self.add_observations(now, Observations { admitted_bytes: byte_count as isize, ..Observations::default() });
+        byte_count
+    }
+
     /// Each partition has at most one reservation, so they take turns.
     pub fn reserve_grant(&mut self, now: Time) -> Reservation {
-        let datagram_count = self.controller.queue_depth.div_duration_f64(DEPTH_PER_DATAGRAM) as usize;
-        let min_bytes = datagram_count.min(MIN_GRANT_DATAGRAMS) * DATAGRAM_DATA_BYTES;
+        let is_queue_short = self.controller.queue_depth < MAX_QUEUE_DEPTH;
+        let min_bytes = DATAGRAM_DATA_BYTES * if is_queue_short { SHORT_QUEUE_DATAGRAMS } else { MIN_GRANT_DATAGRAMS };
         self.reserve_bytes(now, self.count_bytes(GRANT_DURATION).clamp(min_bytes, MAX_GRANT_BYTES))
     }
 
@@ -109,6 +172,10 @@ impl Pacer {
 
     pub fn pace_bytes(&self, now: Time, free_at: Time, byte_count: usize) -> Time {
         (free_at.max(now.saturating_sub(MAX_BURST)) + self.compute_duration(byte_count)).min(now + MAX_DEBT)
+    }
+
+    fn find_horizon(&self) -> Duration {
+        if self.controller.fallback.is_active() { FALLBACK_HORIZON } else { Duration::ZERO }
     }
 
     fn find_start(&self, now: Time) -> Time {

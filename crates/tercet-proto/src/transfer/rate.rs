@@ -1,10 +1,11 @@
 //! The rate at which a node admits transfers in one direction: the link's [`Capacity`] times a gain.
 //!
-//! The gain steers the queueing delay toward a target above the [`ForeignDelay`].
+//! The gain steers the queueing delay toward a target above the [`ForeignDelay`]. The [`Fallback`] bounds the result.
 
 use std::time::Duration;
 
-use super::capacity::{Capacity, INITIAL_ESTIMATE, MIN_RATE, update_average};
+use super::capacity::{Capacity, INITIAL_RATE, MIN_RATE, update_average};
+use super::fallback::{Fallback, Totals};
 use super::foreign_delay::ForeignDelay;
 use crate::Time;
 
@@ -13,6 +14,10 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(4);
 const UPDATES_PER_ROUND: u32 = 4;
 /// The gain would reach the target delay in this many rounds.
 const CORRECTION_ROUNDS: f64 = 2.5;
+/// A longer delay of the node's own lengthens the rounds. Only a part of it counts in the correction, which would otherwise
+/// need longer to drain a longer queue.
+const LONG_DELAY_SECONDS: f64 = 0.004;
+const LONG_DELAY_DISCOUNT: f64 = 0.6;
 const MIN_GAIN: f64 = 0.25;
 /// The target adds this share of the foreign delay. With the depth of a drain, it leaves other flows about half of the link.
 const FOREIGN_SHARE: f64 = 0.5;
@@ -21,6 +26,8 @@ const EMPTY_SHARE: f64 = 0.4;
 const MAX_QUEUED_VELOCITY: f64 = 0.15;
 /// This loss rate halves the target, the velocity and `MAX_ACK_EXCESS`.
 const REFERENCE_LOSS_RATE: f64 = 0.01;
+/// From this loss rate on, the penalty is about to outweigh any growth.
+const CONGESTED_LOSS_RATE: f64 = 0.015;
 /// As in NADA, the penalty for loss is quadratic, so that a low random loss costs little.
 const LOSS_PENALTY: f64 = 35.0;
 const MAX_LOSS_PENALTY: f64 = 0.3;
@@ -33,7 +40,7 @@ const DRAIN_DECLINE: f64 = 0.05;
 const MIN_DELIVERED_SHARE: f64 = 0.8;
 const MIN_QUEUE_DEPTH: Duration = Duration::from_millis(1);
 /// Transfers use no more of a deeper queue than this.
-const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
+pub(super) const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
 /// The relative changes of `queue_depth` and `peak_round_trip` in each round.
 const DEPTH_GROWTH: f64 = 0.008;
 const ROUND_TRIP_DECAY: f64 = 0.1;
@@ -41,20 +48,47 @@ const ROUND_TRIP_DECAY: f64 = 0.1;
 /// What sessions have observed during a period.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Observations {
-    /// The lowest queueing delay and the lowest round trip. Minimums ignore a delay that only some peers have.
-    pub minimums: Option<(Duration, Duration)>,
+    /// The lowest queueing delay, which ignores a delay that only some peers have.
+    pub min_delay: Option<Duration>,
+    /// The minimum and the sum of the samples' round trips without their queueing delays, and their number.
+    pub min_base: Option<Duration>,
+    pub base_sum: Duration,
+    pub sample_count: u32,
     pub max_delay: Duration,
     /// Refunds can make it negative.
     pub admitted_bytes: isize,
     pub delivered_bytes: usize,
+    /// The delivered bytes that have waited in their own paths.
+    pub late_bytes: usize,
     pub lost_bytes: u64,
     /// A session holds far more admitted bytes than its limit.
     pub has_backlog: bool,
 }
 
 impl Observations {
+    pub fn from_sample(delay: Duration, round_trip: Duration) -> Self {
+        let base_sum = round_trip.saturating_sub(delay);
+        Self {
+            min_delay: Some(delay),
+            min_base: Some(base_sum),
+            base_sum,
+            sample_count: 1,
+            max_delay: delay,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the lowest delay, and the mean round trip with that delay.
+    fn find_delays(&self) -> Option<(Duration, Duration)> {
+        self.min_delay.map(|delay| (delay, self.base_sum / self.sample_count + delay))
+    }
+
     pub fn merge(&mut self, other: Self) {
-        self.minimums = self.minimums.into_iter().chain(other.minimums).reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)));
+        self.min_delay = self.min_delay.into_iter().chain(other.min_delay).min();
+        self.min_base = self.min_base.into_iter().chain(other.min_base).min();
+        self.base_sum += other.base_sum;
+        self.sample_count += other.sample_count;
+        self.late_bytes += other.late_bytes;
         self.max_delay = self.max_delay.max(other.max_delay);
         self.admitted_bytes += other.admitted_bytes;
         self.delivered_bytes += other.delivered_bytes;
@@ -65,7 +99,7 @@ impl Observations {
 
 #[derive(smart_default::SmartDefault)]
 pub(super) struct RateController {
-    #[default(2.0 * INITIAL_ESTIMATE)]
+    #[default(INITIAL_RATE)]
     pub rate: f64,
     capacity: Capacity,
     /// Averages of the delivered bytes per second, of the admitted share of the rate, and of the lost share.
@@ -75,11 +109,12 @@ pub(super) struct RateController {
     /// The sum of the gain's reductions, in rounds, since the delay was last below its target.
     withheld_rounds: f64,
     foreign_delay: ForeignDelay,
+    pub fallback: Fallback,
     updated_at: Time,
     pub observations: Observations,
-    /// Those of the latest period that had a sample.
-    minimums: (Duration, Duration),
-    /// The highest of the recent periods' lowest round trips.
+    /// The delay and the round trip of the latest period that had a sample.
+    delays: (Duration, Duration),
+    /// The highest of the recent periods' round trips.
     pub peak_round_trip: Duration,
     /// The delay at which the link's queue overflows.
     #[default(MAX_QUEUE_DEPTH)]
@@ -87,14 +122,21 @@ pub(super) struct RateController {
 }
 
 impl RateController {
+    /// Only the fallback can make up for a pause, so only it counts that time.
+    pub fn skip_pause(&mut self, duration: Duration) {
+        self.fallback.add_pause(duration);
+        self.updated_at = self.updated_at + duration;
+    }
+
     /// Adjusts the rate if a period has ended.
     pub fn update_rate(&mut self, now: Time) {
-        let (delay, round_trip) = self.observations.minimums.unwrap_or(self.minimums);
+        let (delay, round_trip) = self.observations.find_delays().unwrap_or(self.delays);
         let (duration, round_duration) = (now - self.updated_at, round_trip.max(MIN_ROUND_DURATION));
         if duration < round_duration / UPDATES_PER_ROUND {
             return;
         }
-        (self.updated_at, self.minimums) = (now, (delay, round_trip));
+        let observations = self.observations;
+        (self.updated_at, self.delays) = (now, (delay, round_trip));
         let (rounds, round_seconds) =
             (duration.div_duration_f64(round_duration).min(1.0), round_duration.as_secs_f64());
         // Admitted bytes accumulate behind a long queue. TCP hides their losses, and its full buffers stop the admission.
@@ -113,7 +155,9 @@ impl RateController {
         let target = loss_factor * (base_target + FOREIGN_SHARE * self.foreign_delay.seconds);
         let own_delay = delay.as_secs_f64() - self.foreign_delay.seconds;
         let loss_penalty = (LOSS_PENALTY * self.loss_rate.powi(2)).min(MAX_LOSS_PENALTY);
-        let correction = (target - own_delay) / (CORRECTION_ROUNDS * round_seconds) - loss_penalty;
+        let long_delay = (own_delay - LONG_DELAY_SECONDS).max(0.0);
+        let correction_seconds = CORRECTION_ROUNDS * (round_seconds - LONG_DELAY_DISCOUNT * long_delay);
+        let correction = (target - own_delay) / correction_seconds - loss_penalty;
         let is_queue_standing = correction < 0.0 && !self.foreign_delay.is_draining();
         self.withheld_rounds = if is_queue_standing { self.withheld_rounds - correction * used_rounds } else { 0.0 };
 
@@ -125,8 +169,11 @@ impl RateController {
             velocity = velocity.min(loss_factor * MAX_QUEUED_VELOCITY);
             self.capacity.record_queue(full_throughput, used_rounds, self.withheld_rounds);
         }
-        let max_throughput = (1.0 + loss_factor * MAX_ACK_EXCESS) * self.usage * self.rate;
-        self.capacity.raise_estimate(self.throughput.min(max_throughput), rounds, velocity);
+        // Behind a standing queue, a throughput above the estimate is a burst of acknowledgements.
+        if own_delay <= target + LONG_DELAY_SECONDS / 2.0 {
+            let max_throughput = (1.0 + loss_factor * MAX_ACK_EXCESS) * self.usage * self.rate;
+            self.capacity.raise_estimate(self.throughput.min(max_throughput), rounds, velocity);
+        }
 
         // The node's own queue shrinks without a decline of the throughput.
         let is_unresponsive =
@@ -136,14 +183,34 @@ impl RateController {
             self.foreign_delay.start_drain();
         }
         let gain = self.foreign_delay.limit_gain((1.0 + correction + velocity).max(MIN_GAIN));
-        self.rate = (gain * self.capacity.estimate).max(MIN_RATE);
+        // A rate that is hardly used limits nothing. Without any queue, late bytes wait for their sources.
+        let has_signs = own_delay > 3.0 * target + LONG_DELAY_SECONDS || self.loss_rate > CONGESTED_LOSS_RATE;
+        let period = Totals {
+            seconds: duration.as_secs_f64(),
+            congested_seconds: if has_signs && self.usage > 0.25 { duration.as_secs_f64() } else { 0.0 },
+            admitted_bytes: observations.admitted_bytes as f64,
+            delivered_bytes: observations.delivered_bytes as f64,
+            late_bytes: if observations.max_delay >= MIN_QUEUE_DEPTH { observations.late_bytes as f64 } else { 0.0 },
+        };
+        self.fallback.add_period(period, round_trip, self.peak_round_trip);
+        self.set_gain(gain);
+    }
+
+    /// Keeps the rate within the fallback's bounds.
+    fn set_gain(&mut self, gain: f64) {
+        let max_rate = self.fallback.find_max_rate().unwrap_or(f64::MAX).max(MIN_RATE);
+        // TCP hides the losses of late bytes, so nothing else lowers the estimate.
+        if self.fallback.is_late {
+            self.capacity.estimate = self.capacity.estimate.min(max_rate);
+        }
+        self.rate = (gain * self.capacity.estimate).max(self.fallback.min_rate).clamp(MIN_RATE, max_rate);
     }
 
     /// Consumes the observations of a period of `seconds`, which are `rounds` rounds.
     fn update_averages(&mut self, seconds: f64, rounds: f64, is_overloaded: bool) {
         let Observations { admitted_bytes, delivered_bytes, max_delay, lost_bytes, .. } =
             std::mem::take(&mut self.observations);
-        let (round_trip, usage) = (self.minimums.1, admitted_bytes as f64 / (self.rate * seconds));
+        let (round_trip, usage) = (self.delays.1, admitted_bytes as f64 / (self.rate * seconds));
         // Lost bytes fill the limit on bytes in flight, which then admits much less than the rate.
         let is_blocked = is_overloaded || (lost_bytes > 0 && usage > 0.125);
         update_average(&mut self.usage, if is_blocked { 1.0 } else { usage }, rounds);

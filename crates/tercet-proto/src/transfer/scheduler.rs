@@ -1,6 +1,7 @@
 //! The order in which one partition's sessions use one direction of the node's link.
 
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -11,26 +12,30 @@ use rustc_hash::FxHashMap;
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
 use super::flow::{Flow, MAX_SATURATION, Priority};
 use super::lengths::RecentLengths;
-use super::pacer::{Pacer, PacerStatus, Reservation};
+use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
 use super::rate::Observations;
 use super::{MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
 use crate::Time;
 use crate::config::KIB;
 use crate::io::SessionKey;
 use crate::time::{Timer, TimerSet};
+use crate::timers::TIMER_GRANULARITY;
 
 /// A longer queue shows that the link is congested.
 const MAX_SHORT_QUEUE_LENGTH: usize = 2;
 /// The oldest flow gets one byte for this many that are granted by priority.
 const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
-/// Bytes that stay in flight for this long, plus two round trips, wait for their peer and not for this node.
-const CHARGE_LIFETIME: Duration = Duration::from_millis(10);
+/// Every this many grants of that share, one goes in turn to the flows that were passed over for this long, so that none starves.
+const OLDEST_GRANTS_PER_TURN: u8 = 16;
+const MIN_TURN_WAIT: Duration = Duration::from_secs(1);
 const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
 const MIN_FLOW_LIMIT_BYTES: usize = 8 * KIB;
 /// The time between two grants while the CPU is the bottleneck.
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that a single session's observations stay in its partition.
 const SYNC_INTERVAL: Duration = Duration::from_millis(1);
+/// A deadline that is handled this late shows that the node was paused.
+const MIN_PAUSE: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 struct NodeState {
@@ -51,17 +56,23 @@ pub(crate) struct TransferScheduler {
     reported_activity: (SessionKey, Time),
     reservation: Option<Reservation>,
     granted_at: Time,
+    /// When the partition was last seen to run, and when its latest pause ended.
+    running_at: Time,
+    resumed_at: Option<Time>,
     pub(super) is_cpu_busy: bool,
 
     flows: FxHashMap<SessionKey, Flow>,
     queue: BTreeSet<(Priority, SessionKey)>,
-    /// The queued flows below `MAX_SATURATION`, by their start.
+    /// The queued flows below `MAX_SATURATION`, by `Flow::passed_over_at`.
     queue_by_age: BTreeSet<(Time, SessionKey)>,
     lengths: RecentLengths,
     timers: TimerSet<SessionKey>,
     charged_bytes: usize,
     /// The next grant goes to the oldest flow if this is positive.
     oldest_deficit: isize,
+    /// The grants of that share since the latest turn, and the entry of `queue_by_age` that had the turn.
+    oldest_grant_count: u8,
+    last_turn: (Time, SessionKey),
 }
 
 /// The operations of sessions.
@@ -107,6 +118,15 @@ impl TransferScheduler {
         }
         self.request_grant(now, key, remaining_bytes);
         if self.queue.len() == 1 && self.poll_grant(now).is_some() { self.flows[&key].allowance } else { 0 }
+    }
+
+    /// In the fallback, adds up to `demand` bytes to the session's allowance without a wait. Gifts wait for payloads, so
+    /// those must not be slower than without a schedule.
+    pub fn admit_payload(&mut self, now: Time, key: SessionKey, demand: usize) {
+        if self.status.is_fallback && self.is_contended(now) {
+            let byte_count = self.update_pacer(now, |pacer| pacer.admit_payload(now, demand));
+            self.update_flow(now, key, |flow| flow.allowance += byte_count);
+        }
     }
 
     /// Takes `byte_count` bytes that the session is about to write, or grants credit for.
@@ -163,10 +183,12 @@ impl TransferScheduler {
     /// Records `byte_count` bytes that were acknowledged or have arrived.
     #[inline]
     pub fn record_delivery(&mut self, now: Time, key: SessionKey, byte_count: usize) {
+        let flow = self.flows.get(&key);
         if self.is_contended(now) {
             self.observations.delivered_bytes += byte_count;
+            self.observations.late_bytes += if flow.is_some_and(Flow::is_late) { byte_count } else { 0 };
         }
-        if byte_count >= MIN_BULK_BYTES && self.flows.contains_key(&key) {
+        if byte_count >= MIN_BULK_BYTES && flow.is_some() {
             self.record_activity(now, key, TRANSFER_PERIOD);
         }
     }
@@ -186,13 +208,23 @@ impl TransferScheduler {
     }
 
     pub(super) fn add_delay(&mut self, now: Time, delay: Duration, round_trip: Duration) {
-        if self.is_contended(now) {
-            self.observations.merge(Observations {
-                minimums: Some((delay, round_trip)),
-                max_delay: delay,
-                ..Observations::default()
-            });
+        self.detect_pause(now);
+        // The first packets after a pause have waited for its end.
+        if self.resumed_at.is_some_and(|time| now - time < TIMER_GRANULARITY) || self.flows.is_empty() {
+            return;
         }
+        let sample = Observations::from_sample(delay, round_trip);
+        // The queue of unscheduled transfers matters only to the base delays of new sessions.
+        let unscheduled = Observations { min_base: sample.min_base, max_delay: delay, ..Observations::default() };
+        self.observations.merge(if self.is_contended(now) { sample } else { unscheduled });
+    }
+
+    pub(super) fn find_queue_delay(&mut self, now: Time, round_trip: Duration) -> Duration {
+        self.update_pacer(now, |pacer| pacer.recent_delays.find_queue_delay(now, round_trip))
+    }
+
+    pub(super) fn record_new_session(&mut self, now: Time) {
+        self.update_pacer(now, |pacer| pacer.contention.record_new_session(now));
     }
 
     pub(super) fn is_queued(&self, key: SessionKey) -> bool {
@@ -225,10 +257,16 @@ impl TransferScheduler {
         }
         let Reservation { byte_count, .. } = self.reservation.take_if(|reservation| reservation.start <= now)?;
         self.granted_at = now;
-        let oldest = self.queue_by_age.first().filter(|_| self.oldest_deficit > 0).map(|&(_, key)| key);
+        let oldest = (self.oldest_deficit > 0).then(|| self.select_old_flow(now)).flatten();
         let key = oldest.or_else(|| self.find_shortest_flow(now))?;
         let byte_count = self.extend_grant(key, byte_count);
-        self.update_flow(now, key, |flow| (flow.allowance, flow.request) = (byte_count, None));
+        self.update_flow(now, key, |flow| {
+            // A session with a series of short transfers must not stay the oldest.
+            if flow.request.take().is_some_and(|request| request.ends_within(byte_count)) {
+                flow.passed_over_at = now;
+            }
+            flow.allowance = byte_count;
+        });
         let weight = if oldest.is_some() { -PRIORITY_BYTES_PER_OLDEST_BYTE } else { 1 };
         self.oldest_deficit = (self.oldest_deficit + weight * byte_count as isize).min(byte_count as isize);
         Some(key)
@@ -254,8 +292,9 @@ impl TransferScheduler {
         self.timers.next_deadline().into_iter().chain(self.find_grant_time()).min()
     }
 
-    /// Stops charging the bytes that a slow or paused peer has held for a whole `CHARGE_LIFETIME`.
+    /// Stops charging the bytes that a slow or paused peer has held for a whole `charge_lifetime`.
     pub(super) fn handle_timeout(&mut self, now: Time) {
+        self.detect_pause(now);
         while let Some(key) = self.timers.pop_expired(now) {
             self.update_flow(now, key, |flow| {
                 flow.timer = Timer::default();
@@ -272,6 +311,7 @@ impl TransferScheduler {
             if self.is_cpu_busy || !is_first { 0 } else { (4 * byte_count).min(2 * self.status.max_flow_bytes) };
         let priority = flow.priority.filter(|priority| priority.remaining_bytes < limit as u64);
         let extended = priority.map_or(0, |priority| priority.remaining_bytes as usize + 1).max(byte_count);
+        let extended = extended.max(if self.status.is_fallback && flow.is_long() { FALLBACK_GRANT_BYTES } else { 0 });
         self.observations.admitted_bytes += (extended - byte_count) as isize;
         extended
     }
@@ -279,6 +319,17 @@ impl TransferScheduler {
     fn request_grant(&mut self, now: Time, key: SessionKey, remaining_bytes: Option<u64>) {
         let lengths = self.lengths;
         self.update_flow(now, key, |flow| flow.request_grant(remaining_bytes, &lengths));
+    }
+
+    fn select_old_flow(&mut self, now: Time) -> Option<SessionKey> {
+        let oldest = *self.queue_by_age.first()?;
+        self.oldest_grant_count = (self.oldest_grant_count + 1) % OLDEST_GRANTS_PER_TURN;
+        if self.oldest_grant_count > 0 {
+            return Some(oldest.1);
+        }
+        let next = self.queue_by_age.range((Excluded(self.last_turn), Unbounded)).next();
+        self.last_turn = next.filter(|next| now - next.0 >= MIN_TURN_WAIT).map_or(oldest, |&next| next);
+        Some(self.last_turn.1)
     }
 
     /// Renews the predictions at the front of the queue, since transfers may have ended after they were made.
@@ -312,8 +363,20 @@ impl TransferScheduler {
         }
     }
 
+    /// Keeps a pause of this node out of the measurements.
+    #[inline]
+    fn detect_pause(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.running_at, now) >= MIN_PAUSE
+            && let Some(deadline) = self.next_deadline().filter(|&deadline| now - deadline >= MIN_PAUSE)
+        {
+            self.resumed_at = Some(now);
+            self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner).skip_pause(deadline, now);
+        }
+    }
+
     /// Exchanges state with the node's pacer, and applies `change` to it.
     fn update_pacer<T>(&mut self, now: Time, change: impl FnOnce(&mut Pacer) -> T) -> T {
+        self.detect_pause(now);
         let mut pacer = self.node.pacer.lock().unwrap_or_else(PoisonError::into_inner);
         pacer.add_observations(now, std::mem::take(&mut self.observations));
         if self.queue.len() > MAX_SHORT_QUEUE_LENGTH {
@@ -327,21 +390,22 @@ impl TransferScheduler {
     /// Applies `change` to the session's flow, and keeps the queues, the timers and the totals consistent.
     fn update_flow<T>(&mut self, now: Time, key: SessionKey, change: impl FnOnce(&mut Flow) -> T) -> T {
         let flow = self.flows.entry(key).or_default();
-        let previous_charge = flow.charged_bytes;
+        let (previous_charge, previous_age) = (flow.charged_bytes, flow.passed_over_at);
         flow.record_activity(now);
         let output = change(flow);
-        let priority = flow.compute_priority(self.status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES));
+        let priority =
+            flow.compute_priority(self.status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES), self.status.is_fallback);
         if priority != flow.priority {
             if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
                 self.queue.remove(&(previous, key));
-                self.queue_by_age.remove(&(previous.started_at, key));
+                self.queue_by_age.remove(&(previous_age, key));
             }
             self.queue.extend(priority.zip(Some(key)));
             let eligible = priority.filter(|new| new.saturation < MAX_SATURATION);
-            self.queue_by_age.extend(eligible.map(|new| (new.started_at, key)));
+            self.queue_by_age.extend(eligible.map(|_| (flow.passed_over_at, key)));
         }
         if flow.charged_bytes > 0 {
-            self.timers.arm(&mut flow.timer, key, now + CHARGE_LIFETIME + 2 * flow.round_trip);
+            self.timers.arm(&mut flow.timer, key, now + self.status.charge_lifetime + 2 * flow.round_trip);
         } else {
             self.timers.disarm(&mut flow.timer, key);
         }

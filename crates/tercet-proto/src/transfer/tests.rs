@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use slotmap::KeyData;
 
 use super::Direction::Outgoing;
+use super::base_delay::RecentDelays;
 use super::contention::{MAX_UNSCHEDULED_SESSIONS, MAX_UNSCHEDULED_TRANSFERS};
 use super::rate::{Observations, RateController};
 use super::*;
@@ -161,11 +162,9 @@ fn grant_less_while_the_cpu_is_busy() {
 
 fn create_observations(delay: Duration, admitted_bytes: f64, delivered_bytes: f64) -> Observations {
     Observations {
-        minimums: Some((delay, BASE_ROUND_TRIP + delay)),
-        max_delay: delay,
         admitted_bytes: admitted_bytes as isize,
         delivered_bytes: delivered_bytes as usize,
-        ..Observations::default()
+        ..Observations::from_sample(delay, BASE_ROUND_TRIP + delay)
     }
 }
 
@@ -400,12 +399,58 @@ fn share_a_link_with_flows_that_keep_a_queue() {
 }
 
 #[test]
-fn share_the_base_delay_within_a_subnet_until_it_expires() {
-    let mut delays = BaseDelays::default();
+fn subtract_the_nodes_queue_from_a_new_sessions_base_delay_until_it_expires() {
+    let (mut recent_delays, mut sessions) = (RecentDelays::default(), <[BaseDelay; 5]>::default());
+    // The time, the session, its sample and its expected base delay. Sessions 2 and 3 are distant.
     let samples =
-        [(0, [10, 0, 0, 1], 2, 2), (1, [10, 0, 0, 2], 9, 2), (1, [10, 0, 1, 1], 50, 43), (70, [10, 0, 0, 1], 9, 9)];
-    for (seconds, peer, sample_ms, expected_ms) in samples {
-        let now = Time::ZERO + Duration::from_secs(seconds);
-        assert_eq!(delays.add_sample(now, peer.into(), sample_ms * MILLISECOND), expected_ms * MILLISECOND);
+        [(0, 0, 2, 2), (0, 3, 80, 76), (1, 0, 9, 2), (1, 1, 9, 2), (1, 2, 50, 32), (5, 4, 50, 50), (70, 1, 9, 9)];
+    for (seconds, index, sample_ms, expected_ms) in samples {
+        let (now, sample) = (Time::ZERO + Duration::from_secs(seconds), sample_ms * MILLISECOND);
+        let delay = sessions[index].add_sample(now, sample, || recent_delays.find_queue_delay(now, sample));
+        recent_delays.add_samples(now, sample - delay, delay);
+        assert_eq!((sample - delay + MILLISECOND / 2).as_millis(), expected_ms, "seconds={seconds} index={index}");
     }
+}
+
+#[test]
+fn recover_from_the_minimum_rate_under_a_delay_or_loss_that_does_not_respond() {
+    for (delays_ms, loss_share) in [([25, 100, 0, 60], 0.0), ([0; 4], 0.03), ([5; 4], 0.15)] {
+        let (mut controller, mut now, mut rates) = (RateController::default(), Time::ZERO, Vec::new());
+        for index in 0..2500 {
+            // For the first 5 s, the link itself is slow.
+            let (delay, capacity) = (delays_ms[index / 10 % 4] * MILLISECOND, if index < 500 { 1e5 } else { 25e5 });
+            let (admitted_bytes, delivered_bytes) = (controller.rate / 100.0, controller.rate.min(capacity) / 100.0);
+            let observations = create_observations(delay, admitted_bytes, delivered_bytes);
+            controller
+                .observations
+                .merge(Observations { lost_bytes: (loss_share * admitted_bytes) as u64, ..observations });
+            now = now + 10 * MILLISECOND;
+            controller.update_rate(now);
+            rates.push(controller.rate.min(capacity));
+        }
+        let mean_rate = rates[2000..].iter().sum::<f64>() / 500.0;
+        assert!(mean_rate > 1.8e6, "delays_ms={delays_ms:?} loss_share={loss_share} mean_rate={mean_rate}");
+    }
+}
+
+#[test]
+fn serve_every_long_transfer_beside_a_session_with_endless_short_ones() {
+    let (mut transfers, keys, mut now) = (Transfers::default(), create_keys(8), Time::ZERO);
+    fill_link(&mut transfers, Outgoing);
+    keys.iter().for_each(|&key| transfers.remove_session(now, key));
+    let (mut grant_counts, mut due_keys) = ([0; 8], keys.clone());
+    for _ in 0..8000 {
+        for key in due_keys.drain(..) {
+            let remainder = if key == keys[0] { 1000 } else { 1 << 30 };
+            transfers[Outgoing].record_burst(now, key, MIB);
+            while transfers[Outgoing].poll_allowance(now, key, Some(remainder)) > 0 {
+                transfers[Outgoing].consume_allowance(now, key, MIB);
+                transfers[Outgoing].record_transfer(now, key, MIB);
+                transfers[Outgoing].report_usage(now, key, Usage::default());
+            }
+        }
+        due_keys.push(wait_for_grant(&mut transfers, &mut now));
+        grant_counts[keys.binary_search(&due_keys[0]).unwrap()] += 1;
+    }
+    assert!(grant_counts[1] > 800 && grant_counts[2..].iter().all(|&count| count > 0), "{grant_counts:?}");
 }

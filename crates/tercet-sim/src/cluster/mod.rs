@@ -1,6 +1,8 @@
 //! Runs a workload on complete nodes, with their drivers, on one thread with paused time and simulated sockets.
 
 mod congestion;
+#[cfg(test)]
+mod invariants;
 mod mailbox;
 mod network;
 mod process;

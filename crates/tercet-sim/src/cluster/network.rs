@@ -125,6 +125,9 @@ impl Network {
             if self.random.draw_bool(link.loss) {
                 extra_delay += 3 * link.latency;
             }
+            if !link.jitter.is_zero() {
+                extra_delay += link.jitter * self.random.draw_integer(0..=100) as u32 / 100;
+            }
         }
         let arrival_time = self.transmit_packet(nodes, DATAGRAM_HEADER_BYTES + bytes.len())? + extra_delay;
         let Some(port) = self.find_port(nodes[1]) else { return Some((error_time, DatagramError::PortClosed)) };

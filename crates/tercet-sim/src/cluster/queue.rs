@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use crate::random::Random;
 use crate::workload::Bottleneck;
 
-/// The foreign delay keeps its value for this long.
+/// The foreign delay keeps its value for this long, or for its upper bound if that is longer.
 const FOREIGN_DELAY_PERIOD: Duration = Duration::from_millis(10);
 
 pub struct Queue {
@@ -48,7 +48,7 @@ impl Queue {
         let [min_delay, max_delay] = self.bottleneck.foreign_delay;
         if now >= self.foreign_delay_end && !max_delay.is_zero() {
             (self.foreign_delay, self.foreign_delay_end) =
-                (random.draw_duration(min_delay..=max_delay), now + FOREIGN_DELAY_PERIOD);
+                (random.draw_duration(min_delay..=max_delay), now + FOREIGN_DELAY_PERIOD.max(max_delay));
         }
         self.departure_time = self.departure_time.max(self.idle_at + self.foreign_delay);
         Some(self.departure_time - now)

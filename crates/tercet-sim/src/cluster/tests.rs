@@ -43,12 +43,30 @@ impl Store for Host {
     }
 }
 
-fn create_stream(length: u64) -> ByteStream {
+pub fn create_stream(length: u64) -> ByteStream {
     ByteStream::from_reader(tokio::io::repeat(0).take(length))
 }
 
 async fn discard_stream(mut stream: ByteStream) {
     while stream.chunk().await.unwrap().is_some() {}
+}
+
+pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(future)
+}
+
+/// Starts the first `node_count` nodes of `plan`, without its workload.
+pub async fn start_nodes(plan: &Plan, node_count: usize) -> (Vec<Node>, Vec<Arc<Process>>) {
+    let network = Arc::new(Mutex::new(Network::new(plan)));
+    let (mut nodes, mut processes) = (Vec::new(), Vec::new());
+    for index in 0..node_count {
+        let name = NodeName { identity: index as u32, incarnation: 0 };
+        let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), Instant::now()));
+        let builder = Node::builder().platform(process.clone()).key(NodeKey::from_bytes([index as u8; 32]));
+        nodes.push(builder.listen(to_address(index)).start().await.unwrap());
+        processes.push(process);
+    }
+    (nodes, processes)
 }
 
 /// Returns the duration of the slowest call of the last client. Every client runs `stream_count` streams in a loop.
@@ -57,14 +75,7 @@ async fn measure_calls(client_count: usize, stream_count: usize, stream_bytes: u
     let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
     plan.nodes[0].link.bottleneck =
         Some(Bottleneck { mbit_per_s: 20, max_wait: Duration::from_millis(100), foreign_delay: [Duration::ZERO; 2] });
-    let network = Arc::new(Mutex::new(Network::new(&plan)));
-    let mut nodes = Vec::new();
-    for index in 0..=client_count {
-        let name = NodeName { identity: index as u32, incarnation: 0 };
-        let process = Arc::new(Process::new(name, plan.nodes[index], network.clone(), Instant::now()));
-        let builder = Node::builder().platform(process).key(NodeKey::from_bytes([index as u8; 32]));
-        nodes.push(builder.listen(to_address(index)).start().await.unwrap());
-    }
+    let (nodes, _) = start_nodes(&plan, client_count + 1).await;
     let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
     let mut streams = tokio::task::JoinSet::new();
     for (index, node) in nodes[1..].iter().enumerate() {
@@ -101,9 +112,7 @@ fn payloads_do_not_starve_behind_streams() {
         [(2, 16, 2_000_000), (4, 32, 2_000_000), (8, 1, 2_000_000), (8, 4, 200_000), (24, 1, 60_000)]
     {
         for is_upload in [true, false] {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-            let duration =
-                runtime.unwrap().block_on(measure_calls(client_count, stream_count, stream_bytes, is_upload));
+            let duration = run_simulation(measure_calls(client_count, stream_count, stream_bytes, is_upload));
             durations.push((load, is_upload, duration));
         }
     }

@@ -53,6 +53,8 @@ pub enum Firewall {
 #[derive(Clone, Copy, Debug)]
 pub struct LinkSettings {
     pub latency: Duration,
+    /// Each datagram takes up to this much longer, which reorders them.
+    pub jitter: Duration,
     /// The probability that a datagram is lost, and also that it is delayed.
     pub loss: f64,
     pub max_datagram_bytes: usize,
@@ -244,6 +246,7 @@ impl NodePlan {
     fn generate(random: &mut Random, scenario: Scenario, role: Role) -> Self {
         let mut link = LinkSettings {
             latency: Duration::from_millis(1),
+            jitter: Duration::ZERO,
             loss: 0.0,
             max_datagram_bytes: random.choose_item([1252, 1352, 1392, 1472, 1472, 8972]),
             reports_mtu: random.draw_bool(0.5),

@@ -10,7 +10,7 @@ use crate::memory::{Overdraft, RETRY_INTERVAL};
 use crate::packet::ChannelId;
 use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
-use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame, rank_payload};
+use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame};
 use crate::transfer::Direction::Incoming;
 use crate::{Limit, LimitError, StreamError, Time};
 
@@ -102,7 +102,7 @@ impl Receivers {
         if limit == 0 && !self.payloads.poll_memory(context, self.usage().payloads, length, is_result) {
             return None;
         }
-        let byte_count @ 1.. = context.take_allowance(Incoming, remainder, rank_payload(remainder)) else {
+        let byte_count @ 1.. = context.take_payload_allowance(Incoming, remainder, remainder) else {
             return None;
         };
         self.channels.update(channel, |receiver, _| {

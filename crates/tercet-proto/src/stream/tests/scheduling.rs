@@ -36,10 +36,13 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
         assert!(pair.receiver.payload_lengths.is_empty() && pair.receiver.account.total() < 10_000);
 
         let link = &mut select_end(&mut pair, direction).link;
-        let transfers = &mut link.transfers;
-        create_keys(100).into_iter().for_each(|key| transfers.remove_session(link.now, key));
-        wait_for_grant(transfers, &mut link.now);
-        pair.exchange_frames();
+        create_keys(100).into_iter().for_each(|key| link.transfers.remove_session(link.now, key));
+        while let End { link, .. } = select_end(&mut pair, direction)
+            && link.transfers.is_queued(link.key)
+        {
+            wait_for_grant(&mut link.transfers, &mut link.now);
+            pair.exchange_frames();
+        }
         assert_eq!(pair.sender.write(writer, 1000), 1000);
         pair.exchange_frames();
         assert_eq!((pair.receiver.read(reader), &*pair.receiver.payload_lengths), (Ready(Ok(1000)), &[100_000][..]));

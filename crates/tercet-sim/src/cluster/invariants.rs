@@ -1,0 +1,201 @@
+//! The invariants of the transfer scheduler, on networks with reordering, loss, unequal and varying round trips, and pauses.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tercet::ByteStream;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::Process;
+use super::tests::{create_stream, run_simulation, start_nodes};
+use crate::content::slice_content;
+use crate::random::Random;
+use crate::workload::{Bottleneck, LinkSettings, Plan, Scale, Scenario};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const WARMUP: Duration = Duration::from_secs(3);
+/// The node whose scheduler is tested, and the recipient of the gifts. The other nodes are its peers.
+const CENTER: usize = 0;
+const RECIPIENT: usize = 1;
+
+#[tercet::interface]
+trait Store {
+    async fn append(&self, bytes: Bytes);
+    async fn upload(&self, stream: ByteStream);
+    async fn assign(&self, store: StoreRef) -> Result<(), String>;
+}
+
+/// Counts the bytes that it receives.
+struct Host(Arc<AtomicUsize>);
+
+impl Store for Host {
+    async fn append(&self, bytes: Bytes) {
+        self.0.fetch_add(bytes.len(), Relaxed);
+    }
+
+    async fn upload(&self, mut stream: ByteStream) {
+        while let Ok(Some(chunk)) = stream.chunk().await {
+            self.0.fetch_add(chunk.len(), Relaxed);
+        }
+    }
+
+    async fn assign(&self, store: StoreRef) -> Result<(), String> {
+        store.append(Bytes::new()).await.map_err(|error| error.to_string())
+    }
+}
+
+/// Each session between the center and a peer carries endless streams, and calls of 30 to 300 KB with a gift behind each.
+struct Load {
+    plan: Plan,
+    stream_count: usize,
+    calls_per_second: u32,
+    /// Whether the center and its peers alternately stop for 25 to 100 ms, and run for 5 to 25 ms.
+    has_pauses: bool,
+    duration: Duration,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    error_count: usize,
+    mbit_per_s: f64,
+}
+
+impl Load {
+    fn new(peer_count: usize, bottleneck: Option<Bottleneck>) -> Self {
+        let scale = Scale { worker_count: peer_count - 1, duration: Duration::from_secs(1), rate_factor: 1 };
+        let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
+        plan.nodes[CENTER].link.bottleneck = bottleneck;
+        Self { plan, stream_count: 2, calls_per_second: 3, has_pauses: false, duration: Duration::from_secs(20) }
+    }
+
+    /// Returns the outcomes with the center as the sender, and as the receiver.
+    fn run_both_directions(&self) -> [Outcome; 2] {
+        std::thread::scope(|scope| {
+            let threads = [true, false].map(|is_outgoing| scope.spawn(move || run_simulation(self.run(is_outgoing))));
+            threads.map(|thread| thread.join().unwrap())
+        })
+    }
+
+    #[track_caller]
+    fn assert_success(&self, min_mbit_per_s: f64) {
+        let outcomes = self.run_both_directions();
+        let is_success = |outcome: &Outcome| outcome.error_count == 0 && outcome.mbit_per_s >= min_mbit_per_s;
+        assert!(outcomes.iter().all(is_success), "expected no error and {min_mbit_per_s} Mbit/s, but got {outcomes:?}");
+    }
+
+    async fn run(&self, is_outgoing: bool) -> Outcome {
+        let (nodes, processes) = start_nodes(&self.plan, self.plan.nodes.len()).await;
+        let (byte_count, mut random) = (Arc::new(AtomicUsize::new(0)), Random::new(self.plan.seed));
+        let publish_store = |node| StoreRef::new(node, Host(byte_count.clone()));
+        let uris = Vec::from_iter(nodes.iter().map(|node| node.publish("store", &publish_store(node)).unwrap()));
+        let (mut sessions, mut stream_stores) = (Vec::new(), Vec::new());
+        for peer in RECIPIENT + 1..nodes.len() {
+            let (caller, host) = if is_outgoing { (CENTER, peer) } else { (peer, CENTER) };
+            let connect = async |host: usize| nodes[caller].connect::<StoreRef>(&uris[host]).await.unwrap();
+            sessions.push([connect(host).await, connect(RECIPIENT).await]);
+            for _ in 0..self.stream_count {
+                stream_stores.push(connect(host).await);
+            }
+        }
+        let mut streams = JoinSet::new();
+        for store in stream_stores {
+            streams.spawn(async move { store.upload(create_stream(u64::MAX)).await });
+        }
+        if self.has_pauses {
+            tokio::spawn(repeat_pauses(processes[..RECIPIENT].to_vec(), self.plan.seed));
+            tokio::spawn(repeat_pauses(processes[RECIPIENT + 1..].to_vec(), !self.plan.seed));
+        }
+        sleep(WARMUP).await;
+        let (start, initial_bytes, mut gifts) = (Instant::now(), byte_count.load(Relaxed), JoinSet::new());
+        while start.elapsed() < self.duration {
+            let [store, recipient] = &sessions[random.draw_index(sessions.len()).unwrap()];
+            let call = store.append(slice_content(0, random.draw_integer(30_000..=300_000)));
+            let assignment = recipient.assign(store.clone());
+            gifts.spawn(async move { matches!(tokio::join!(call, assignment), (Ok(()), Ok(Ok(())))) });
+            sleep(Duration::from_secs(1) / self.calls_per_second).await;
+        }
+        let mbit_per_s = (byte_count.load(Relaxed) - initial_bytes) as f64 * 8e-6 / start.elapsed().as_secs_f64();
+        let gifts = gifts.join_all().await;
+        let failed_stream_count = std::iter::from_fn(|| streams.try_join_next()).count();
+        Outcome {
+            error_count: failed_stream_count + gifts.iter().filter(|&is_success| !is_success).count(),
+            mbit_per_s,
+        }
+    }
+
+    fn update_peers(mut self, change: impl Fn(usize, &mut LinkSettings)) -> Self {
+        self.plan.nodes[RECIPIENT + 1..].iter_mut().enumerate().for_each(|(index, node)| change(index, &mut node.link));
+        self
+    }
+}
+
+async fn repeat_pauses(processes: Vec<Arc<Process>>, seed: u64) {
+    let mut random = Random::new(seed);
+    loop {
+        let [pause, run] = [25..=100, 5..=25].map(|range_ms| random.draw_integer(range_ms) as u32 * MILLISECOND);
+        processes.iter().for_each(|process| process.pause(pause));
+        sleep(pause + run).await;
+    }
+}
+
+fn create_link(mbit_per_s: u64, queue_ms: u32, foreign_delay_ms: [u32; 2]) -> Option<Bottleneck> {
+    let foreign_delay = foreign_delay_ms.map(|delay_ms| delay_ms * MILLISECOND);
+    Some(Bottleneck { mbit_per_s, max_wait: queue_ms * MILLISECOND, foreign_delay })
+}
+
+/// Eight peers fill a link of 100 Mbit/s. The recipient is 2 ms of round trip from every node.
+fn create_fast_load() -> Load {
+    let load = Load::new(8, create_link(100, 20, [0, 0]));
+    Load { stream_count: 1, calls_per_second: 20, duration: Duration::from_secs(3), ..load }
+}
+
+#[test]
+fn reordering_is_no_loss() {
+    create_fast_load().update_peers(|_, link| link.jitter = 2 * MILLISECOND).assert_success(50.0);
+}
+
+#[test]
+fn idle_nearby_peer_does_not_slow_distant_ones() {
+    create_fast_load().update_peers(|_, link| link.latency *= 20).assert_success(50.0);
+}
+
+#[test]
+fn peers_with_unequal_round_trips_fill_the_link() {
+    let mut load = create_fast_load().update_peers(|index, link| link.latency *= 10 * index.min(4) as u32 + 1);
+    load.plan.nodes[RECIPIENT + 1].link.bottleneck = create_link(10, 5, [0, 0]);
+    load.assert_success(50.0);
+}
+
+#[test]
+fn random_loss_does_not_stop_transfers() {
+    create_fast_load().update_peers(|_, link| link.loss = 0.05).assert_success(50.0);
+}
+
+#[test]
+fn peer_with_a_slow_link_does_not_slow_the_others() {
+    let mut load = Load::new(8, create_link(40, 20, [0, 0]));
+    load.duration = Duration::from_secs(6);
+    load.plan.nodes[RECIPIENT + 1].link.bottleneck = create_link(4, 200, [0, 0]);
+    load.assert_success(32.0);
+}
+
+#[test]
+fn short_pauses_leave_half_of_a_full_link() {
+    Load { has_pauses: true, ..Load::new(10, create_link(20, 5, [0, 0])) }.assert_success(10.0);
+}
+
+/// Without any schedule, the simulated TCP gets about 10 Mbit/s of this link.
+#[test]
+fn varying_delay_fails_no_gift_on_a_full_link() {
+    Load::new(10, create_link(20, 5, [12, 50])).assert_success(8.0);
+}
+
+#[test]
+fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
+    let load = Load { calls_per_second: 8, ..Load::new(10, create_link(20, 5, [0, 0])) };
+    load.update_peers(|_, link| link.latency *= 30).assert_success(14.0);
+}
