@@ -7,4 +7,5 @@
   arrives at the onset counts as a busy one, and loses its retransmissions. Other causes of the remaining delays were not traced.
 - **Fix:** Partial. In three runs each no handoff or call failed, but 22 to 37 gifts of known workers and 6 to 21 of unknown ones
   waited over 5 s; the longest job took 10.1 s. The last pair of runs, with 23 and 6, discards from 1 s of lag instead of 2.1 s.
+  With [the rule for detached calls](bug-shed-detached-call.md), one run had 2 such gifts of known workers, and a longest job of 22 s.
 - **Test:** `src/driver/intake.rs`: `light_source_at_the_onset_keeps_its_datagrams` is expected to fail.

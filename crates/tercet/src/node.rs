@@ -131,7 +131,8 @@ impl Node {
     /// The future completes when no call or stream is in progress, no other node holds a reference that it received as a
     /// gift, every certificate has been redeemed or has expired, and the replies until then are acknowledged. An unused lazy
     /// gift therefore delays it by up to [`Config::certificate_ttl`], and so does a holder that was killed, since it may have
-    /// issued certificates. A holder that is cut off adds half of [`Config::lease_duration`]. The future has no timeout,
+    /// issued certificates. A holder that is cut off adds half of [`Config::lease_duration`], and one that keeps a reference
+    /// from [`Reconnecting::ready`](crate::Reconnecting::ready) up to [`Config::handoff_timeout`]. The future has no timeout,
     /// and the node drains even if it is dropped.
     ///
     /// ```

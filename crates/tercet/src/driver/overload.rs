@@ -21,6 +21,8 @@ const ONSET_DELAY: Duration = Duration::from_secs(2);
 const TARGET_DELAY: Duration = Duration::from_millis(400);
 /// While the socket lags, one of this many calls of a session is refused.
 const LAG_SIGNAL_INTERVAL: usize = 16;
+/// While the socket lags, a caller that detaches a call within this time never has it refused.
+const MAX_DETACH_DELAY: Duration = Duration::from_secs(1);
 /// A call needs this fraction of the time that it has waited, and at most `INTERVAL`, to run and to be answered.
 const SLACK_DIVISOR: u32 = 4;
 
@@ -56,7 +58,7 @@ impl OverloadDetector {
             return false;
         }
         // The update that detaches a call can be behind it in the socket, and a refusal would then break its reference.
-        if self.has_standing_lag(delay, now) && !endpoint.request(request.id).is_awaited() {
+        if self.has_standing_lag(delay, now) && !endpoint.request(request.id).is_kept_by_caller(MAX_DETACH_DELAY) {
             return false;
         }
         let slack = request.deadline.map_or(Duration::MAX, |deadline| deadline - now);

@@ -217,7 +217,8 @@ impl<'a> Decoder<'a> {
         self.untyped_value_count += match token {
             Token::Array(count) => remaining_bytes.min(*count),
             Token::Map(count) => remaining_bytes.min(count.saturating_mul(2)),
-            Token::Extension(BYTE_SEQUENCE_TYPE, range) => range.len(),
+            // A byte has no allocation of its own, which doubles the memory of a short string.
+            Token::Extension(BYTE_SEQUENCE_TYPE, range) => range.len().div_ceil(2),
             Token::Extension(REFERENCE_TYPE | STREAM_TYPE, _) => MARKER_VALUE_COUNT,
             Token::Extension(SOME_NIL_TYPE, _) => 1,
             _ => return Ok(()),

@@ -270,8 +270,9 @@ fn only_untyped_values_are_limited_in_number() {
     let nils = |count: u32| [&[0xdd], &count.to_be_bytes()[..], &vec![0xc0; count as usize]].concat();
     assert!(decode::<Value>(&nils(limit)).is_ok());
     assert!(decode::<Vec<()>>(&nils(limit + 1)).is_ok());
+    assert!(decode::<Value>(&encode(&vec![7_u8; 5_000_000])).is_ok());
     let halves = [vec![0x92], nils(limit / 2), nils(limit / 2)].concat();
-    for payload in [nils(limit + 1), halves, encode(&vec![7_u8; limit as usize + 1])] {
+    for payload in [nils(limit + 1), halves, encode(&vec![7_u8; 2 * limit as usize + 1])] {
         assert!(decode::<Value>(&payload).err().unwrap().contains("more than 4194304 values"));
     }
     let Ok(Value::Array(elements)) = decode(&encode(&[()])) else { panic!("expected an array") };

@@ -281,7 +281,7 @@ async fn busy_source_loses_its_old_datagrams_in_a_socket_that_keeps_lagging() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn host_with_a_lagging_socket_refuses_only_calls_that_are_known_to_be_awaited() {
+async fn host_with_a_lagging_socket_refuses_no_call_that_may_just_have_been_detached() {
     let platform = StarvedPlatform { batch_duration: Some(Duration::from_millis(1)), ..Default::default() };
     let peer_platform =
         StarvedPlatform { queues: [1, 0].map(|index| platform.queues[index].clone()), ..platform.clone() };
@@ -304,4 +304,12 @@ async fn host_with_a_lagging_socket_refuses_only_calls_that_are_known_to_be_awai
     service.compute(Duration::ZERO).await.unwrap();
     let error = try_join_all([(); 3].map(|()| service.compute(Duration::ZERO))).await.unwrap_err();
     assert!(error.to_string().contains("overloaded"), "{error}");
+
+    wait_for(Duration::from_secs(5)).await;
+    let refused_count = host.statistics().counters.calls_refused;
+    let _unpolled_calls = [(); 40].map(|()| service.compute(Duration::from_millis(100)));
+    wait_for(Duration::from_millis(1200)).await;
+    let _later_call = service.compute(Duration::ZERO);
+    wait_for(Duration::from_secs(6)).await;
+    assert!(host.statistics().counters.calls_refused > refused_count, "calls that are not polled cause no backoff");
 }

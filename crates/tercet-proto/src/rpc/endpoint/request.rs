@@ -1,6 +1,7 @@
 //! The driver's operations on a request.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use crate::rpc::ids::Position;
 use crate::rpc::message::check_message;
@@ -33,10 +34,14 @@ impl RequestHandle<'_> {
         result.unwrap_or_else(|| Err(RequestError::Refused("the host has stopped".into())))
     }
 
-    /// Whether the caller is known to await the outcome.
-    pub fn is_awaited(&mut self) -> bool {
-        let find_flags = |export: &mut Export, position| Some(export.queue.find_running(position)?.flags);
-        self.update_export(find_flags).flatten().is_some_and(|flags| flags.allows_skip())
+    /// Whether the caller awaits the outcome, or has made another call at least `interval` later without detaching this one.
+    pub fn is_kept_by_caller(&mut self, interval: Duration) -> bool {
+        let check_call = |export: &mut Export, position| {
+            let last_made_at = export.queue.queued.back().map(|last| last.call.made_at);
+            let call = export.queue.find_running(position)?;
+            Some(call.flags.allows_skip() || last_made_at? >= call.made_at + interval)
+        };
+        self.update_export(check_call).flatten().unwrap_or(false)
     }
 
     /// Ready if the handler may be polled, and so may allocate its result. Otherwise [`Event::RequestResumed`] follows.
