@@ -14,4 +14,6 @@ lets the host discard the later ones that have not started, and fail the gifts t
 The earlier calls keep their timeouts, and their handlers are not cancelled: their callers still wait for them. Cancelling them
 would have ended long polls sooner, but would also have cancelled the nested calls of work that precedes the break.
 
+Simulator seed 7303 found a fault in the first version: the gift of a promise lost a truncation that arrived together with its `Resolve`.
+
 **Test.** `rpc/tests/breaks.rs`

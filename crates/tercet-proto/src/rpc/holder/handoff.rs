@@ -86,7 +86,7 @@ impl Tables {
         self.release_reference(fallback);
         let pair = self.references.get_disjoint_mut([id, fallback]);
         let [reference, fallback] = pair.filter(|[reference, _]| matches!(reference.state, State::Waiting))?;
-        if let Some(error) = fallback.error().cloned() {
+        if let Some(error) = fallback.find_refusal().cloned() {
             self.fail_unrouted(id, error);
             return None;
         }

@@ -186,3 +186,23 @@ fn blame_no_dropped_call_for_the_gift_of_a_promise_whose_callee_shuts_down() {
     let error = ReferenceError::Session(SessionError::Draining);
     assert_eq!(network.endpoints[HOST].reference(gift).watch_state(), ReferenceState::Failed(error));
 }
+
+#[test]
+fn break_the_gift_of_a_promise_whose_resolution_arrives_together_with_its_break() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(promise, OutgoingCall::default());
+    network.start_call(inbox, create_gift_call(promise.into()));
+    let gift = network.take_request(HOST).unwrap().message.references[0];
+    let result = network.obtain_reference(CALLEE, CALLER);
+
+    network.cut = Some([CALLER, HOST]);
+    network.endpoints[CALLEE].request(creation.id).finish(Ok(create_gift_call(result.into()).message));
+    let request = network.take_request(CALLER).unwrap();
+    network.endpoints[CALLER].request(request.id).finish(Err(RequestError::UnknownMethod));
+    network.run_for(SECOND / 10);
+    network.cut = None;
+    network.run_for(3 * SECOND);
+    assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Err(ReferenceError::CallDropped)));
+}
