@@ -20,3 +20,7 @@ between them from being returned.
 was rejected in [replayed-first-messages](replayed-first-messages.md).
 
 **Test.** `keep_no_ticket_for_a_peer_that_never_answers_the_response`.
+
+**Still open.** In a second run at that size the live blocks were level, but the ratio was 1.17 (1.06 in the first; both on a busy
+machine). What grows is the free memory that glibc keeps after each new peak of a shard's load, to 10 MB of 26 MiB. The workload
+has not been run at its full size since.
