@@ -13,7 +13,18 @@ repeats for 30 s and fails. A job whose worker finds an input missing is resubmi
 The index of misplaced files ([blob-placement.md](blob-placement.md)) is gone. It lacked what other nodes had stored since it was built,
 so it could not prove absence, and a hit does not need it.
 
-**Cost.** A search for absent blobs costs one call for each shard. While a listed shard is down, such searches fail.
+A search for a stored blob still asks one shard. A miss cannot, because a home does not know what was stored elsewhere:
+
+| Way to decide a miss with fewer shards | Why not |
+|---|---|
+| Let only `FindMissingBlobs` report too much, as before | Bazel cannot upload an output that it never downloaded, and fails. |
+| Store a blob only at its home | One full disk fails a share of all uploads, and a join still misplaces files. |
+| Leave a pointer at the home | The home is down, full or not yet listed exactly when a pointer is needed. |
+| Store only on the top three shards, and index the rest | It is right only while all nodes have the same list, and with the default three shards saves nothing. |
+
+**Cost.** A search for absent blobs costs one or two calls for each shard, however many digests it has. While a listed shard is down, such
+searches fail. With the record lookups, an action costs 22 shard calls with 3 shards and 135 with 40, against 23 and 26 in a similar
+build before. With 400 shards on four shared cores, a build of 804 actions was stopped half done after 5 minutes.
 
 **Tests.** `requests_wait_for_a_shard_that_restarts`, `job_uses_another_copy_of_a_corrupt_input` and
 `shard_that_cannot_inspect_its_files_does_not_report_them_as_missing`.

@@ -13,4 +13,5 @@ releases the parent before the child has closed its descriptors.
 **Cost.** A worker starts one process at a time, and writes no input meanwhile.
 
 **Tests.** `worker_holds_no_descriptor_of_an_input_while_its_download_waits`, and the actions of `check-bazel.sh` that run a tool. A
-test with 64 concurrent jobs passed without the fix, and was dropped.
+test with 64 concurrent jobs passed without the fix, and was dropped. The Bazel actions show the bug by chance: in 1 of 3 builds without
+the fix, and in 0 of 2 while their program had an absolute path.

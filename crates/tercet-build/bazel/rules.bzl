@@ -6,7 +6,8 @@ def _run_command(ctx, name, inputs, command):
     """Declares an action that writes the file `name`. In `command`, $0 is that file and $@ are `inputs`."""
     output = ctx.actions.declare_file(name)
     ctx.actions.run(
-        executable = "/bin/sh",
+        # A program without a path starts with fork(), whose child holds inherited descriptors for longer.
+        executable = "sh",
         arguments = ["-ec", command, output.path] + [file.path for file in inputs],
         inputs = inputs,
         outputs = [output],

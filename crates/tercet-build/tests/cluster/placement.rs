@@ -16,14 +16,14 @@ use crate::fixture::*;
 struct SearchCounter(AtomicUsize);
 
 impl Interceptor for &'static SearchCounter {
-    fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
-        self.0.fetch_add(usize::from(info.method() == "find"), Ordering::Relaxed);
+    fn before_call(&self, _: &mut CallInfo) -> Result<(), String> {
+        self.0.fetch_add(1, Ordering::Relaxed);
         Ok(())
     }
 }
 
 #[tokio::test]
-async fn search_asks_only_the_home_of_a_stored_blob_and_finds_misplaced_files() {
+async fn calls_of_each_search_are_counted_and_misplaced_files_are_found() {
     let (directory, texts) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..20).map(|index| index.to_string())));
     let shard_directory = directory.path().join("shard-0");
     fs::create_dir(&shard_directory).unwrap();
@@ -41,18 +41,30 @@ async fn search_asks_only_the_home_of_a_stored_blob_and_finds_misplaced_files() 
     let node = Node::builder().interceptor(counter).start().await.unwrap();
     let client = Client::connect(&node, &shards, &schedulers).await.unwrap();
 
+    let shard_ids: Vec<NodeId> = shards.iter().map(|uri| uri.node_id()).collect();
+    let take_call_count = || counter.0.swap(0, Ordering::Relaxed);
+    let search_blob = async |text| (client.find_blobs(&[hash_text(text)]).await.unwrap().len(), take_call_count());
+
     connect_client(&cluster).await.upload_bytes(hash_text("stored"), "stored".into()).await.unwrap();
-    for (text, expected_counts) in [("stored", (1, 1)), ("absent", (0, 8))] {
-        let blobs = client.find_blobs(&[hash_text(text)]).await.unwrap();
-        assert_eq!((blobs.len(), counter.0.swap(0, Ordering::Relaxed)), expected_counts);
+    assert_eq!(search_blob("stored").await, (1, 1));
+    // Any shard can have a blob that its home lacks.
+    assert_eq!(search_blob("absent").await, (0, 8));
+    for text in &texts {
+        let is_at_home = Key::Blob(hash_text(text)).find_home(&shard_ids) == Some(shard_ids[0]);
+        assert_eq!([search_blob(text).await, search_blob(text).await], [(1, if is_at_home { 1 } else { 8 }), (1, 1)]);
+        assert_eq!(
+            (client.read_record(hash_text(text)).await.unwrap().unwrap(), take_call_count()),
+            ("record".into(), 8)
+        );
     }
-    assert_eq!(client.read_record(hash_text("absent")).await.unwrap(), None);
-    for digest in texts.iter().map(|text| hash_text(text)) {
-        assert_eq!(client.find_blobs(&[digest]).await.unwrap().len(), 1);
-        assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "record");
+    let absent_digests = Vec::from_iter((0..1000).map(|index| hash_text(&format!("absent {index}"))));
+    assert_eq!((client.find_blobs(&absent_digests).await.unwrap().len(), take_call_count()), (0, 16));
+    assert_eq!((client.read_record(hash_text("key")).await.unwrap(), take_call_count()), (None, 8));
+    for copy_count in [3, 8] {
+        client.write_record(hash_text("key"), "record".into()).await.unwrap();
+        assert_eq!(take_call_count(), 8 + copy_count);
     }
 
-    let shard_ids: Vec<NodeId> = shards.iter().map(|uri| uri.node_id()).collect();
     let input = upload_input(&client, "input", "content").await;
     let job = create_job("cat input input; echo error >&2", vec![input.clone()], &[]);
     let result = client.execute_job(&job).await.unwrap().result;
