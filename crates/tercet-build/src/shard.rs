@@ -19,7 +19,7 @@ const RESULT_RETENTION: Duration = Duration::from_secs(60);
 /// A result that does not fit is not kept. If a client still needs it, the job runs again.
 const MAX_RETAINED_BYTES: usize = 32 << 20;
 /// A worker without a scheduler counts as running its job for this long after its last call of `has_waiter`.
-const WORKER_TIMEOUT: Duration = Duration::from_secs(10);
+const WORKER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout of `get` is this, plus the time to verify the blob at [`MIN_VERIFIED_BYTES_PER_SECOND`].
 const MIN_GET_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 10 << 20;

@@ -13,7 +13,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, NodeId, ReferenceError, ReferenceState, Remote};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
@@ -30,8 +30,8 @@ use crate::{
 
 /// The interval at which a worker asks whether a job is still needed.
 const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A job ends after this many checks in a row without a scheduler or client. That lets a client notice the failure.
-const MAX_UNCONFIRMED_CHECKS: u32 = 8;
+/// A job ends after this long without a scheduler or a waiting client. That lets a client notice the failure.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
 /// A disk with less free space counts as full.
 const MIN_FREE_BYTES: u64 = 1 << 20;
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -130,19 +130,22 @@ impl Worker for CommandWorker {
 
 /// Returns once nobody needs the job. A revocation does not arrive if a shard, the scheduler or the network has failed.
 async fn wait_for_abandonment(giver: &GiverRef, output: &Mutex<OutputRef>) -> BuildError {
-    let mut unconfirmed_count = 0;
-    while unconfirmed_count < MAX_UNCONFIRMED_CHECKS {
+    let mut unconfirmed_since = None;
+    loop {
         tokio::time::sleep(JOB_CHECK_INTERVAL).await;
         let is_needed = match abandon_if_suspect(giver, giver.is_revoked()).await {
             Ok(true) => return BuildError::Cancelled,
             Ok(false) => true,
             Err(_) if giver.state() == ReferenceState::Healthy => true,
             Err(_) => {
-                let output = output.lock().clone();
-                matches!(abandon_if_suspect(&output, output.has_waiter()).await, Ok(true))
+                let elapsed = unconfirmed_since.get_or_insert_with(Instant::now).elapsed();
+                let Some(timeout) = ABANDONMENT_TIMEOUT.checked_sub(elapsed) else { break };
+                // A suspect shard is awaited, since no other node can answer.
+                let call = output.lock().with_timeout(timeout).has_waiter();
+                matches!(call.await, Ok(Ok(true)))
             }
         };
-        unconfirmed_count = if is_needed { 0 } else { unconfirmed_count + 1 };
+        unconfirmed_since = unconfirmed_since.filter(|_| !is_needed);
     }
     BuildError::Unavailable("the worker has lost the job's scheduler, and no client waits at its shard".into())
 }

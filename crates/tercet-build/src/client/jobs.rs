@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_all};
+use futures_util::{StreamExt, future::select_all, stream::FuturesUnordered};
 use tercet::Remote;
 
 use super::Client;
 use crate::{
     BuildError, EntryKind, Job, JobId, JobResult, Result,
-    error::Backoff,
+    error::{Backoff, retry_operation},
     input_list::pack_inputs,
-    member::{abandon_if_suspect, get_member},
+    member::{abandon_if_suspect, get_member, wait_for_member},
     scheduler::Execution,
 };
 
@@ -104,12 +104,14 @@ impl Client {
         }
     }
 
+    /// A shard that is briefly suspect is asked again, since it can be the one that the worker uses.
     async fn is_job_running(&self, job_id: JobId) -> bool {
-        let ask_shard = async |id| {
-            let shard = get_member(&self.shards.members, id)?;
-            abandon_if_suspect(&shard, shard.has_worker(job_id)).await
+        let ask_shard = |id| {
+            retry_operation(move || async move {
+                wait_for_member(&self.shards.members, id).await?.has_worker(job_id).await?
+            })
         };
-        let answers = join_all(self.shards.members.list_ids().into_iter().map(&ask_shard)).await;
-        answers.into_iter().any(|answer| matches!(answer, Ok(true)))
+        let answers = FuturesUnordered::from_iter(self.shards.members.list_ids().into_iter().map(ask_shard));
+        answers.any(async |answer| matches!(answer, Ok(true))).await
     }
 }

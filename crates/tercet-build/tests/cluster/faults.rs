@@ -105,13 +105,26 @@ async fn cancellation_kills_the_command_after_a_restart_of_its_shard_or_schedule
 
 #[tokio::test]
 async fn long_job_outlives_the_resubmissions_of_its_client() {
-    let run_without_scheduler = async |signal| {
+    let run_without_scheduler = async |signal, pauses_shard| {
         let Fixture { client, cluster, .. } = &Fixture::start().await;
         let stop_scheduler = async |_: &str| {
             cluster.schedulers[0].send_signal(signal).unwrap();
-            tokio::time::sleep(Duration::from_secs(50)).await;
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            // The shard is suspect for most of the time in which the client's attempts end.
+            for _ in 0..5 {
+                if pauses_shard {
+                    cluster.shards[0].send_signal(Signal::STOP).unwrap();
+                }
+                tokio::time::sleep(Duration::from_secs(7)).await;
+                cluster.shards[0].send_signal(Signal::CONT).unwrap();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
         };
         assert_eq!(run_with_fault(client, stop_scheduler).await, (None, 1));
     };
-    tokio::join!(run_without_scheduler(Signal::KILL), run_without_scheduler(Signal::STOP));
+    tokio::join!(
+        run_without_scheduler(Signal::KILL, false),
+        run_without_scheduler(Signal::STOP, false),
+        run_without_scheduler(Signal::KILL, true)
+    );
 }
