@@ -15,5 +15,6 @@ The earlier calls keep their timeouts, and their handlers are not cancelled: the
 would have ended long polls sooner, but would also have cancelled the nested calls of work that precedes the break.
 
 Simulator seed 7303 found a fault in the first version: the gift of a promise lost a truncation that arrived together with its `Resolve`.
+A model that reviewed a later change found that a second, lower truncation did not reach the host.
 
 **Test.** `rpc/tests/breaks.rs`

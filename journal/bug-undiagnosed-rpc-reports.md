@@ -7,4 +7,5 @@
 
 The simulator excused any failure of a restricted or revocable gift. It now excuses a call outside the grant, an onward gift that is
 forbidden, and what fails after the lifetime or the revocation. After a refusal whose payload had not arrived, it took every unknown
-streaming call for refused; it now identifies that call by its length. Neither change made a seed fail in the first 5,000.
+streaming call for refused; it now identifies that call by its length. In 45,000 seeds that exposed
+[one early expiry](bug-gift-after-paused-handshake.md).

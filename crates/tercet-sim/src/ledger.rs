@@ -61,8 +61,9 @@ pub enum Detail {
 pub enum Restriction {
     /// The bit set of the methods that it allows.
     Methods(u64),
-    /// It has expired or was revoked, at this time at the earliest.
-    End(Duration),
+    /// Its lifetime ends at this time at the earliest, unless its giver was paused.
+    Expiry(Duration),
+    Revocation(Duration),
     NoOnwardGifts,
 }
 
@@ -102,6 +103,7 @@ pub struct Ledger {
     /// The references that have had a call with a large argument or result.
     pub large_payload_references: FxHashSet<ReferenceId>,
     pub restrictions: Vec<(ReferenceId, Restriction)>,
+    pub longest_pause: Duration,
     /// The index of each call's method.
     pub methods: FxHashMap<CallId, usize>,
     /// The calls that break their reference if they are refused.
@@ -217,7 +219,9 @@ impl Ledger {
         let excludes_call = |methods: u64, call: &CallId| methods & (1 << self.methods[call]) == 0;
         let mut restrictions = self.restrictions.iter().filter(|(gift, _)| causes.contains(&Operation::Handoff(*gift)));
         restrictions.any(|(gift, restriction)| match (restriction, operation) {
-            (&Restriction::End(end), _) => end <= time,
+            // A giver that reads its handshake's response late dates its gifts early, until the next round trip.
+            (&Restriction::Expiry(expiry), _) => expiry <= time + self.longest_pause,
+            (&Restriction::Revocation(revoked_at), _) => revoked_at <= time,
             (&Restriction::Methods(methods), Operation::Call(call) | Operation::Start(call)) => {
                 excludes_call(methods, &call)
             }

@@ -144,3 +144,11 @@ pub(super) struct ExportAddress {
     pub session: SessionAddress,
     pub number: ReferenceNumber,
 }
+
+impl ExportAddress {
+    /// Returns a bound for ranges, which sorts before every other address.
+    pub fn create_lowest() -> Self {
+        let session = SessionAddress { partition: 0, key: slotmap::KeyData::from_ffi(0).into() };
+        Self { session, number: ReferenceNumber(0) }
+    }
+}

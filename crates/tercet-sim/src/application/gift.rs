@@ -155,7 +155,10 @@ impl Application {
         if world.random.draw_bool(0.7) {
             world.timeline.write_trace(self.node, format_args!("revokes {:?}", self.revokers[&revoker]));
             let Revoker { gifts, is_revoked, .. } = self.revokers.get_mut(&revoker).expect("it was not released");
-            world.ledger.restrictions.extend(gifts.iter().map(|&gift| (gift, Restriction::End(world.timeline.now))));
+            world
+                .ledger
+                .restrictions
+                .extend(gifts.iter().map(|&gift| (gift, Restriction::Revocation(world.timeline.now))));
             *is_revoked = true;
             self.endpoint.revoke(revoker);
         } else {
@@ -191,7 +194,7 @@ impl Application {
                 grant = grant.lifetime(lifetime);
                 // The lifetime starts at a reading of the host's clock, which has crossed the network.
                 let min_lifetime = world.scenario.scale_to_fastest_clock(lifetime).saturating_sub(MAX_CLOCK_ERROR);
-                Restriction::End(world.timeline.now + min_lifetime)
+                Restriction::Expiry(world.timeline.now + min_lifetime)
             }
             _ => {
                 grant = grant.no_onward_gifts();
@@ -214,7 +217,7 @@ impl Application {
                 world
                     .ledger
                     .restrictions
-                    .extend(revoker.is_revoked.then_some((name, Restriction::End(Duration::ZERO))));
+                    .extend(revoker.is_revoked.then_some((name, Restriction::Revocation(Duration::ZERO))));
                 ids.push(id);
             }
         }

@@ -11,7 +11,7 @@ pub(in crate::rpc) struct Truncation {
     /// No call is sent from this position on.
     pub position: Position,
     pub error: ReferenceError,
-    /// The host has been told, which happens once.
+    /// The host knows of `position`.
     pub is_announced: bool,
 }
 
@@ -27,7 +27,8 @@ impl Tables {
     pub fn truncate_reference(&mut self, id: ReferenceId, position: Position, error: ReferenceError) {
         let Some(reference) = self.references.get_mut(id).filter(|held| held.error().is_none()) else { return };
         match &mut reference.calls.truncation {
-            Some(earlier) => earlier.position = earlier.position.min(position),
+            Some(earlier) if earlier.position <= position => {}
+            Some(earlier) => (earlier.position, earlier.is_announced) = (position, false),
             truncation => *truncation = Some(Box::new(Truncation { position, error, is_announced: false })),
         }
         if matches!(reference.state, State::Confirmed { .. }) {

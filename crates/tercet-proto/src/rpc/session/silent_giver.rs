@@ -4,6 +4,7 @@
 //! the same reference, and on the references and streams that those have returned.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::{Context, Exports, StreamOwner};
 use crate::link::Link;
@@ -12,6 +13,8 @@ use crate::{StreamError, Time};
 
 /// The handlers may call back again, so the waits are ended this many times in a timeout.
 const CHECKS_PER_TIMEOUT: u32 = 8;
+/// A healthy peer may defer an acknowledgement for up to 3 s.
+const MIN_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(5);
 
 /// Returns when to call it again.
 #[inline(never)]
@@ -19,10 +22,13 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports) -> 
     let (now, key, timeout) = (context.now(), context.link.key(), context.config().handoff_timeout / 2);
     let mut next_check = now + timeout / CHECKS_PER_TIMEOUT;
     // A peer that receives nothing is not suspect, since its own packets arrive.
-    let suspect_since = context.link.is_suspect().then(|| context.link.last_arrival());
-    match suspect_since.into_iter().chain(context.link.get().and_then(Link::unacknowledged_since)).min() {
-        Some(since) if since + timeout <= now => {}
-        since => return since.map_or(next_check, |since| next_check.min(since + timeout)),
+    let unacknowledged_since = context.link.get().and_then(Link::unacknowledged_since);
+    let mut silent_at = unacknowledged_since.map_or(Time::MAX, |since| since + timeout.max(MIN_ACKNOWLEDGEMENT_WAIT));
+    if context.link.is_suspect() {
+        silent_at = silent_at.min(context.link.last_arrival() + timeout);
+    }
+    if now < silent_at {
+        return next_check.min(silent_at);
     }
     let mut numbers = BTreeSet::new();
     for number in table.delaying_gifts().clone() {

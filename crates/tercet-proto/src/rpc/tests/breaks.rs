@@ -206,3 +206,19 @@ fn break_the_gift_of_a_promise_whose_resolution_arrives_together_with_its_break(
     network.run_for(3 * SECOND);
     assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Err(ReferenceError::CallDropped)));
 }
+
+#[test]
+fn stop_the_calls_behind_the_earlier_of_two_refusals_that_are_discarded_in_reverse_order() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let refusals = [(); 2].map(|()| {
+        network.start_call(reference, OutgoingCall::default());
+        network.endpoints[CALLER].reference(reference).start_refusal()
+    });
+    for refusal in refusals.into_iter().rev() {
+        network.run_for(SECOND);
+        network.endpoints[CALLER].reference(reference).end_refusal(refusal, false);
+    }
+    network.run_for(SECOND);
+    assert_eq!(network.answer_requests(HOST).len(), 1);
+}

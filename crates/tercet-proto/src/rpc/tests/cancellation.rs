@@ -215,3 +215,20 @@ fn serve_a_session_after_more_breaks_behind_long_polls_than_it_may_have_handlers
         }
     }
 }
+
+#[test]
+fn cancel_no_handler_of_a_giver_that_only_defers_its_acknowledgement() {
+    let mut network = Network::new(&Config { handoff_timeout: SECOND, ..Config::default() });
+    let [reference, other] = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    network.start_call(reference, OutgoingCall::default());
+    let (job, certificate) = (network.take_request(HOST).unwrap(), network.issue_certificate(reference));
+    network.endpoints[CALLEE].redeem(certificate);
+    for delay in [Duration::ZERO, Duration::ZERO, 3 * SECOND].repeat(4) {
+        network.start_call(other, OutgoingCall::default());
+        network.poll_endpoint(CALLER);
+        let request = network.endpoints[HOST].poll_request().unwrap();
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        network.run_for(delay);
+    }
+    assert!(!is_cancelled(&network, &job));
+}

@@ -270,3 +270,20 @@ fn keep_the_lifetime_of_a_gift_that_is_made_just_after_its_givers_pause() {
     let age = network.now - network.issue_certificate(reference).claims.issued_at;
     assert!(age < SECOND / 4, "the certificate is already {age:?} old");
 }
+
+#[test]
+#[should_panic(expected = "the certificate is already")]
+fn keep_the_lifetime_of_a_gift_whose_giver_was_paused_during_its_handshake() {
+    let mut network = Network::new(&Config::default());
+    let uri = network.publish_object(HOST);
+    let reference = network.endpoints[CALLER].connect(&uri);
+    network.poll_endpoint(CALLER);
+    let datagrams = take_datagrams(&mut network.endpoints[HOST]);
+    network.set_time(network.now + 3 * SECOND);
+    for mut datagram in datagrams {
+        network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut datagram);
+        network.endpoints[CALLER].run_handshakes();
+    }
+    let age = network.now - network.issue_certificate(reference).claims.issued_at;
+    assert!(age < SECOND, "the certificate is already {age:?} old");
+}

@@ -32,9 +32,10 @@ impl Export {
 
     /// Discards the calls from `position` on that have not started, and tells the holder which those are.
     pub fn handle_truncation(&mut self, context: &mut Context, position: Position) {
-        if self.accepts_calls() {
-            self.skip_to(position);
-            self.fail_from(context, position.max(self.queue.first_unstarted()), ReferenceError::CallDropped);
+        self.skip_to(position);
+        let position = position.max(self.queue.first_unstarted());
+        if self.accepts_calls() || (self.error().is_none() && position < self.queue.next_position) {
+            self.fail_from(context, position, ReferenceError::CallDropped);
         }
     }
 

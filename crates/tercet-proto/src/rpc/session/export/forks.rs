@@ -5,6 +5,7 @@
 //! than its live references.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::{BusyReport, Context, Export, State};
 use crate::lazy_box::LazyBox;
@@ -95,10 +96,12 @@ impl Forks {
         }
     }
 
-    /// Refuses the forks that require a call from `position` on.
-    pub fn refuse_behind(&mut self, outbox: &mut Outbox, position: Position, error: &ReferenceError) {
-        let fences = self.unconfirmed.iter().map(|(key, request)| (key, &request.fence)).chain(self.unopened.iter());
-        let dependents = fences.filter(|(_, fence)| fence.requires_call(position, Waiver::NONE));
+    /// Refuses the forks that require the calls before their fences, if the last of those is in `positions`.
+    pub fn refuse_behind(&mut self, outbox: &mut Outbox, positions: Range<Position>, error: &ReferenceError) {
+        let first = ExportAddress::create_lowest();
+        let keys = (positions.start.next(), first)..(positions.end.next(), first);
+        let unconfirmed = self.unconfirmed.range(keys.clone()).map(|(key, request)| (key, &request.fence));
+        let dependents = unconfirmed.chain(self.unopened.range(keys)).filter(|(_, fence)| fence.is_conditional);
         for key in dependents.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.remove(key);
             outbox.refuse_fork(key.1, error.clone());

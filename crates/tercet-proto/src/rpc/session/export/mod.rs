@@ -341,8 +341,10 @@ impl Export {
     /// Discards the calls from `position` on, and accepts no more. The gifts that require one of them fail with `error`.
     pub fn truncate_queue(&mut self, context: &mut Context, position: Position, error: ReferenceError) {
         self.discard_calls(context, position);
+        // An earlier truncation has already visited the forks behind it.
+        let end = if self.truncation.is_some() { self.queue.next_position } else { Position(u64::MAX) };
         self.queue.next_position = self.queue.next_position.min(position);
-        self.forks.refuse_behind(&mut context.tables.outbox, self.queue.next_position, &error);
+        self.forks.refuse_behind(&mut context.tables.outbox, self.queue.next_position..end, &error);
         self.truncation.get_or_insert_with(|| Box::new(error));
     }
 
