@@ -110,7 +110,10 @@ impl Converter {
             let key = self.convert(key_object, depth)?;
             self.min_shared_bytes = min_shared_bytes;
             // Instances of two dataclasses with the same fields are different keys, but equal values.
-            if matches!(key, Value::Array(_) | Value::Map(_)) && !composite_keys.insert(format!("{key:?}")) {
+            if matches!(key, Value::Array(_) | Value::Map(_))
+                && !has_attachment(&key)
+                && !composite_keys.insert(format!("{key:?}"))
+            {
                 let key = key_object.repr()?;
                 return Err(to_value_error(format!(
                     "the key {key} would arrive equal to another key of its dictionary"
@@ -143,5 +146,14 @@ impl Converter {
                 object.get_type().qualname()?
             )))
         }
+    }
+}
+
+/// Each reference or stream arrives as a value that equals no other.
+fn has_attachment(value: &Value) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(has_attachment),
+        Value::Map(entries) => entries.iter().any(|(key, value)| has_attachment(key) || has_attachment(value)),
+        value => matches!(value, Value::Reference(_) | Value::Stream(_)),
     }
 }

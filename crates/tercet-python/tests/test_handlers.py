@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import decimal
 import gc
 import threading
 import time
@@ -266,6 +267,28 @@ async def test_handler_has_the_context_variables_of_its_own_object(host: tercet.
     assert [await reference[method]() for reference in references] == ["first", "second"]
 
 
+def test_handler_of_a_blocking_program_shares_no_decimal_context() -> None:
+    class Calculator:
+        @tercet.method
+        def set_precision(self, precision: int) -> None:
+            decimal.getcontext().prec = precision
+
+    with decimal.localcontext(prec=12) as context, tercet.Node() as node:
+        node.host(Calculator()).set_precision(precision=2).wait()
+        assert context.prec == 12
+
+
+async def test_keys_with_different_references_to_one_object_stay_distinct(host: tercet.Node) -> None:
+    class Counter:
+        @tercet.method
+        def count(self, entries: dict) -> int:
+            return len(entries)
+
+    uri = host.publish("counter", host.host(Counter()))
+    first, second = await host.connect(uri), await host.connect(uri)
+    assert await first.count(entries={(first, 1): 1, (second, 1): 2}) == 2
+
+
 async def test_one_caller_does_not_take_every_thread(host: tercet.Node, client: tercet.Node) -> None:
     class Store(BlockingShard):
         @tercet.method
@@ -283,6 +306,31 @@ async def test_one_caller_does_not_take_every_thread(host: tercet.Node, client: 
         for writer, _ in pipes:
             await writer.finish()
     assert await asyncio.gather(*uploads) == len(pipes) * [0]
+
+
+async def test_intercepted_health_check_needs_no_handler_thread(client: tercet.Node) -> None:
+    has_started, may_return = threading.Event(), threading.Event()
+
+    class Blocker:
+        @tercet.method
+        def block(self) -> None:
+            has_started.set()
+            may_return.wait()
+
+    class Passive(tercet.Interceptor):
+        def around_handler(self, interface: str, method: str, context: tercet.Context) -> Any:
+            return contextlib.nullcontext()
+
+    tercet.set_interceptors([Passive()])
+    async with tercet.Node("127.0.0.1:0", max_handler_threads=1) as host:
+        administration = await client.connect(host.publish_administration("administration"))
+        call = host.host(Blocker()).block()
+        try:
+            await wait_until(has_started.is_set)
+            assert await administration.health().timeout(10) == "serving"
+        finally:
+            may_return.set()
+        await call
 
 
 async def test_interceptors_see_the_calls_that_the_library_answers(

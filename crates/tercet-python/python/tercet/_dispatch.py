@@ -15,6 +15,7 @@ from tercet._handlers import HostedObject, run_builtin_method
 from tercet._native import NativeNode, Reference, Request, RequestQueue
 from tercet._thread_pool import ThreadPool
 
+_MAX_BUILTIN_THREAD_COUNT = 8
 _MAX_SPARE_TASK_COUNT = 32
 
 
@@ -25,6 +26,8 @@ class Dispatcher:
         self._queue = RequestQueue(node)
         self._queue.receive_builtin_calls()
         self._executor = executor
+        # An operator must reach a host whose handler threads are all busy.
+        self._builtin_executor = ThreadPool(_MAX_BUILTIN_THREAD_COUNT)
         self._objects: dict[int | None, HostedObject] = {}
         self._object_keys = itertools.count()
         self._loop_dispatchers: dict[asyncio.AbstractEventLoop, _LoopDispatcher] = {}
@@ -50,6 +53,7 @@ class Dispatcher:
         while self._handle_events(self._queue.receive_events().wait()):
             pass
         self._queue.close()
+        self._builtin_executor.shutdown(wait=False)
         for object_key, hosted in self._objects.copy().items():
             if not (hosted.loop and hosted.loop.is_running()):
                 self._objects.pop(object_key, None)
@@ -66,9 +70,10 @@ class Dispatcher:
     def _submit_request(self, request: Request) -> None:
         hosted = self._objects.get(request.object_key)
         try:
-            if hosted or request.object_key is None:  # Otherwise the node has stopped.
-                run_method = hosted.run_blocking_method if hosted else run_builtin_method
-                self._executor.submit(request.caller, partial(run_method, request))
+            if hosted:
+                self._executor.submit(request.caller, partial(hosted.run_blocking_method, request))
+            elif request.object_key is None:  # Otherwise the node has stopped.
+                self._builtin_executor.submit(request.caller, partial(run_builtin_method, request))
         except RuntimeError as error:  # The program is exiting, or the process has too many threads.
             request.record_failure(f"cannot start a handler thread: {error}")
             request.send_reply()

@@ -35,8 +35,8 @@ class HostedObject:
                 message = f"{type(target).__qualname__} has async methods; host it from a running event loop"
                 raise RuntimeError(message) from None
         self._target = target
-        variables = _object_variables.get(None)
-        self._variables = contextvars.copy_context() if variables is None else variables
+        # Threads do not share their variables, whose values can be mutable, as `decimal`'s context is.
+        self._variables = _object_variables.get(contextvars.copy_context() if self.loop else contextvars.Context())
 
     def run_blocking_method(self, request: Request) -> None:
         contextvars.Context().run(_call_blocking_method, request, self._enter_interceptors, self._start_method)
