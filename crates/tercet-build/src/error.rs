@@ -45,6 +45,9 @@ pub enum BuildError {
     /// A call was not made, because earlier calls fill the session's buffer. It fits once they have ended.
     #[error("{0}")]
     BufferFull(String),
+    /// A worker's resources failed after the command had started. The command can be the cause.
+    #[error("the worker failed while the command ran: {0}")]
+    Interrupted(String),
     /// The command produced an output of another type than the action declares.
     #[error("{0}")]
     OutputType(String),

@@ -112,6 +112,7 @@ impl JobDirectory {
                     };
                     self.create_entry(path, create_file)?;
                 }
+                EntryKind::Symlink { target } if target.is_empty() => self.check_link(path, target)?,
                 EntryKind::Symlink { target } => self.create_entry(path, |path| symlink(target, path))?,
                 EntryKind::Directory => {}
                 EntryKind::InputList { .. } => {

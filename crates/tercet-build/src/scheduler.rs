@@ -13,7 +13,7 @@ use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
 
 use crate::{
     BuildError, Digest, Gift, Job, JobId, JobResult, Result,
-    error::retry_operation,
+    error::Backoff,
     history::GiftRevoker,
     input_list::list_input_shards,
     member::{abandon_if_suspect, wait_for_member},
@@ -21,6 +21,9 @@ use crate::{
     shard::{OutputRef, ShardRef},
     worker::{Assignment, WorkerRef},
 };
+
+/// A job fails after this many [`BuildError::Interrupted`], since its command may fill the disk of every worker.
+const MAX_INTERRUPTIONS: u32 = 5;
 
 /// Assigns jobs to workers.
 #[tercet::interface(concurrent)]
@@ -97,7 +100,7 @@ impl LeastLoadScheduler {
             // The worker may still be running. It stops when it learns of the revocation.
             attempt.revoke_gifts();
         }
-        if let Err(BuildError::Io(cause)) = &result {
+        if let Err(BuildError::Io(cause) | BuildError::Interrupted(cause)) = &result {
             // A worker that fails at once has the least load, and would attract every job.
             tracing::warn!(%worker_id, cause, "avoiding a worker");
             self.workers.record_failure(worker_id);
@@ -108,12 +111,17 @@ impl LeastLoadScheduler {
 
 impl Scheduler for LeastLoadScheduler {
     async fn execute(&self, context: Context, job_id: JobId, job: Job) -> Result<Execution> {
-        let mut attempt_count = 0;
-        let assign_job = || {
+        let (mut attempt_count, mut interruption_count, mut backoff) = (0, 0, Backoff::default());
+        loop {
             attempt_count += 1;
-            self.assign_job(&context, job_id, &job)
-        };
-        Ok(Execution { result: retry_operation(assign_job).await?, attempt_count: Some(attempt_count) })
+            match self.assign_job(&context, job_id, &job).await {
+                Ok(result) => return Ok(Execution { result, attempt_count: Some(attempt_count) }),
+                Err(BuildError::Interrupted(_)) if interruption_count + 1 < MAX_INTERRUPTIONS => {
+                    interruption_count += 1
+                }
+                Err(error) => backoff.wait_after(error).await?,
+            }
+        }
     }
 }
 

@@ -31,8 +31,10 @@ const RECORD_EXTENSION: &str = "record";
 #[derive(Clone)]
 pub struct Store {
     directory: Arc<Path>,
-    /// The files whose directory entries are not yet durable. Its lock also orders renames with removals.
+    /// The files whose directory entries are not yet durable.
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
+    /// Orders renames with removals. No search takes it, because a stalled disk blocks its holder.
+    rename_lock: Arc<Mutex<()>>,
     /// The blob files that could not be read, or are corrupt and could not be removed. An upload replaces them.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// While it is set, writes fail at once, so that they go to other shards.
@@ -60,6 +62,7 @@ impl Store {
         Ok(Self {
             directory: directory.into(),
             unsynced_paths: Arc::default(),
+            rename_lock: Arc::default(),
             damaged_paths: Arc::default(),
             is_stalled: watch::Sender::new(false),
         })
@@ -154,7 +157,7 @@ impl Store {
         if result.is_err() {
             // A full disk can still remove the copy that is now out of date.
             let remove_old_copy = move || {
-                let _lock = store.unsynced_paths.lock();
+                let _lock = store.rename_lock.lock();
                 if load_record(key, &path)?.as_record().is_none_or(|stored| stored.version < version) {
                     fs::remove_file(path)?;
                 }
@@ -183,13 +186,13 @@ impl Store {
         data.write_to_file(upload.as_file().try_clone()?).await?;
         run_blocking(move || {
             upload.as_file().sync_all()?;
-            let mut unsynced_paths = store.unsynced_paths.lock();
+            let lock = store.rename_lock.lock();
+            store.unsynced_paths.lock().push(path.clone());
             if is_replaceable(&path)? {
                 upload.persist(&path).map_err(io::Error::from)?;
                 store.damaged_paths.lock().remove(&path);
             }
-            unsynced_paths.push(path.clone());
-            drop(unsynced_paths);
+            drop(lock);
             store.sync_directory()?;
             store.unsynced_paths.lock().retain(|unsynced_path| *unsynced_path != path);
             Ok(())
@@ -208,7 +211,7 @@ impl Store {
 
     /// Stops reporting `path`, unless an upload has replaced `inode` there. After a `read_error`, the file is kept.
     fn discard_blob(&self, path: PathBuf, inode: u64, read_error: Option<io::Error>) {
-        let _lock = self.unsynced_paths.lock();
+        let _lock = self.rename_lock.lock();
         if path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
             tracing::warn!(?path, ?read_error, "a blob cannot be read or does not match its digest");
             if read_error.is_some() || fs::remove_file(&path).is_err() {
@@ -272,6 +275,23 @@ fn is_file_unreadable(error: &io::Error) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn search_does_not_wait_for_a_blocked_rename() {
+        let (directory, digest) = (tempfile::tempdir().unwrap(), Digest::hash_bytes(HashFunction::Sha256, b"a"));
+        let store = Store::open(directory.path()).unwrap();
+        store.write_blob(digest, tercet::Bytes::from("a").into()).await.unwrap();
+        let ((start_sender, start), (end_sender, end)) =
+            (tokio::sync::oneshot::channel(), std::sync::mpsc::channel::<()>());
+        let block_rename = move |_: &Path| Ok(start_sender.send(()).is_ok() && end.recv().is_ok());
+        let write = store.write_file(directory.path().join("other"), tercet::Bytes::new().into(), block_rename);
+        let (_, search) = tokio::join!(write, async {
+            let _end_sender = end_sender;
+            start.await.unwrap();
+            tokio::time::timeout(std::time::Duration::from_secs(30), store.find_blobs(vec![digest])).await
+        });
+        assert_eq!(search.unwrap().unwrap(), [digest]);
+    }
 
     #[tokio::test]
     async fn write_in_progress_fails_when_the_disk_stalls() {

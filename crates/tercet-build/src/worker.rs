@@ -5,7 +5,10 @@ use std::{
     fs, io,
     num::NonZeroU16,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -81,11 +84,13 @@ impl CommandWorker {
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
         let _slot = self.slots.acquire().await;
         let check_space = || check_disk(self.directory.clone(), MIN_FREE_BYTES);
+        let has_started = AtomicBool::new(false);
         let run_job = async {
             check_space().await?;
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone()).await?;
             try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
+            has_started.store(true, Ordering::Relaxed);
             let exit_code = run_command(&job, &directory).await?;
             check_space().await?;
             Ok((directory.describe_result(exit_code).await?, directory))
@@ -97,10 +102,14 @@ impl CommandWorker {
                 check_space().await?;
             }
         };
-        tokio::select! {
+        let outputs: Result<_> = tokio::select! {
             outputs = run_job => outputs,
             failure = monitor_space => failure,
-        }
+        };
+        outputs.map_err(|error| match error.is_transient() && has_started.load(Ordering::Relaxed) {
+            true => BuildError::Interrupted(error.to_string()),
+            false => error,
+        })
     }
 }
 

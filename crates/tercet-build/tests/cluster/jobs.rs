@@ -44,6 +44,7 @@ async fn invalid_jobs_are_refused() {
     let Fixture { client, .. } = &Fixture::start().await;
     let create_link = |target: &str| create_entry("link", EntryKind::Symlink { target: target.into() });
     for (job, expected_text) in [
+        (create_job("true", vec![create_link("")], &[]), "the target \"\""),
         (create_job("true", vec![create_link("..")], &[]), "leave the job's directory"),
         (create_job("true", vec![create_link("a"), upload_input(client, "link/b", "b").await], &[]), "cannot create"),
         (create_job("rmdir out; ln -s .. out", Vec::new(), &["out/stdout"]), "leaves the job's directory"),

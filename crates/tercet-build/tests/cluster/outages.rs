@@ -183,3 +183,13 @@ async fn cluster_stops_after_one_of_its_processes_has_ended() {
     cluster.workers[0].restart().await.unwrap_err();
     cluster.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn command_that_makes_every_worker_fail_starts_five_times() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    let log = directory.path().join("starts");
+    let error =
+        client.execute_job(&create_job(&format!("echo >> {log:?}; rm ../stdout"), Vec::new(), &[])).await.unwrap_err();
+    assert!(matches!(error, BuildError::Interrupted(_)), "{error:?}");
+    assert_eq!(fs::read(log).unwrap().len(), 5);
+}
