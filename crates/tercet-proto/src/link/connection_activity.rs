@@ -15,6 +15,8 @@ pub(super) struct Activity {
     pub has_new_stream_bytes: bool,
     pub record_sizer: RecordSizer,
     pub written_bytes: u64,
+    /// The peer has dialled without a grant, and no datagram of it has arrived since.
+    pub is_peer_fallback: bool,
     /// When the connection is abandoned unless it makes progress.
     pub stall_at: Time,
     /// Bytes were seen to move, although too slowly for acknowledgements.
@@ -32,6 +34,7 @@ impl Activity {
         has_new_stream_bytes: false,
         record_sizer: RecordSizer::INITIAL,
         written_bytes: 0,
+        is_peer_fallback: false,
         stall_at: Time::MAX,
         is_slow: false,
         partial_packet: None,

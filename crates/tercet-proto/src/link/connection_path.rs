@@ -227,6 +227,18 @@ impl ConnectionPath {
         }
     }
 
+    /// Whether the peer seems to have replaced its datagrams with this connection.
+    pub fn is_peer_fallback(&self) -> bool {
+        self.slot.activity.is_peer_fallback
+    }
+
+    #[inline]
+    pub fn record_datagram(&mut self) {
+        if self.is_peer_fallback() {
+            self.slot.activity.is_peer_fallback = false;
+        }
+    }
+
     /// Records the signal of the peer's latest datagram.
     pub fn set_peer_signal(&mut self, signal: Option<ConnectionSignal>) {
         if self.slot.peer_signal != signal {
@@ -277,7 +289,10 @@ impl ConnectionPath {
         match self.slot.state {
             State::Validated(_) => {}
             State::Dialing(..) | State::Connected(..) => self.is_address_proven = true,
-            _ => self.slot.activity.is_packet_due = true,
+            State::Granted(_) => self.slot.activity.is_packet_due = true,
+            State::Absent | State::Refused(_) => {
+                (self.slot.activity.is_packet_due, self.slot.activity.is_peer_fallback) = (true, true)
+            }
         }
         (self.slot.state, self.slot.dial_failure_count, self.slot.next_dial_at) = (State::Validated(id), 0, Time::ZERO);
         (self.slot.peer_signal, self.slot.is_unavailable) = (None, false);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{Link, Transport};
 use crate::packet::PathKind;
-use crate::timers::{FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, compute_max_backoff};
+use crate::timers::{FALLBACK_TIMEOUT, Jitter, MAX_ACK_DELAY, PROBE_INTERVAL, compute_max_backoff};
 use crate::{Time, log_limited};
 
 /// All peers of a node together send it this many TCP probes in a `PROBE_INTERVAL`.
@@ -62,6 +62,14 @@ impl Link {
 
     /// Starts or advances a silence at a timeout of the link.
     pub(super) fn update_silence(&mut self, transport: &mut Transport) {
+        let is_overdue = |since| transport.now - since > MAX_ACK_DELAY + self.min_round_trip();
+        // The peer has already compared the paths.
+        if self.connection.is_peer_fallback()
+            && self.datagram.is_working()
+            && self.recovery.unacknowledged_since().is_some_and(is_overdue)
+        {
+            return self.fall_back(transport);
+        }
         let is_port_closed = self.is_port_closed(transport);
         if !self.is_datagram_path_failing() && (self.compute_fallback_time() <= transport.now || is_port_closed) {
             self.start_silence(transport);
@@ -104,11 +112,7 @@ impl Link {
             Step::Comparison => {
                 // An overloaded node loses datagrams too, and more connections would only add to its load.
                 transport.is_udp_blocked |= transport.last_datagram_at < silence.start;
-                self.silence = None;
-                transport.counters.path_fallbacks += 1;
-                let (peer, address) = (self.node_id, self.datagram.peer_address);
-                log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
-                return self.datagram.set_blocked(true);
+                return self.fall_back(transport);
             }
             _ if is_urgent => (Step::TcpProbe, probe_timeout),
             Step::Spread | Step::Backoff if self.connection.is_connected() || transport.take_probe_token() => {
@@ -128,6 +132,17 @@ impl Link {
             }
             _ => {}
         }
+    }
+
+    fn fall_back(&mut self, transport: &mut Transport) {
+        self.silence = None;
+        transport.counters.path_fallbacks += 1;
+        let (peer, address) = (self.node_id, self.datagram.peer_address);
+        log_limited!(INFO, %peer, %address, "datagrams do not reach the peer; falling back to TCP");
+        // The peer does not repeat what it has sent on the connection, whose acknowledgements may have been in datagrams.
+        self.receiver.repeat_acks();
+        self.acks.is_urgent = true;
+        self.datagram.set_blocked(true);
     }
 
     /// Records a fresh packet on the connection. A closed port shortens the comparison, since no queue explains it.

@@ -48,6 +48,9 @@ impl Link {
     #[inline]
     pub(super) fn update_paths(&mut self, transport: &mut Transport, source: Source, length: usize, is_first: bool) {
         let previous_address = self.datagram.address();
+        if source.connection.is_none() {
+            self.connection.record_datagram();
+        }
         match (source.connection, previous_address) {
             (Some(id), _) => {
                 self.attach_connection(transport, id, source.address);

@@ -239,3 +239,16 @@ fn send_no_probe_if_an_outage_ends_just_before_it() {
         assert_eq!((network.nodes[client].message_bytes, network.dial_count), (100, 0));
     }
 }
+
+#[test]
+fn follow_a_peer_that_has_fallen_back_at_the_first_retransmission() {
+    for (prober, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.nodes.iter_mut().for_each(|node| node.udp = Firewall::Drop);
+        network.link(prober, peer).probe();
+        network.run_until(|network| !network.peer_statistics(prober, peer).uses_datagrams);
+        network.send_message(peer, prober, 4);
+        let elapsed_ms = network.run_until(|network| network.nodes[prober].message_bytes == 4);
+        assert!(elapsed_ms < 150, "elapsed_ms={elapsed_ms}");
+    }
+}

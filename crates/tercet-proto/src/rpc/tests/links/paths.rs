@@ -2,6 +2,7 @@
 
 use super::network::{CLIENT, Firewall, HOST, Network};
 use crate::config::{KIB, MIB};
+use crate::packet::ChannelId;
 use crate::{Config, SessionError};
 
 #[test]
@@ -183,13 +184,19 @@ fn send_bulk_data_in_datagrams_if_connections_open_but_carry_none() {
     }
 }
 
-#[test]
-fn return_bulk_data_to_connections_once_they_carry_it() {
+/// Returns a pair whose first connection has lost the bytes of a download, and that download.
+fn download_through_black_hole() -> (Network, ChannelId) {
     let mut network = Network::create_pair(0);
     network.connection_fault = Some((1200, Firewall::Drop));
     let channel = network.start_stream(HOST, CLIENT, MIB);
     network.run_until(|network| network.nodes[CLIENT].stream_bytes == MIB);
     network.connection_fault = None;
+    (network, channel)
+}
+
+#[test]
+fn return_bulk_data_to_connections_once_they_carry_it() {
+    let (mut network, channel) = download_through_black_hole();
     network.run_for(15_000);
     network.datagram_bytes = 0;
     network.link(HOST, CLIENT).write_channel(channel, vec![0; 4 * MIB].into());
@@ -199,11 +206,7 @@ fn return_bulk_data_to_connections_once_they_carry_it() {
 
 #[test]
 fn use_a_connection_that_has_failed_bulk_data_once_datagrams_fail_too() {
-    let mut network = Network::create_pair(0);
-    network.connection_fault = Some((1200, Firewall::Drop));
-    let channel = network.start_stream(HOST, CLIENT, MIB);
-    network.run_until(|network| network.nodes[CLIENT].stream_bytes == MIB);
-    network.connection_fault = None;
+    let (mut network, channel) = download_through_black_hole();
     network.nodes.iter_mut().for_each(|node| node.udp = Firewall::Drop);
     network.link(HOST, CLIENT).write_channel(channel, vec![0; MIB].into());
     assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == 2 * MIB) < 2500);
