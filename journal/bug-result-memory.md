@@ -10,4 +10,5 @@
 - **Rejected:** Converting the whole result later, which would send the changes of later calls. Suspending the handlers, which may
   hold locks that other callers need.
 - **Test:** `crates/tercet-python/tests/test_handlers.py`: `test_results_that_wait_for_their_caller_are_not_copied`.
-- **Open:** The `bytearray` case of that test is expected to fail.
+- **Open:** `test_containers_that_wait_for_their_caller_are_not_copied` is expected to fail. It counts the conversions, since a
+  first version that measured the peak memory passed once on a busy machine.
