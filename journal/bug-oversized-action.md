@@ -11,3 +11,4 @@ is invalid.
 **Cost.** Such an action still interrupts its neighbors up to five times, since their outputs can be truncated too.
 
 **Tests.** `command_that_makes_every_worker_fail_starts_five_times` and `invalid_jobs_are_refused`.
+`command_that_makes_its_worker_fail_starts_once` is expected to fail.

@@ -7,3 +7,4 @@
 - **Rejected:** Extra threads for other callers, because programs rely on `max_handler_threads` as a limit.
 - **Cost:** A single caller runs 48 `def` methods at once instead of 64. Four paused callers can still hold all 64 threads.
 - **Test:** `crates/tercet-python/tests/test_handlers.py`: `test_one_caller_does_not_take_every_thread`.
+  `test_several_stalled_callers_do_not_take_every_thread` is expected to fail.

@@ -184,12 +184,23 @@ async fn cluster_stops_after_one_of_its_processes_has_ended() {
     cluster.stop().await.unwrap();
 }
 
-#[tokio::test]
-async fn command_that_makes_every_worker_fail_starts_five_times() {
+/// Runs a command after which its worker cannot read the job's files, as after it has filled the disk.
+async fn count_starts_of_destructive_command() -> usize {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     let log = directory.path().join("starts");
     let error =
         client.execute_job(&create_job(&format!("echo >> {log:?}; rm ../stdout"), Vec::new(), &[])).await.unwrap_err();
     assert!(matches!(error, BuildError::Interrupted(_)), "{error:?}");
-    assert_eq!(fs::read(log).unwrap().len(), 5);
+    fs::read(log).unwrap().len()
+}
+
+#[tokio::test]
+async fn command_that_makes_every_worker_fail_starts_five_times() {
+    assert_eq!(count_starts_of_destructive_command().await, 5);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the command's own failure was taken for its worker's")]
+async fn command_that_makes_its_worker_fail_starts_once() {
+    assert_eq!(count_starts_of_destructive_command().await, 1, "the command's own failure was taken for its worker's");
 }

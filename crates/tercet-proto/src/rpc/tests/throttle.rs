@@ -28,20 +28,28 @@ impl Network {
     }
 }
 
+/// Returns how many of 100 calls start, with a limit of 10 handlers, if a gift to `recipient` waits for them.
+fn count_handlers_before_gift(recipient: usize) -> usize {
+    let mut network = create_network(Config { max_concurrent_calls_per_peer: 10, ..Config::default() });
+    let (reference, recipient_id) =
+        (network.obtain_reference(CALLER, HOST), network.endpoints[recipient].0.tables.node.id);
+    network.start_calls(reference, 100, 0);
+    let Poll::Ready(certificate) = network.endpoints[CALLER].issue_certificate(&reference.into(), recipient_id) else {
+        panic!("`reference` is not confirmed");
+    };
+    network.endpoints[recipient].redeem(certificate.unwrap());
+    network.start_concurrent_handlers(10 * SECOND).len()
+}
+
 #[test]
 fn limit_the_handlers_that_a_gift_can_start() {
-    for (recipient, expected_count) in [(CALLER, 10), (CALLEE, 20)] {
-        let mut network = create_network(Config { max_concurrent_calls_per_peer: 10, ..Config::default() });
-        let (reference, recipient_id) =
-            (network.obtain_reference(CALLER, HOST), network.endpoints[recipient].0.tables.node.id);
-        network.start_calls(reference, 100, 0);
-        let Poll::Ready(certificate) = network.endpoints[CALLER].issue_certificate(&reference.into(), recipient_id)
-        else {
-            panic!("`reference` is not confirmed");
-        };
-        network.endpoints[recipient].redeem(certificate.unwrap());
-        assert_eq!(network.start_concurrent_handlers(10 * SECOND).len(), expected_count);
-    }
+    assert_eq!([CALLER, CALLEE].map(count_handlers_before_gift), [10, 20]);
+}
+
+#[test]
+#[should_panic(expected = "the gift has raised max_concurrent_calls_per_peer")]
+fn keep_the_limit_on_handlers_while_another_sessions_gift_waits() {
+    assert!(count_handlers_before_gift(CALLEE) <= 10, "the gift has raised max_concurrent_calls_per_peer");
 }
 
 #[test]
