@@ -11,6 +11,6 @@ references free, from which the k-th oldest can take up to `max_references` / 12
 
 A steeper threshold was rejected: each further identity still takes a fixed fraction of what is left.
 
-**Cost.** The holders of one URI and their recipients get 8/9 of `max_references`, and 64/65 of `max_sessions`.
+**Cost.** The holders of one URI and their recipients get 8/9 of `max_references`, and 128/129 of `max_sessions`.
 
 **Test.** `keep_a_givers_share_of_references_among_invented_identities`

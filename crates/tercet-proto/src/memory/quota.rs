@@ -15,8 +15,8 @@ use crate::lazy_box::LazyBox;
 use crate::{Config, Limit, LimitError, NodeId};
 
 /// For each depth, the most that a branch may hold, in halves of the free capacity. Depth 0 is a publication, and depth 1
-/// a node without a giver. Deeper gifts share their giver's quota.
-const THRESHOLDS: [usize; 4] = [128, 128, 4, 1];
+/// a node without a giver. Each leaves room for its siblings. Deeper gifts share their giver's quota.
+const THRESHOLDS: [usize; 4] = [256, 128, 4, 1];
 /// The holders of one URI leave this part of their references free, except for those within their guarantee.
 const PUBLICATION_RESERVE_DIVISOR: usize = 8;
 /// The k-th oldest holder of a URI is guaranteed this part of `max_references`, divided by k. So later identities reduce
@@ -266,6 +266,15 @@ pub(super) mod tests {
         assert_eq!(scheduler.open_child(create_node_id(2)).check(Resource::References, 100), Ok(()));
         drop(permits);
         assert_eq!(root.usage(Resource::References), 0);
+    }
+
+    #[test]
+    fn admit_another_holder_of_a_uri_after_one_has_reached_its_limit() {
+        let root = Quota::new(&Config { max_sessions: 2000, ..Config::default() });
+        let publication = root.open_publication(Tag::default());
+        let giver = publication.open_child(create_node_id(0));
+        let _permits: Vec<_> = std::iter::from_fn(|| giver.acquire(Resource::Sessions).ok()).collect();
+        assert_eq!(publication.open_child(create_node_id(1)).check(Resource::Sessions, 10), Ok(()));
     }
 
     #[test]
