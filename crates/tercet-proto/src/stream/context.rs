@@ -69,8 +69,12 @@ impl StreamContext<'_, '_> {
         demand: usize,
         remaining_bytes: usize,
     ) -> usize {
-        self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
-        self.take_allowance(direction, demand, rank_payload(remaining_bytes))
+        let has_own_share =
+            self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
+        // Beyond that share, a higher rank would leave nothing to short streams.
+        let rank =
+            if has_own_share == Some(true) { Some(remaining_bytes as u64) } else { rank_payload(remaining_bytes) };
+        self.take_allowance(direction, demand, rank)
     }
 
     pub(super) fn is_contended(&mut self, direction: Direction) -> bool {

@@ -52,7 +52,7 @@ enum Phase {
 #[derive(smart_default::SmartDefault)]
 pub(super) struct Fallback {
     phase: Phase,
-    /// The congestion has outlasted a test.
+    /// The congestion has outlasted a lower rate.
     is_foreign: bool,
     cooldown_count: u8,
     /// The throughput of the latest intervals, or 0 for those without lasting congestion.
@@ -115,6 +115,8 @@ impl Fallback {
         let is_drained = delivered_bytes <= MIN_EXCESS_RATIO * admitted_bytes;
         let is_own = is_first_test && !is_congested;
         self.cooldown_count = if is_own { COOLDOWN_INTERVALS } else { self.cooldown_count.saturating_sub(1) };
+        // Full send buffers take seconds to drain, and payloads cannot wait for a test behind them.
+        self.is_foreign |= is_late && self.phase == Phase::Draining;
         let may_be_foreign = self.is_foreign || (self.cooldown_count == 0 && lasts_for(MIN_FOREIGN_SHARE));
         self.phase = match self.phase {
             _ if !is_congested => Phase::Inactive,

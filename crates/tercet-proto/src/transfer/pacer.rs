@@ -28,6 +28,8 @@ const FALLBACK_CHARGE_LIFETIME: Duration = Duration::from_secs(1);
 /// In the fallback, this much of the link's time may be in flight beyond a round trip, or be made up for after a pause.
 /// Payloads may take twice as much in advance.
 const FALLBACK_HORIZON: Duration = Duration::from_millis(400);
+/// For this long, payloads that have used that up need grants.
+const PAYLOAD_PAUSE: Duration = Duration::from_secs(2);
 const MIN_FALLBACK_NODE_BYTES: usize = 512 * KIB;
 /// The flows that together may fill that limit. More would compete in the kernel with the connections of payloads.
 const FALLBACK_FLOW_COUNT: usize = 3;
@@ -45,6 +47,7 @@ pub(super) struct Pacer {
     spare_time: Duration,
     /// In the fallback, when the payloads so far would have passed the link by themselves.
     payloads_free_at: Time,
+    payloads_resume_at: Time,
     pub contention: Contention,
     pub recent_delays: RecentDelays,
     congested_until: Time,
@@ -144,8 +147,15 @@ impl Pacer {
     pub fn admit_payload(&mut self, now: Time, demand: usize) -> usize {
         let (fallback, start) = (&self.controller.fallback, self.payloads_free_at.max(now));
         let rate = fallback.min_rate.max(fallback.find_peak_throughput());
+        if now < self.payloads_resume_at {
+            return 0;
+        }
         let available = (rate * (now + 2 * self.find_horizon() - start).as_secs_f64()) as usize;
         if available < demand.clamp(1, FALLBACK_GRANT_BYTES) {
+            // Payloads fill the link by themselves, so they must leave it to the queue for a while.
+            if demand > 0 {
+                self.payloads_resume_at = now + PAYLOAD_PAUSE;
+            }
             return 0;
         }
         let byte_count = demand.min(available);

@@ -121,12 +121,14 @@ impl TransferScheduler {
     }
 
     /// In the fallback, adds up to `demand` bytes to the session's allowance without a wait. Gifts wait for payloads, so
-    /// those must not be slower than without a schedule.
-    pub fn admit_payload(&mut self, now: Time, key: SessionKey, demand: usize) {
-        if self.status.is_fallback && self.is_contended(now) {
+    /// those must not be slower than without a schedule. Returns whether the fallback applies.
+    pub fn admit_payload(&mut self, now: Time, key: SessionKey, demand: usize) -> bool {
+        let is_fallback = self.status.is_fallback && self.is_contended(now);
+        if is_fallback {
             let byte_count = self.update_pacer(now, |pacer| pacer.admit_payload(now, demand));
             self.update_flow(now, key, |flow| flow.allowance += byte_count);
         }
+        is_fallback
     }
 
     /// Takes `byte_count` bytes that the session is about to write, or grants credit for.

@@ -199,3 +199,33 @@ fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
     let load = Load { calls_per_second: 8, ..Load::new(10, create_link(20, 5, [0, 0])) };
     load.update_peers(|_, link| link.latency *= 30).assert_success(14.0);
 }
+
+#[test]
+fn streams_keep_a_share_beside_payloads_that_fill_the_link() {
+    let load = Load::new(8, create_link(20, 5, [12, 50]));
+    let (old_bytes, short_duration) = run_simulation(async {
+        let (nodes, _) = start_nodes(&load.plan, load.plan.nodes.len()).await;
+        let (mut stores, byte_counts) =
+            (Vec::new(), Vec::from_iter(nodes.iter().map(|_| Arc::<AtomicUsize>::default())));
+        for (node, byte_count) in nodes.iter().zip(&byte_counts).skip(RECIPIENT) {
+            let uri = node.publish("store", &StoreRef::new(node, Host(byte_count.clone()))).unwrap();
+            stores.push(nodes[CENTER].connect::<StoreRef>(&uri).await.unwrap());
+        }
+        let _old_upload = stores[0].upload(create_stream(u64::MAX));
+        for store in [&stores[2..], &stores[2..]].concat() {
+            tokio::spawn(async move { while store.append(slice_content(0, 1_000_000)).await.is_ok() {} });
+        }
+        sleep(4 * WARMUP).await;
+        let (start, initial_bytes) = (Instant::now(), byte_counts[RECIPIENT].load(Relaxed));
+        for _ in 0..3 {
+            stores[1].upload(slice_content(0, 100_000).into()).await.unwrap();
+        }
+        let short_duration = start.elapsed() / 3;
+        tokio::time::sleep_until(start + load.duration).await;
+        (byte_counts[RECIPIENT].load(Relaxed) - initial_bytes, short_duration)
+    });
+    assert!(
+        old_bytes > 400_000 && short_duration < 2 * WARMUP,
+        "old_bytes={old_bytes} short_duration={short_duration:?}"
+    );
+}
