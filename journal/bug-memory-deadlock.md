@@ -14,6 +14,10 @@ each session's first result may use three quarters of the reserve. Beyond that t
 **Failed attempt.** Only using the reserve, and not counting the session's own outgoing bytes. Results exist before they are charged, so they can
 fill the whole limit.
 
+**Arguments in both directions** deadlocked too, as a model that reviewed the fix showed. They stay in the account until they have run, so they
+get no overdraft, but a session that is sending may receive one out of the reserve. **Still open:** if even that does not fit, a call fails after
+its timeout with an error that names the limit. `receive_arguments_that_do_not_fit_beside_those_to_the_same_peer` is expected to fail.
+
 **Cost.** A full node can exceed `max_buffered_bytes` by one result.
 
 **Tests.** `receive_a_result_while_arguments_wait_for_the_memory_that_it_holds` and

@@ -12,6 +12,9 @@ therefore waited for the next one.
 datagrams, for 8 s after a stall and 0.2 s after a reset, and twice as long after each further failure, up to the lease. That ends at once if
 datagrams fail too.
 
+The first version yielded empty records without end if an acknowledgement was to be requested on a connection that bulk data avoided. Two simulator
+seeds showed it; `request_one_acknowledgement_on_a_connection_that_bulk_data_avoids` tests it.
+
 **Cost.** Each new attempt in a black hole stalls the transfer for 2 s. A peer that pauses for 2 s at the start of a transfer gets datagrams for 8 s.
 
 **Tests.** `send_bulk_data_in_datagrams_if_connections_open_but_carry_none` and the two that follow it in `rpc/tests/links/paths.rs`.

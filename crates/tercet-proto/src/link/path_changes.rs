@@ -26,7 +26,7 @@ impl Link {
         let is_udp_closed = self.is_directly_reachable && self.is_port_closed(transport);
         let is_closed = match is_refused {
             true => is_udp_closed || (has_tcp_worked && self.is_datagram_path_failing()),
-            false => is_udp_closed && !self.connection.is_address_proven,
+            false => is_udp_closed && !self.connection.is_address_proven && (self.is_initiator || is_overdue),
         };
         if !is_closed {
             return;

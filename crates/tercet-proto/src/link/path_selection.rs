@@ -146,7 +146,12 @@ impl Link {
     }
 
     fn sends_bulk_on_connection(&self) -> bool {
-        self.connection.carries_bulk() && !(self.connection.has_failed_bulk() && self.uses_datagrams())
+        self.connection.carries_bulk() && !self.avoids_connection()
+    }
+
+    /// Whether bulk data stays in datagrams because a connection has lost some.
+    pub(super) fn avoids_connection(&self) -> bool {
+        self.connection.has_failed_bulk() && self.uses_datagrams()
     }
 
     /// A stream's announcement is repeated on the connection, so that its bytes cannot overtake it.

@@ -97,8 +97,9 @@ impl Link {
 
     /// The request accompanies the last stream bytes.
     fn write_ack_request(&mut self, head: &mut Vec<u8>) {
+        let has_stream_data = self.sender.has_stream_data() && !self.avoids_connection();
         let activity = self.connection.activity_mut();
-        if !self.sender.has_stream_data() && take(&mut activity.is_ack_request_due) {
+        if !has_stream_data && take(&mut activity.is_ack_request_due) {
             activity.has_new_stream_bytes = false;
             Frame::ImmediateAck.encode(head);
         }

@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use super::{Receiver, Receivers};
-use crate::memory::{Overdraft, RETRY_INTERVAL};
+use crate::memory::{Category, Overdraft, RETRY_INTERVAL};
 use crate::packet::ChannelId;
 use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
 use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame};
 use crate::transfer::Direction::Incoming;
+use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::{Limit, LimitError, StreamError, Time};
 
 #[derive(Default)]
@@ -56,6 +57,15 @@ impl PayloadQueue {
             0 if is_result && !context.link.is_suspect() => {
                 self.overdraft = None;
                 context.account.admit_result(length).map(|overdraft| self.overdraft = overdraft)
+            }
+            // Arguments stay in the account until they have run, so they may use the reserve but not exceed the limit.
+            0 if context.account.get(Category::IncomingCalls) < length
+                && context.account.get(Category::SendStreams) > MAX_UNSCHEDULED_BYTES =>
+            {
+                match context.account.admit_result(length) {
+                    Ok(None) => Ok(()),
+                    _ => context.account.check(length),
+                }
             }
             0 => context.account.check(length),
             _ => context.check_memory(allocated + length, length),

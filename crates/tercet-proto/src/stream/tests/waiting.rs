@@ -110,3 +110,27 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
         assert_eq!(pair.receiver.payload_lengths, [MIB]);
     }
 }
+
+/// Each end sends two arguments of `length` bytes, and has a limit of 1 MiB.
+fn exchange_arguments(length: usize) {
+    let mut pair = Pair::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
+    pair.sender.link.is_peer_congested = true;
+    pair.receiver.link.is_peer_congested = true;
+    for _ in 0..2 {
+        pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, length);
+        pair.receiver.send_payload(&mut pair.sender, PayloadKind::Arguments, 1, length);
+    }
+    pair.advance_time(SECOND);
+    assert_eq!([pair.receiver.payload_lengths, pair.sender.payload_lengths], [[length; 2]; 2], "arguments are waiting");
+}
+
+#[test]
+fn receive_arguments_while_arguments_to_the_same_peer_wait() {
+    [200 * KIB, 300 * KIB].into_iter().for_each(exchange_arguments);
+}
+
+#[test]
+#[should_panic(expected = "arguments are waiting")]
+fn receive_arguments_that_do_not_fit_beside_those_to_the_same_peer() {
+    exchange_arguments(400 * KIB);
+}

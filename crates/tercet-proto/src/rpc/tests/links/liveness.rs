@@ -295,12 +295,14 @@ fn report_a_killed_initiator_without_datagrams_once_its_renewal_is_overdue() {
 
 #[test]
 fn report_a_killed_process_whose_firewall_drops_connections() {
-    for (waiter, peer) in [(CLIENT, HOST), (HOST, CLIENT)] {
+    // An initiator that accepts no connection may still dial for its renewal.
+    for (waiter, peer, expected_ms) in [(CLIENT, HOST, 0..6000), (HOST, CLIENT, 10_000..15_000)] {
         let mut network = Network::create_pair(0);
         network.link(waiter, peer).set_awaiting(true);
         network.kill_node(peer);
         network.nodes[peer].tcp = Firewall::Drop;
-        assert!(network.run_until(|network| !network.nodes[waiter].errors.is_empty()) < 6000);
+        let elapsed_ms = network.run_until(|network| !network.nodes[waiter].errors.is_empty());
+        assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms={elapsed_ms}");
         assert!(matches!(network.nodes[waiter].errors[..], [SessionError::PortClosed(_)]));
     }
 }

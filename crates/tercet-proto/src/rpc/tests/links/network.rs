@@ -354,7 +354,10 @@ impl Network {
         let node = &mut self.nodes[index];
         for (&id, &socket) in &node.connections {
             if std::mem::take(&mut self.sockets[socket].is_writable) {
+                let mut record_count = 0;
                 while let Some(record) = node.transport.connection(id).poll_record() {
+                    record_count += 1;
+                    assert!(record_count < 2000, "a connection yields records without end");
                     let (bytes, written_bytes) =
                         (record.seal(&mut Vec::new()).to_vec(), self.sockets[socket].written_bytes);
                     self.sockets[socket].written_bytes += bytes.len();

@@ -211,3 +211,15 @@ fn use_a_connection_that_has_failed_bulk_data_once_datagrams_fail_too() {
     network.link(HOST, CLIENT).write_channel(channel, vec![0; MIB].into());
     assert!(network.run_until(|network| network.nodes[CLIENT].stream_bytes == 2 * MIB) < 2500);
 }
+
+#[test]
+fn request_one_acknowledgement_on_a_connection_that_bulk_data_avoids() {
+    let (mut network, channel) = download_through_black_hole();
+    network.start_stream(CLIENT, HOST, 16 * MIB);
+    network.run_until(|network| network.nodes[HOST].stream_bytes == 16 * MIB);
+    assert!(network.peer_statistics(HOST, CLIENT).has_connection);
+    let mut link = network.link(HOST, CLIENT);
+    link.write_channel(channel, vec![0; 16 * MIB].into());
+    link.get_mut().unwrap().0.request_ack();
+    network.run_until(|network| network.nodes[CLIENT].stream_bytes == 17 * MIB);
+}
