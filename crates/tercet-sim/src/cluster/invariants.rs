@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tercet::ByteStream;
+use tercet::{ByteStream, Node};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -127,6 +127,19 @@ impl Load {
         }
     }
 
+    /// Returns the nodes, and for each but the center the center's reference to its store and the bytes that it has received.
+    async fn connect_center(&self) -> (Vec<Node>, Vec<StoreRef>, Vec<Arc<AtomicUsize>>) {
+        let (nodes, _) = start_nodes(&self.plan, self.plan.nodes.len()).await;
+        let (mut stores, mut byte_counts) = (Vec::new(), Vec::new());
+        for node in &nodes[RECIPIENT..] {
+            let byte_count = Arc::<AtomicUsize>::default();
+            let uri = node.publish("store", &StoreRef::new(node, Host(byte_count.clone()))).unwrap();
+            stores.push(nodes[CENTER].connect::<StoreRef>(&uri).await.unwrap());
+            byte_counts.push(byte_count);
+        }
+        (nodes, stores, byte_counts)
+    }
+
     fn update_peers(mut self, change: impl Fn(usize, &mut LinkSettings)) -> Self {
         self.plan.nodes[RECIPIENT + 1..].iter_mut().enumerate().for_each(|(index, node)| change(index, &mut node.link));
         self
@@ -204,28 +217,41 @@ fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
 fn streams_keep_a_share_beside_payloads_that_fill_the_link() {
     let load = Load::new(8, create_link(20, 5, [12, 50]));
     let (old_bytes, short_duration) = run_simulation(async {
-        let (nodes, _) = start_nodes(&load.plan, load.plan.nodes.len()).await;
-        let (mut stores, byte_counts) =
-            (Vec::new(), Vec::from_iter(nodes.iter().map(|_| Arc::<AtomicUsize>::default())));
-        for (node, byte_count) in nodes.iter().zip(&byte_counts).skip(RECIPIENT) {
-            let uri = node.publish("store", &StoreRef::new(node, Host(byte_count.clone()))).unwrap();
-            stores.push(nodes[CENTER].connect::<StoreRef>(&uri).await.unwrap());
-        }
+        let (_nodes, stores, byte_counts) = load.connect_center().await;
         let _old_upload = stores[0].upload(create_stream(u64::MAX));
         for store in [&stores[2..], &stores[2..]].concat() {
             tokio::spawn(async move { while store.append(slice_content(0, 1_000_000)).await.is_ok() {} });
         }
         sleep(4 * WARMUP).await;
-        let (start, initial_bytes) = (Instant::now(), byte_counts[RECIPIENT].load(Relaxed));
+        let (start, initial_bytes) = (Instant::now(), byte_counts[0].load(Relaxed));
         for _ in 0..3 {
             stores[1].upload(slice_content(0, 100_000).into()).await.unwrap();
         }
         let short_duration = start.elapsed() / 3;
         tokio::time::sleep_until(start + load.duration).await;
-        (byte_counts[RECIPIENT].load(Relaxed) - initial_bytes, short_duration)
+        (byte_counts[0].load(Relaxed) - initial_bytes, short_duration)
     });
     assert!(
         old_bytes > 400_000 && short_duration < 2 * WARMUP,
         "old_bytes={old_bytes} short_duration={short_duration:?}"
     );
+}
+
+/// See `journal/bug-slow-peers.md`.
+#[test]
+#[should_panic(expected = "slow peers have delayed a fast one")]
+fn slow_peers_do_not_delay_the_first_transfer_of_a_fast_one() {
+    let load = Load::new(16, None).update_peers(|_, link| link.bottleneck = create_link(1, 100, [0, 0]));
+    let durations = [0, 16].map(|slow_count| {
+        run_simulation(async {
+            let (_nodes, stores, _) = load.connect_center().await;
+            let _uploads =
+                Vec::from_iter(stores[1..=slow_count].iter().map(|store| store.upload(create_stream(u64::MAX))));
+            sleep(2 * WARMUP).await;
+            let start = Instant::now();
+            stores[0].upload(slice_content(0, 2_000_000).into()).await.unwrap();
+            start.elapsed()
+        })
+    });
+    assert!(durations[1] < 3 * durations[0], "slow peers have delayed a fast one: {durations:?}");
 }
