@@ -28,10 +28,10 @@ highest recent throughput. Payloads then start without a grant, and about three 
 A floor that rose and fell with each interval's throughput sank in the noise, so it uses a maximum. Without the test at 70%, the fallback kept itself alive with its own losses, and 37 of 60 stampedes failed.
 
 **A regression.** A model that tested the fix found that results of 1 MB, which filled the link without grants, left an older stream 0.02 to 1.7% instead of 5%, and stalled a stream of 100 KB for 30 s.
-Payloads that use up their advance now need grants for 2 s, and are ranked by their true remainder. That gave 2 to 3%, and 0.3 to 4.5 s. In one of four runs the first such stream took 14.7 s.
+Payloads that use up their advance now need grants for 2 s, and are ranked by their true remainder. That gave 2 to 3%, but 0.7% and up to 18 s on 100 Mbit/s, so the time doubles while that repeats: 3 to 6%, and mostly under 2 s (at most 9.5 s).
 A fixed limit of 70% of the throughput for those payloads left 0.6 to 1.4%.
 
-**Open.** With a constant 60 ms, the uploads fill their send buffers before the rate is known, and the gifts of the next 10 s take up to 9 s. In 12 runs, with 16 to 21 run at once on five cores, one had timeouts (7 of 320 gifts).
+**Open.** With a constant 60 ms, the uploads fill their send buffers before the rate is known, and the gifts of the next 10 s take up to 9 s. With 10 to 21 cases at once on five cores, 2 of 18 runs had timeouts (5 and 7 of 320 gifts).
 Withholding grants from sessions with a lasting backlog still had a timeout in one of six runs. Beside BBR flows the share is 4 to 33% in the first 8 s; a probe of 1.5 instead of 1.25 did not raise it.
 The simulator's version of the first case passes, so no deterministic test shows it.
 

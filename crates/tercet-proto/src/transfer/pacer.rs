@@ -28,7 +28,7 @@ const FALLBACK_CHARGE_LIFETIME: Duration = Duration::from_secs(1);
 /// In the fallback, this much of the link's time may be in flight beyond a round trip, or be made up for after a pause.
 /// Payloads may take twice as much in advance.
 const FALLBACK_HORIZON: Duration = Duration::from_millis(400);
-/// For this long, payloads that have used that up need grants.
+/// For this long, payloads that have used that up need grants. It doubles while that repeats.
 const PAYLOAD_PAUSE: Duration = Duration::from_secs(2);
 const MIN_FALLBACK_NODE_BYTES: usize = 512 * KIB;
 /// The flows that together may fill that limit. More would compete in the kernel with the connections of payloads.
@@ -48,6 +48,7 @@ pub(super) struct Pacer {
     /// In the fallback, when the payloads so far would have passed the link by themselves.
     payloads_free_at: Time,
     payloads_resume_at: Time,
+    payload_pause_count: u8,
     pub contention: Contention,
     pub recent_delays: RecentDelays,
     congested_until: Time,
@@ -154,7 +155,9 @@ impl Pacer {
         if available < demand.clamp(1, FALLBACK_GRANT_BYTES) {
             // Payloads fill the link by themselves, so they must leave it to the queue for a while.
             if demand > 0 {
-                self.payloads_resume_at = now + PAYLOAD_PAUSE;
+                let is_repeated = now < self.payloads_resume_at + PAYLOAD_PAUSE;
+                self.payload_pause_count = if is_repeated { (self.payload_pause_count + 1).min(4) } else { 0 };
+                self.payloads_resume_at = now + PAYLOAD_PAUSE * (1 << self.payload_pause_count);
             }
             return 0;
         }
