@@ -95,11 +95,13 @@ trait Relay {
         log.append(2).await.unwrap();
     }
 
-    /// Returns the result of a call through a gift, after a pipelined call has expired behind a blocked one.
+    /// Returns the result of a call through a gift, after a pipelined call has expired behind a blocked one. The gift
+    /// waits for a permit of `barrier`, since a host keeps a call that a redeemed gift waits for.
     async fn expire_pipeline(
         &self,
         context: Context,
         target: ServiceRef,
+        barrier: ServiceRef,
         keeps_call: bool,
     ) -> Result<usize, NestedCallError> {
         target.append_after_permit(1).detach()?;
@@ -107,6 +109,7 @@ trait Relay {
         let (pipelined, call) = (call.pipeline(), keeps_call.then_some(call));
         pipelined.closed().await;
         drop(call);
+        barrier.append_after_permit(0).await?;
         Ok(ServiceRef::new(context.node(), Server::default()).append_to(target, 2).await?.unwrap())
     }
 
@@ -272,8 +275,11 @@ async fn pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_referenc
     for keeps_call in [false, true] {
         let (client, host) = start_pair().await;
         host.service.store_reference(host.service.clone()).await?;
-        let call = RelayRef::new(&client, ()).expire_pipeline(host.service.clone(), keeps_call);
+        let barrier = std::sync::Arc::new(Server::default());
+        let barrier_reference = ServiceRef::new(&client, barrier.clone());
+        let call = RelayRef::new(&client, ()).expire_pipeline(host.service.clone(), barrier_reference, keeps_call);
         wait_until(|| host.node.statistics().counters.calls_expired == 1).await;
+        barrier.permits.add_permits(1);
         host.server.permits.add_permits(1);
         assert_eq!(call.await?, Ok(2));
         assert!(host.server.stored.lock().unwrap().is_some(), "keeps_call = {keeps_call}");
