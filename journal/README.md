@@ -1,7 +1,8 @@
 # Journal
 
 One file for each design decision, with the options that lost. Figures are those of the entry's time;
-[docs/performance.md](../docs/performance.md) has the current ones.
+[docs/performance.md](../docs/performance.md) has the current ones. Each `bug-*.md` describes one bug: its symptom, cause,
+fix and test.
 
 ## Handoffs and order
 
