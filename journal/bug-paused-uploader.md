@@ -5,6 +5,6 @@
 - **Cause:** The pool had one queue, and no share for a caller.
 - **Fix:** Each caller has a queue. They are served in turn, and a caller gets at most 3/4 of the threads that the others leave.
 - **Rejected:** Extra threads for other callers, because programs rely on `max_handler_threads` as a limit.
-- **Cost:** A single caller runs 48 `def` methods at once instead of 64. Four paused callers can still hold all 64 threads.
+- **Cost:** A single caller runs 48 `def` methods at once instead of 64.
 - **Test:** `crates/tercet-python/tests/test_handlers.py`: `test_one_caller_does_not_take_every_thread`.
-  `test_several_stalled_callers_do_not_take_every_thread` is expected to fail.
+  bug-stalled-callers.md covers several callers.

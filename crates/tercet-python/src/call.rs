@@ -11,7 +11,7 @@ use pyo3::types::{PyDict, PyTuple};
 use tercet::{CallError, Remote, UnknownReason, Value};
 
 use crate::error::{Error, parse_timeout};
-use crate::exit::run_python_code;
+use crate::exit::call_python;
 use crate::operation::Operation;
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
@@ -64,10 +64,8 @@ impl RemoteMethod {
         static INTERCEPT_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let (target, mut metadata) = (self.target.get().clone_inner()?, self.target.get().metadata.clone());
         if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
-            metadata = run_python_code(py, || {
-                let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
-                intercept_call.call1((&self.name, metadata))?.extract::<Metadata>()
-            })?;
+            let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;
+            metadata = call_python(intercept_call, (&self.name, metadata))?.extract::<Metadata>()?;
         }
         Ok(metadata.into_iter().fold(target, |target, (key, value)| target.with_metadata(key, value)))
     }

@@ -10,9 +10,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
+use pyo3::ffi::PyObject;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyList, PyTuple};
 
-/// How long Python code that blocks, such as an interceptor, can delay the exit.
+/// How long Python code that blocks can delay the exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 static EXITING_THREAD: OnceLock<ThreadId> = OnceLock::new();
@@ -37,11 +40,7 @@ pub fn run_python_code<T>(py: Python<'_>, function: impl FnOnce() -> T) -> T {
 
     if EXITING_THREAD.get().is_some_and(|&id| id != thread::current().id()) {
         TOTAL_DEPTH.fetch_sub(DEPTH.get(), Relaxed);
-        py.detach(|| {
-            loop {
-                thread::park();
-            }
-        });
+        py.detach(park_forever);
     }
     DEPTH.set(DEPTH.get() + 1);
     TOTAL_DEPTH.fetch_add(1, Relaxed);
@@ -49,9 +48,44 @@ pub fn run_python_code<T>(py: Python<'_>, function: impl FnOnce() -> T) -> T {
     function()
 }
 
+fn park_forever() {
+    loop {
+        thread::park();
+    }
+}
+
+/// Calls `function`, which may block beyond `EXIT_TIMEOUT`. If the interpreter ends the thread in it, the unwinding
+/// parks the thread in this frame. PyO3 does the same when it takes the GIL, but declares that calls do not unwind.
+#[expect(unsafe_code, reason = "the process aborts otherwise; see journal/bug-exit-abort.md")]
+pub fn call_python<'py>(
+    function: &Bound<'py, PyAny>,
+    arguments: impl IntoPyObject<'py, Output = Bound<'py, PyTuple>, Error: Into<PyErr>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    unsafe extern "C-unwind" {
+        fn PyObject_CallObject(function: *mut PyObject, arguments: *mut PyObject) -> *mut PyObject;
+    }
+
+    let py = function.py();
+    run_python_code(py, || {
+        let arguments = arguments.into_pyobject(py).map_err(Into::into)?;
+        let guard = scopeguard::guard((), |()| park_forever());
+        // SAFETY: The thread has the GIL, both objects are alive, and `arguments` is a tuple.
+        let result = unsafe { PyObject_CallObject(function.as_ptr(), arguments.as_ptr()) };
+        scopeguard::ScopeGuard::into_inner(guard);
+        // SAFETY: `result` is a new reference, or null after an exception.
+        unsafe { Bound::from_owned_ptr_or_err(py, result) }
+    })
+}
+
+/// Returns the elements of an iterable that may be written in Python.
+pub fn collect_elements<'py>(iterable: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyList>> {
+    Ok(call_python(&iterable.py().get_type::<PyList>(), (iterable,))?.cast_into()?)
+}
+
 /// Converts a path argument. `pathlib` implements `__fspath__` in Python.
 pub fn extract_path(path: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
-    run_python_code(path.py(), || path.extract())
+    static FSPATH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    call_python(FSPATH.import(path.py(), "os", "fspath")?, (path,))?.extract()
 }
 
 /// Waits until no other thread is in [`run_python_code`], and lets none enter it again.

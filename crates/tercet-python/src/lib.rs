@@ -4,6 +4,7 @@
 //! poll the futures; see [`operation`]. Doc comments of Python-visible items are their docstrings.
 
 mod call;
+mod dictionary_probes;
 mod error;
 mod exit;
 mod fork;
@@ -20,6 +21,8 @@ mod reconnecting;
 mod reference;
 mod request;
 mod runtime;
+mod save;
+mod stall;
 mod stream;
 mod value;
 
@@ -44,6 +47,8 @@ mod _native {
         reconnecting::Reconnecting,
         reference::{Reference, Revoker},
         request::{Context, Request},
+        save::Save,
+        stall::start_stall_detection,
         stream::{ByteStream, ByteWriter},
     };
 }

@@ -13,7 +13,7 @@ use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
-use crate::exit::{extract_path, run_python_code};
+use crate::exit::{collect_elements, extract_path};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::received_value::ReceivedValue;
@@ -152,8 +152,7 @@ impl NativeNode {
 }
 
 fn parse_node_ids(texts: &Bound<'_, PyAny>) -> PyResult<HashSet<NodeId>> {
-    let parse_id = |text: PyResult<Bound<'_, PyAny>>| text?.extract::<&str>()?.parse().map_err(to_value_error);
-    run_python_code(texts.py(), || texts.try_iter()?.map(parse_id).collect())
+    collect_elements(texts)?.iter().map(|text| text.extract::<&str>()?.parse().map_err(to_value_error)).collect()
 }
 
 /// Atomically writes a URI to a file with mode 0600. It replaces a file at `path`.

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -21,6 +21,7 @@ use crate::exit::run_python_code;
 use crate::fork::ProcessLocal;
 use crate::notifier::Notifier;
 use crate::runtime::spawn_task;
+use crate::stall::record_wait;
 
 /// Longest delay before a blocked thread handles a signal such as SIGINT.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -83,7 +84,9 @@ impl Operation {
             if let Poll::Ready(result) = future.get_mut()?.poll_unpin(&mut Context::from_waker(&waker)) {
                 return result?.to_python(py);
             }
+            let parked_at = Instant::now();
             py.detach(|| thread::park_timeout(SIGNAL_CHECK_INTERVAL));
+            record_wait(py, parked_at.elapsed())?;
             py.check_signals().inspect_err(|_| self.cancel_wait())?;
         }
     }
@@ -102,9 +105,7 @@ impl Operation {
     #[pyo3(signature = (*exception))]
     fn throw(&self, exception: &Bound<'_, PyTuple>) -> PyResult<()> {
         self.cancel_wait();
-        // The arguments are an instance, or a class with an optional instance and traceback.
-        let instance = exception.iter().find(|argument| argument.is_instance_of::<PyBaseException>());
-        Err(PyErr::from_value(instance.map_or_else(|| exception.get_item(0), Ok)?))
+        Err(extract_thrown_exception(exception)?)
     }
 
     /// Part of the coroutine protocol. It does not affect the operation.
@@ -115,7 +116,7 @@ impl Operation {
     /// Returns the asyncio future for which the task must wait, or raises `StopIteration` with the result.
     ///
     /// No bytecode runs between the completion and the return, so no signal handler can raise there and lose the result.
-    fn resume_task<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    pub fn resume_task<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         static GET_DRIVER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let finish = |result: Result<Arc<Output>, Error>| Err(PyStopIteration::new_err((result?.to_python(py)?,)));
         if let Some(result) = self.future.get()?.clone().now_or_never() {
@@ -132,14 +133,20 @@ impl Operation {
         })
     }
 
-    fn cancel_wait(&self) {
+    pub fn cancel_wait(&self) {
         self.cancellation_hook.iter().for_each(|hook| hook());
     }
 }
 
+/// The `arguments` of `throw` are an instance, or a class with an optional instance and traceback.
+pub fn extract_thrown_exception(arguments: &Bound<'_, PyTuple>) -> PyResult<PyErr> {
+    let instance = arguments.iter().find(|argument| argument.is_instance_of::<PyBaseException>());
+    Ok(PyErr::from_value(instance.map_or_else(|| arguments.get_item(0), Ok)?))
+}
+
 /// The iterator of an `await` expression. It has no state, because `anext` with a default creates one for each step.
 #[pyclass(module = "tercet._native", frozen)]
-pub struct Awaiter(Py<Operation>);
+pub struct Awaiter(pub Py<Operation>);
 
 #[pymethods]
 impl Awaiter {

@@ -8,6 +8,7 @@ use pyo3::types::{PyDict, PyList, PyTuple};
 use serde::Serialize;
 use tercet::Value;
 
+use crate::dictionary_probes::ProbeBudget;
 use crate::error::to_value_error;
 use crate::exit::run_python_code;
 use crate::messages::{MESSAGES_KEY, MessageReader};
@@ -38,13 +39,16 @@ impl<'py> IntoPyObject<'py> for ReceivedValue {
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
         // An allocation can start the garbage collector, which runs finalizers.
-        run_python_code(py, || Converter { py, comparison_budget: BASE_COMPARISON_COUNT }.convert(self.0))
+        let mut converter =
+            Converter { py, comparison_budget: BASE_COMPARISON_COUNT, probe_budget: Default::default() };
+        run_python_code(py, || converter.convert(self.0))
     }
 }
 
 struct Converter<'py> {
     py: Python<'py>,
     comparison_budget: usize,
+    probe_budget: ProbeBudget,
 }
 
 impl<'py> Converter<'py> {
@@ -78,8 +82,8 @@ impl<'py> Converter<'py> {
     }
 
     fn convert_map(&mut self, entries: impl IntoIterator<Item = (Value, Value)>) -> PyResult<Bound<'py, PyAny>> {
-        let (map, mut hash_counts) = (PyDict::new(self.py), HashMap::<isize, usize>::new());
-        for (index, (key, value)) in entries.into_iter().enumerate() {
+        let (mut items, mut hash_counts) = (Vec::new(), HashMap::<isize, usize>::new());
+        for (key, value) in entries {
             // Python hashes text with a secret key.
             let (is_text, mut element_count) = (matches!(key, Value::String(_)), 0);
             let key = self.convert_key(key, &mut element_count)?;
@@ -88,7 +92,15 @@ impl<'py> Converter<'py> {
                 self.charge_comparisons(element_count, *hash_count)?;
                 *hash_count += 1;
             }
-            map.set_item(&key, self.convert(value)?)?;
+            items.push((key, self.convert(value)?));
+        }
+        if !hash_counts.is_empty() {
+            let hashes = items.iter().map(|(key, _)| key.hash()).collect::<PyResult<Vec<_>>>()?;
+            self.probe_budget.charge_dictionary(&hashes)?;
+        }
+        let map = PyDict::new(self.py);
+        for (index, (key, value)) in items.into_iter().enumerate() {
+            map.set_item(&key, value)?;
             if map.len() == index {
                 let key = key.repr()?.to_string();
                 return Err(to_value_error(format!("a map has two keys that are equal in Python: {key:.100}")));

@@ -10,15 +10,17 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt};
 use pyo3::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
 use crate::exit::extract_path;
+use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
+use crate::save::{ReplacementFlag, Save, save_stream};
 
 pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
 
@@ -71,10 +73,11 @@ impl ByteStream {
     }
 
     /// Runs `consumer` on the runtime. The returned function, `close` and the drop of the operation each drop it before
-    /// they return, so that it has no later effect.
+    /// they return, so that it has no later effect. The first two let it finish once `is_replaced` is set.
     fn spawn_consumer<T>(
         &self,
         consumer: impl Future<Output = Result<T, Error>> + Send + 'static,
+        is_replaced: ReplacementFlag,
     ) -> io::Result<(Operation, StopConsumer)>
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
@@ -86,7 +89,15 @@ impl ByteStream {
         }))?;
         let guard = slot.clear_on_drop();
         let operation = Operation::new(outcome.inspect(|_| drop(guard)));
-        Ok((operation, self.stop_consumer.get_or_init(|| Arc::new(move || slot.clear())).clone()))
+        let is_replaced = ProcessLocal::new(is_replaced);
+        let stop = move || {
+            if let Ok(is_replaced) = is_replaced.get().map(|is_replaced| is_replaced.lock())
+                && !*is_replaced
+            {
+                slot.clear();
+            }
+        };
+        Ok((operation, self.stop_consumer.get_or_init(|| Arc::new(stop)).clone()))
     }
 }
 
@@ -123,26 +134,36 @@ impl ByteStream {
     /// Reads the rest of the stream into memory. Dropping the operation stops it.
     fn read_all(&self) -> PyResult<Operation> {
         let mut stream = self.take_inner()?;
-        let (operation, _) = self.spawn_consumer(async move {
+        let read = async move {
             let mut data = Vec::new();
             stream.read_to_end(&mut data).await.map_err(Error::from_stream)?;
             Ok(data)
-        })?;
-        Ok(operation)
+        };
+        Ok(self.spawn_consumer(read, ReplacementFlag::default())?.0)
     }
 
     /// Writes the rest of the stream to a file, and returns the number of bytes.
     ///
     /// The file is created or replaced atomically, and only if the stream is complete. With `sync`, it is on disk
     /// when the operation completes. Dropping the operation, or cancelling or interrupting a wait, stops it.
+    /// Once the file is replaced, a cancelled task gets the result, and is cancelled at its next `await`.
     #[pyo3(signature = (path, *, sync = true))]
-    fn save(&self, #[pyo3(from_py_with = extract_path)] path: PathBuf, sync: bool) -> PyResult<Operation> {
+    fn save(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        sync: bool,
+    ) -> PyResult<Py<Save>> {
         let path = std::path::absolute(&path).map_err(|error| Error::from_file(&path, error))?;
-        let (operation, stop) = self.spawn_consumer(save_stream(self.take_inner()?, path, sync))?;
-        Ok(operation.on_cancellation(move || stop()))
+        let is_replaced = ReplacementFlag::default();
+        let save = save_stream(self.take_inner()?, path, sync, is_replaced.clone());
+        let (operation, stop) = self.spawn_consumer(save, is_replaced.clone())?;
+        let operation = PyClassInitializer::from(operation.on_cancellation(move || stop()));
+        Py::new(py, operation.add_subclass(Save(ProcessLocal::new(is_replaced))))
     }
 
-    /// Discards the rest of the stream, which stops its sender. A read or `save` in progress fails.
+    /// Discards the rest of the stream, which stops its sender. A read fails, as does a `save` that has not yet
+    /// replaced its file.
     fn close(&self) {
         self.inner.clear();
         self.stop_consumer.get().inspect(|stop| stop());
@@ -164,14 +185,6 @@ impl ByteStream {
     fn __anext__(&self) -> io::Result<Operation> {
         Ok(Operation::new(self.read_next()?.map(|chunk| chunk?.ok_or(Error::EndOfIteration))))
     }
-}
-
-async fn save_stream(stream: tercet::ByteStream, path: PathBuf, sync: bool) -> Result<u64, Error> {
-    let stream_error = Arc::new(OnceLock::new());
-    let recorded_error = stream_error.clone();
-    let chunks = stream.inspect_err(move |error| _ = recorded_error.set(Error::Stream(error.to_string())));
-    let result = tercet::ByteStream::from_stream(chunks).save_with_sync(&path, sync).await;
-    result.map_err(|error| stream_error.get().cloned().unwrap_or_else(|| Error::File(error.kind(), error.to_string())))
 }
 
 /// The writing half of `ByteStream.pipe`. Unless `finish` completes, the receiver gets an error instead of the end.

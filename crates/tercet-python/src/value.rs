@@ -5,11 +5,12 @@ use std::collections::HashSet;
 use pyo3::exceptions::{PyOverflowError, PyTypeError};
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use tercet::Value;
 
 use crate::error::{Error, to_value_error};
-use crate::exit::run_python_code;
+use crate::exit::{call_python, collect_elements, run_python_code};
 use crate::messages::{MESSAGES_KEY, MessageReader};
 use crate::pending_result::{MIN_SHARED_BYTES, PendingResult, SharedData};
 use crate::reference::Reference;
@@ -102,7 +103,7 @@ impl Converter {
         // A subclass such as `OrderedDict` has its own order. Another thread may change `map` during the conversion.
         let items: Vec<(Bound<'_, PyAny>, Bound<'_, PyAny>)> = match map.is_exact_instance_of::<PyDict>() {
             true => map.iter().collect(),
-            false => map.call_method0("items")?.try_iter()?.map(|item| item?.extract()).collect::<PyResult<_>>()?,
+            false => collect_elements(&call_python(&map.getattr("items")?, ())?)?.extract()?,
         };
         let mut composite_keys = HashSet::new();
         let entries = items.iter().map(|(key_object, value)| {
@@ -125,16 +126,19 @@ impl Converter {
     }
 
     fn convert_container(&mut self, object: &Bound<'_, PyAny>, depth: usize) -> PyResult<Value> {
+        static GET_ATTRIBUTE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let py = object.py();
         if let Ok(map) = object.cast::<PyDict>() {
             self.convert_map(map, depth)
         } else if object.is_instance_of::<PyList>() || object.is_instance_of::<PyTuple>() {
-            object.try_iter()?.map(|element| self.convert(&element?, depth)).collect::<PyResult<_>>().map(Value::Array)
+            let elements = collect_elements(object)?;
+            elements.iter().map(|element| self.convert(&element, depth)).collect::<PyResult<_>>().map(Value::Array)
         } else if object.get_type().hasattr(intern!(py, "__dataclass_fields__"))? {
             let fields = run_python_code(py, || py.import("dataclasses")?.call_method1("fields", (object,)))?;
             let entries = fields.try_iter()?.map(|field| {
                 let name = field?.getattr("name")?.cast_into::<PyString>()?;
-                Ok((name.to_str()?.into(), self.convert(&object.getattr(&name)?, depth)?))
+                let value = call_python(GET_ATTRIBUTE.import(py, "builtins", "getattr")?, (object, &name))?;
+                Ok((name.to_str()?.into(), self.convert(&value, depth)?))
             });
             entries.collect::<PyResult<_>>().map(Value::Map)
         } else if let Ok(stream) = object.cast::<MessageReader>() {

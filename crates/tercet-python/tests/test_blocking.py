@@ -113,17 +113,52 @@ def test_interpreter_exits_cleanly_while_a_native_call_runs_python_code(statemen
     assert (process.returncode, process.stderr) == (0, "")
 
 
-@pytest.mark.xfail(sys.version_info < (3, 14), strict=True, raises=AssertionError, reason="the exit waits only 1 s")
-def test_interpreter_exits_cleanly_if_a_blocked_interceptor_returns_during_the_finalization() -> None:
-    process = run_script("""
-        import resource, threading, time
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "tercet.set_interceptors([Blocker()]); echo.echo()",
+        "echo.echo(value=Job())",
+        "echo.echo(value=Table())",
+        "echo.echo(value=Rows())",
+        "tercet.load_uri(Blocker())",
+        "tercet.Node(allowed_peers=Rows())",
+        pytest.param(
+            "echo.echo(value=JobWithFinalizer())",
+            marks=pytest.mark.xfail(
+                sys.version_info < (3, 14), strict=True, raises=AssertionError, reason="the exit waits only 1 s"
+            ),
+        ),
+    ],
+)
+def test_interpreter_exits_cleanly_if_blocked_code_returns_during_the_finalization(statement: str) -> None:
+    process = run_script(f"""
+        import dataclasses, resource, threading, time
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         is_called, lock = threading.Event(), threading.Lock()
 
+        def block_thread(*_):
+            is_called.set()
+            lock.acquire()
+
         class Blocker(tercet.Interceptor):
-            def before_call(self, method, metadata):
-                is_called.set()
-                lock.acquire()
+            before_call = __fspath__ = block_thread
+
+        class Table(dict):
+            items = block_thread
+
+        class Rows(list):
+            def __iter__(self):
+                yield block_thread()
+
+        class Text(str):
+            __del__ = block_thread
+
+        @dataclasses.dataclass(init=False)
+        class Job:
+            job_id: None = property(block_thread)
+
+        class JobWithFinalizer(Job):
+            job_id = property(lambda _: Text())
 
         class Output:
             closed = False
@@ -132,9 +167,12 @@ def test_interpreter_exits_cleanly_if_a_blocked_interceptor_returns_during_the_f
                     lock.release()
                     sleep(5)
 
+        def make_call():
+            {statement}
+
         lock.acquire()
-        tercet.set_interceptors([Blocker()])
-        threading.Thread(target=host.host(Echo()).echo, daemon=True).start()
+        echo = host.host(Echo())
+        threading.Thread(target=make_call, daemon=True).start()
         is_called.wait()
         sys.stdout = Output()
     """)

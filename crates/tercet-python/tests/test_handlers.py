@@ -308,30 +308,6 @@ async def test_one_caller_does_not_take_every_thread(host: tercet.Node, client: 
     assert await asyncio.gather(*uploads) == len(pipes) * [0]
 
 
-@pytest.mark.xfail(strict=True, raises=tercet.CallError, reason="each caller gets a share of the free threads")
-async def test_several_stalled_callers_do_not_take_every_thread(client: tercet.Node) -> None:
-    started_calls, may_return = [], threading.Event()
-
-    class Store(BlockingShard):
-        @tercet.method
-        def block(self) -> None:
-            started_calls.append(None)
-            may_return.wait()
-
-    async with (
-        tercet.Node("127.0.0.1:0", max_handler_threads=4) as host,
-        tercet.Node() as first,
-        tercet.Node() as second,
-    ):
-        uri = host.publish("store", host.host(Store()))
-        try:
-            calls = [(await caller.connect(uri)).block() for caller in (first, first, first, second)]
-            await wait_until(lambda: len(started_calls) == len(calls))
-            assert await (await client.connect(uri)).get_tenant().timeout(1) == "none"
-        finally:
-            may_return.set()
-
-
 async def test_intercepted_health_check_needs_no_handler_thread(client: tercet.Node) -> None:
     has_started, may_return = threading.Event(), threading.Event()
 

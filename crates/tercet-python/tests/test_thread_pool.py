@@ -1,13 +1,16 @@
 """Calls that wait for a thread, and the release of threads and descriptors."""
 
 import asyncio
+import contextlib
 import os
 import threading
 import time
+from collections.abc import AsyncIterator
 
 import pytest
 
 import tercet
+from objects import wait_until
 from scripts import run_script
 
 
@@ -186,3 +189,51 @@ async def test_first_call_on_a_gift_can_wait_beyond_its_start_window(
         await asyncio.sleep(2.5)  # The start window is a quarter of `handoff_timeout`.
         worker.may_return.set()
         await call
+
+
+class Store(Worker):
+    def __init__(self) -> None:
+        super().__init__()
+        self.callers: list[str] = []
+
+    @tercet.method
+    def put(self, data: tercet.ByteStream, context: tercet.Context) -> int:
+        self.callers.append(context.caller)
+        return sum(map(len, data))
+
+
+@contextlib.asynccontextmanager
+async def stall_uploads(uri: str, upload_counts: list[int]) -> AsyncIterator[None]:
+    """Starts uploads from one node for each count. They send nothing until the block ends, and must then succeed."""
+    async with contextlib.AsyncExitStack() as stack:
+        writers, uploads = [], []
+        try:
+            for upload_count in upload_counts:
+                node = await stack.enter_async_context(tercet.Node())
+                for _ in range(upload_count):
+                    writer, stream = tercet.ByteStream.pipe()
+                    writers.append(writer)
+                    uploads.append((await node.connect(uri)).put(data=stream))
+            yield
+        finally:
+            for writer in writers:
+                await writer.finish()
+        assert await asyncio.gather(*uploads) == len(uploads) * [0]
+
+
+async def test_several_stalled_callers_do_not_take_every_thread(host: tercet.Node, client: tercet.Node) -> None:
+    store = Store()
+    uri = host.publish("store", host.host(store))
+    async with stall_uploads(uri, 4 * [50] + 70 * [1]):
+        await wait_until(lambda: len(set(store.callers)) == 74)
+        await (await client.connect(uri)).append(value=0).timeout(10)
+        assert len(store.callers) <= 64 + 74, "a caller gets at most one additional thread"
+
+
+async def test_stalled_callers_do_not_exceed_an_explicit_thread_limit(client: tercet.Node) -> None:
+    async with tercet.Node("127.0.0.1:0", max_handler_threads=2) as host:
+        store = Store()
+        async with stall_uploads(host.publish("store", host.host(store)), [1, 1, 1]):
+            await wait_until(lambda: len(store.callers) == 2)
+            await asyncio.sleep(2)
+            assert len(store.callers) == 2

@@ -64,6 +64,35 @@ async def test_keys_with_equal_hashes_are_limited(service: tercet.Reference) -> 
         await service.echo(value=create_entries(12))
 
 
+def create_clustered_keys(slot_count: int) -> list[int]:
+    """Returns keys that fill half of a dictionary's probe cycle, and then keys whose probes follow that run."""
+    keys = [0]
+    while len(keys) < slot_count // 2:
+        keys.append((5 * keys[-1] + 1) % slot_count)
+    occupied_indices, start_indices = set(keys), set(keys[: len(keys) // 2])
+    for key in itertools.count(slot_count):
+        index, perturbation = key % slot_count, key
+        while perturbation and index in occupied_indices:
+            perturbation >>= 5
+            index = (5 * index + perturbation + 1) % slot_count
+        if not perturbation and index in start_indices:
+            keys.append(key)
+        if len(keys) > 0.6 * slot_count:
+            break
+    return keys
+
+
+async def test_keys_with_one_probe_sequence_are_limited(service: tercet.Reference) -> None:
+    with pytest.raises(tercet.NotExecutedError, match="probes"):
+        await service.echo(value=dict.fromkeys(create_clustered_keys(2**15)))
+
+
+@pytest.mark.parametrize("step", [1, -1, 1000, 2**12, 2**20, 2**32, 2**44, 2**64, 0.1, 2**-20])
+async def test_regular_keys_are_not_limited(service: tercet.Reference, step: float) -> None:
+    entries = dict.fromkeys(index * step for index in range(87_000))  # Nearly fills a table.
+    assert await service.echo(value=entries) == entries
+
+
 async def test_ordered_dictionary_keeps_its_order(service: tercet.Reference) -> None:
     entries = collections.OrderedDict(a=1, b=2, c=3)
     entries.move_to_end("a")

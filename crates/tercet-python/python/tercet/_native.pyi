@@ -26,12 +26,14 @@ __all__ = [
     "Request",
     "RequestQueue",
     "Revoker",
+    "Save",
     "enable_call_interception",
     "finish_fork_in_child",
     "load_uri",
     "open_log_socket",
     "save_uri",
     "set_builtin_interception",
+    "start_stall_detection",
     "stop_other_threads",
 ]
 
@@ -175,8 +177,14 @@ def load_uri(path: str | os.PathLike[str]) -> str: ...
 def enable_call_interception() -> None: ...
 def open_log_socket() -> int: ...
 def set_builtin_interception(is_enabled: bool) -> None: ...
+def start_stall_detection() -> None: ...
 def stop_other_threads() -> None: ...
 def finish_fork_in_child() -> dict[int, int]: ...
+
+@final
+class Save(Operation[int]):
+    @property
+    def _is_replaced(self) -> bool: ...
 
 @final
 class NativeNode:

@@ -14,6 +14,7 @@ from tercet._logging import start_log_thread
 from tercet._native import NativeNode, NodeKey, Operation, Reconnecting, Reference
 from tercet._thread_pool import ThreadPool
 
+_DEFAULT_THREAD_COUNT = 64
 # How long calls in progress may delay the end of a `with` statement after Ctrl-C.
 _INTERRUPTED_SHUTDOWN_TIMEOUT = timedelta(milliseconds=300)
 
@@ -27,7 +28,8 @@ class Node:
         key: The node's identity. Default: a new key, so URIs do not survive a restart.
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
         max_handler_threads: Number of `def` methods that can run at the same time. One caller gets at most 3/4 of
-            the threads that the others leave free.
+            the threads that the others leave free. Default: 64, and one more for each caller that would otherwise wait
+            for methods that have waited 1 s for peers.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
     """
@@ -39,12 +41,15 @@ class Node:
         advertise: Sequence[str] = (),
         key: NodeKey | None = None,
         config: str | os.PathLike[str] | dict[str, Any] | None = None,
-        max_handler_threads: int = 64,
+        max_handler_threads: int | None = None,
         name: str | None = None,
         allowed_peers: Iterable[str] | None = None,
     ) -> None:
         start_log_thread()
-        self._executor = ThreadPool(max_handler_threads)
+        if max_handler_threads is None:
+            self._executor = ThreadPool(_DEFAULT_THREAD_COUNT, replaces_stalled_threads=True)
+        else:
+            self._executor = ThreadPool(max_handler_threads)
         self._node = NativeNode(listen, advertise, key, config, name, allowed_peers)
         self._dispatcher: Dispatcher | None = None
         self._dispatcher_lock = threading.Lock()

@@ -165,13 +165,19 @@ impl ByteStream {
     /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
     /// its owner, group and permissions as far as this process can set them, and never gains a reader.
     pub async fn save(self, path: impl AsRef<Path>) -> io::Result<u64> {
-        self.save_with_sync(path, true).await
+        self.save_with_sync(path, true, Arc::default()).await
     }
 
-    /// Like [`save`](Self::save), but synchronizes the file only if `is_durable`. For the Python package.
+    /// Like [`save`](Self::save), but synchronizes the file only if `is_durable`, and replaces it under the lock of
+    /// `is_replaced`, which it then sets. For the Python package.
     #[doc(hidden)]
-    pub async fn save_with_sync(self, path: impl AsRef<Path>, is_durable: bool) -> io::Result<u64> {
-        save::save_stream(self, path.as_ref(), is_durable).await
+    pub async fn save_with_sync(
+        self,
+        path: impl AsRef<Path>,
+        is_durable: bool,
+        is_replaced: Arc<Mutex<bool>>,
+    ) -> io::Result<u64> {
+        save::save_stream(self, path.as_ref(), is_durable, is_replaced).await
     }
 
     /// Writes the rest of the stream at the current position of `file`, without synchronizing it. Returns the file and

@@ -4,18 +4,25 @@ use std::fs::{File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tempfile::TempPath;
 
 use super::ByteStream;
 use super::blocking::{Cancellation, run_job};
 use super::file::{add_path, write_stream};
 
-pub(super) async fn save_stream(stream: ByteStream, path: &Path, is_durable: bool) -> io::Result<u64> {
+pub(super) async fn save_stream(
+    stream: ByteStream,
+    path: &Path,
+    is_durable: bool,
+    is_replaced: Arc<Mutex<bool>>,
+) -> io::Result<u64> {
     let target = std::path::absolute(path)?;
     let (file, replacement) = run_job(|_| Replacement::create(target)).await.map_err(|error| add_path(error, path))?;
     let (file, length) = write_stream(stream, file).await?;
-    let commit = run_job(move |cancellation| replacement.commit(&file, is_durable, cancellation));
+    let commit = run_job(move |cancellation| replacement.commit(&file, is_durable, &is_replaced, cancellation));
     commit.await.map(|()| length).map_err(|error| add_path(error, path))
 }
 
@@ -48,13 +55,20 @@ impl Replacement {
         Ok((file, Self { path, directory, temporary_path: Some(name) }))
     }
 
-    fn commit(self, file: &File, is_durable: bool, cancellation: &Cancellation) -> io::Result<()> {
+    fn commit(
+        self,
+        file: &File,
+        is_durable: bool,
+        is_replaced: &Mutex<bool>,
+        cancellation: &Cancellation,
+    ) -> io::Result<()> {
         let Self { path, directory, temporary_path } = self;
         if let Some(metadata) = find_regular_file(&path)? {
             copy_access_rights(&path, &metadata, file)?;
         }
         let synchronize_file = |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
         synchronize_file(file)?;
+        let mut is_replaced = is_replaced.lock();
         cancellation.run_effect(|| {
             let temporary_path = match temporary_path {
                 #[cfg(target_os = "linux")]
@@ -63,6 +77,8 @@ impl Replacement {
             };
             temporary_path.persist(&path).map_err(|error| error.error)
         })?;
+        *is_replaced = true;
+        drop(is_replaced);
         match synchronize_file(&directory) {
             // Some file systems have no such operation.
             Err(error) if !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {

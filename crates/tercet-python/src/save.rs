@@ -1,0 +1,61 @@
+//! The operation of `ByteStream.save`, which a cancellation can stop only until it has replaced its file.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use futures_util::TryStreamExt;
+use parking_lot::Mutex;
+use pyo3::exceptions::asyncio::CancelledError;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyTuple;
+
+use crate::error::Error;
+use crate::exit::call_python;
+use crate::fork::ProcessLocal;
+use crate::operation::{Awaiter, Operation, extract_thrown_exception};
+
+/// Whether the file was replaced. Holding its lock delays the replacement.
+pub type ReplacementFlag = Arc<Mutex<bool>>;
+
+pub async fn save_stream(
+    stream: tercet::ByteStream,
+    path: PathBuf,
+    sync: bool,
+    is_replaced: ReplacementFlag,
+) -> Result<u64, Error> {
+    let stream_error = Arc::new(OnceLock::new());
+    let recorded_error = stream_error.clone();
+    let chunks = stream.inspect_err(move |error| _ = recorded_error.set(Error::Stream(error.to_string())));
+    let result = tercet::ByteStream::from_stream(chunks).save_with_sync(&path, sync, is_replaced).await;
+    result.map_err(|error| stream_error.get().cloned().unwrap_or_else(|| Error::File(error.kind(), error.to_string())))
+}
+
+/// A `save` in progress. A wait for it raises `CancelledError` only if the file was not replaced, and never will be.
+#[pyclass(module = "tercet._native", frozen, extends = Operation)]
+pub struct Save(pub ProcessLocal<ReplacementFlag>);
+
+#[pymethods]
+impl Save {
+    #[getter]
+    fn _is_replaced(&self) -> bool {
+        self.0.get().is_ok_and(|is_replaced| *is_replaced.lock())
+    }
+
+    fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        static AWAIT_SAVE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let awaiter = Awaiter(this.as_super().clone().unbind());
+        call_python(AWAIT_SAVE.import(this.py(), "tercet._event_loop", "await_save")?, (this, awaiter))
+    }
+
+    /// Part of the coroutine protocol. The task has no other work, so it ends with the outcome.
+    #[pyo3(signature = (*exception))]
+    fn throw<'py>(this: &Bound<'py, Self>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
+        let (operation, error) = (this.as_super().get(), extract_thrown_exception(exception)?);
+        operation.cancel_wait();
+        match error.is_instance_of::<CancelledError>(this.py()) && this.get()._is_replaced() {
+            true => operation.resume_task(this.py()),
+            false => Err(error),
+        }
+    }
+}

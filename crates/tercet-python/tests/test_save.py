@@ -1,0 +1,67 @@
+"""The outcome of a `save` that is cancelled around the replacement of its file."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+import tercet
+
+
+def start_save(path: Path) -> tuple[tercet.ByteStream, tercet.Operation[int], Callable[[], None]]:
+    """The returned function ends the stream, and blocks the event loop until the file exists."""
+    writer, stream = tercet.ByteStream.pipe()
+    writer.write(b"data").wait()
+
+    def replace_file() -> None:
+        writer.finish().wait()
+        while not path.exists():
+            time.sleep(0)
+
+    return stream, stream.save(path), replace_file
+
+
+async def test_timeout_after_the_replacement_lets_save_succeed(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    async with asyncio.timeout(None) as timeout:
+        asyncio.get_running_loop().call_soon(replace_file)
+        timeout.reschedule(0)
+        assert await save == 4
+    assert timeout.expired()
+    await asyncio.sleep(0.01)  # The cancellation has ended with its timeout.
+
+
+async def test_task_that_is_cancelled_after_the_replacement_has_the_result(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    task = asyncio.create_task(save)
+    await asyncio.sleep(0)
+    replace_file()
+    task.cancel()
+    assert await task == 4
+
+
+@pytest.mark.parametrize("has_timeout", [False, True])
+async def test_cancellation_after_the_replacement_arrives_at_the_next_wait(tmp_path: Path, has_timeout: bool) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    lengths = []
+
+    async def save_and_sleep() -> None:
+        async with asyncio.timeout(0 if has_timeout else None):
+            lengths.append(await save)
+        await asyncio.sleep(10)
+
+    task = asyncio.create_task(save_and_sleep())
+    asyncio.get_running_loop().call_soon(lambda: (replace_file(), task.cancel("reason")))
+    with pytest.raises(asyncio.CancelledError):
+        await task
+    assert (lengths, task.cancelling()) == ([4], 1)
+
+
+def test_close_after_the_replacement_lets_save_succeed(tmp_path: Path) -> None:
+    for index in range(20):  # Each `close` races with the synchronization of the directory.
+        stream, save, replace_file = start_save(tmp_path / str(index))
+        replace_file()
+        stream.close()
+        assert save.wait() == 4
