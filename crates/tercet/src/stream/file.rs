@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
@@ -163,7 +163,8 @@ fn read_cached_bytes(_: &File, _: &mut [u8]) -> io::Result<usize> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
-pub(super) async fn write_stream(mut stream: ByteStream, mut file: File) -> io::Result<(File, u64)> {
+/// Unless `is_shared`, nobody reads `file` after a drop of the future, which then does not wait for a write.
+pub(super) async fn write_stream(mut stream: ByteStream, mut file: File, is_shared: bool) -> io::Result<(File, u64)> {
     let mut length = 0;
     while let Some(chunk) = stream.chunk().await? {
         let (mut batch_bytes, mut batch) = (chunk.len(), vec![chunk]);
@@ -175,14 +176,14 @@ pub(super) async fn write_stream(mut stream: ByteStream, mut file: File) -> io::
             batch.push(chunk);
         }
         length += batch_bytes as u64;
-        file = run_job(move |cancellation| write_batch(&file, &batch, cancellation).map(|()| file)).await?;
+        file = run_job(move |cancellation| write_batch(&file, &batch, is_shared, cancellation).map(|()| file)).await?;
     }
     Ok((file, length))
 }
 
-fn write_batch(mut file: &File, batch: &[Bytes], cancellation: &Cancellation) -> io::Result<()> {
-    // A drop must not wait for the reader of a pipe, and need not wait for a file without a name.
-    let is_shared_file = file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.nlink() > 0);
+fn write_batch(mut file: &File, batch: &[Bytes], is_shared: bool, cancellation: &Cancellation) -> io::Result<()> {
+    // A drop must not wait for the reader of a pipe.
+    let is_shared_file = is_shared && file.metadata().is_ok_and(|metadata| metadata.is_file());
     batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared_file {
         true => cancellation.run_effect(|| file.write_all(bytes)),
         false => cancellation.check_active().and_then(|()| file.write_all(bytes)),

@@ -160,7 +160,8 @@ impl ByteStream {
     /// Stores the rest of the stream as the file `path`, and returns its length.
     ///
     /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
-    /// fails or this future is dropped before that, nothing is left behind. The directory must be readable.
+    /// fails or this future is dropped before that, nothing is left behind. A drop never changes the file afterwards, but
+    /// one during the rename or the directory's synchronization finds the new file in place. The directory must be readable.
     ///
     /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
     /// its owner, group and permissions as far as this process can set them, and never gains a reader.
@@ -181,9 +182,10 @@ impl ByteStream {
     }
 
     /// Writes the rest of the stream at the current position of `file`, without synchronizing it. Returns the file and
-    /// the number of bytes written. A regular file does not change after this future is dropped.
+    /// the number of bytes written. A regular file does not change after this future is dropped, so the drop waits for a
+    /// write that is under way. That has at most 1 MiB.
     pub async fn write_to_file(self, file: File) -> io::Result<(File, u64)> {
-        file::write_stream(self, file).await
+        file::write_stream(self, file, true).await
     }
 
     /// Takes ownership of the incoming stream `id`.

@@ -21,8 +21,11 @@ pub(super) async fn save_stream(
 ) -> io::Result<u64> {
     let target = std::path::absolute(path)?;
     let (file, replacement) = run_job(|_| Replacement::create(target)).await.map_err(|error| add_path(error, path))?;
-    let (file, length) = write_stream(stream, file).await?;
-    let commit = run_job(move |cancellation| replacement.commit(&file, is_durable, &is_replaced, cancellation));
+    // A drop removes the temporary file at once, even if a job still has it.
+    let _guard = scopeguard::guard(replacement.temporary_path.clone(), |name| drop(name.lock().take()));
+    let (file, length) = write_stream(stream, file, false).await?;
+    let synchronize_file = move |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
+    let commit = run_job(move |cancellation| replacement.commit(&file, synchronize_file, &is_replaced, cancellation));
     commit.await.map(|()| length).map_err(|error| add_path(error, path))
 }
 
@@ -32,7 +35,7 @@ struct Replacement {
     /// Opened in advance, because that can fail.
     directory: File,
     /// `None` for a file without a name, which the kernel removes even if the process is killed.
-    temporary_path: Option<TempPath>,
+    temporary_path: Arc<Mutex<Option<TempPath>>>,
 }
 
 impl Replacement {
@@ -47,18 +50,18 @@ impl Replacement {
         let directory = File::open(get_directory(&path))?;
         #[cfg(target_os = "linux")]
         if let Some(file) = linux::create_unnamed_file(&directory, mode) {
-            return Ok((file, Self { path, directory, temporary_path: None }));
+            return Ok((file, Self { path, directory, temporary_path: Arc::default() }));
         }
         let permissions = Permissions::from_mode(mode);
         let (file, name) =
             tempfile::Builder::new().permissions(permissions).tempfile_in(get_directory(&path))?.into_parts();
-        Ok((file, Self { path, directory, temporary_path: Some(name) }))
+        Ok((file, Self { path, directory, temporary_path: Arc::new(Some(name).into()) }))
     }
 
     fn commit(
         self,
         file: &File,
-        is_durable: bool,
+        synchronize_file: impl Fn(&File) -> io::Result<()>,
         is_replaced: &Mutex<bool>,
         cancellation: &Cancellation,
     ) -> io::Result<()> {
@@ -66,15 +69,19 @@ impl Replacement {
         if let Some(metadata) = find_regular_file(&path)? {
             copy_access_rights(&path, &metadata, file)?;
         }
-        let synchronize_file = |file: &File| if is_durable { file.sync_all() } else { Ok(()) };
         synchronize_file(file)?;
+        #[cfg(target_os = "linux")]
+        if temporary_path.lock().is_none() {
+            cancellation.run_effect(|| {
+                *temporary_path.lock() = Some(linux::link_unnamed_file(file, get_directory(&path))?);
+                Ok(())
+            })?;
+            // Without a journal, nothing else writes the link count, and recovery removes a file whose count is 0.
+            synchronize_file(file)?;
+        }
         let mut is_replaced = is_replaced.lock();
         cancellation.run_effect(|| {
-            let temporary_path = match temporary_path {
-                #[cfg(target_os = "linux")]
-                None => linux::link_unnamed_file(file, get_directory(&path))?,
-                temporary_path => temporary_path.ok_or(ErrorKind::NotFound)?,
-            };
+            let temporary_path = temporary_path.lock().take().ok_or(ErrorKind::NotFound)?;
             temporary_path.persist(&path).map_err(|error| error.error)
         })?;
         *is_replaced = true;
@@ -171,5 +178,29 @@ mod linux {
         is_present(fs::fremovexattr(file, ACCESS_LIST_NAME))?;
         let has_list = is_present(fs::getxattr(path, ACCESS_LIST_NAME, spare_capacity(&mut list)).map(drop))?;
         Ok(!has_list || has_same_group && fs::fsetxattr(file, ACCESS_LIST_NAME, &list, XattrFlags::empty()).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn link_count_is_synchronized_before_the_earlier_file_is_replaced() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("artifact");
+        let (file, replacement) = Replacement::create(path.clone())?;
+        let durable_link_count = Cell::new(0);
+        let synchronize_file = |file: &File| {
+            if !path.exists() && file.metadata()?.is_file() {
+                durable_link_count.set(file.metadata()?.nlink());
+            }
+            Ok(())
+        };
+        replacement.commit(&file, synchronize_file, &Mutex::default(), &Cancellation::default())?;
+        assert_eq!((durable_link_count.get(), path.exists()), (1, true));
+        Ok(())
     }
 }
