@@ -7,6 +7,6 @@
 - **Fix:** Arrays and maps are allocated at their length. A payload decodes at most 4,194,304 values without a static type, and a
   container's header is checked before its content. Arguments that a running handler keeps are its own memory, as typed ones are,
   and are charged only at their encoded size.
-- **Cost:** A `Vec<u8>` over 8 MiB no longer decodes without a static type; `Bytes` does. A first limit of 4 MiB refused
-  ordinary payloads.
+- **Cost:** A `Vec<u8>` over 8 MiB no longer decodes into an argument of type `Value`; `Bytes` does. Stricter limits refused
+  [ordinary payloads](bug-large-vector.md).
 - **Test:** `src/payload/tests.rs`: `only_untyped_values_are_limited_in_number`.

@@ -116,7 +116,7 @@ pub struct IncomingCall<'a> {
 impl IncomingCall<'_> {
     /// Takes and decodes the arguments.
     pub fn decode_arguments<T: DeserializeOwned>(&mut self) -> Result<T, RequestError> {
-        std::mem::take(&mut self.arguments).decode().map_err(RequestError::InvalidArguments)
+        std::mem::take(&mut self.arguments).decode_arguments().map_err(RequestError::InvalidArguments)
     }
 
     /// Creates the handler's context.

@@ -16,7 +16,7 @@ use super::format::{
     BYTE_SEQUENCE_TYPE, ContainerDepth, Error, I128_TYPE, REFERENCE_TYPE, SOME_NIL_TYPE, STREAM_TYPE, U128_TYPE,
     WrapperDepth,
 };
-use super::shortcut::bypass_visitor;
+use super::shortcut::{bypass_visitor, fills_serde_buffer};
 use crate::Bytes;
 
 /// Some collections reserve memory for a size hint, which comes from a length prefix that can be false.
@@ -35,22 +35,34 @@ pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a,
     decode_buffer(payload.into(), 0)
 }
 
+/// Like [`decode_payload`], for a payload that a peer has sent without being asked.
+#[inline]
+pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>) -> Result<T, String> {
+    run_decoder(Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) })
+}
+
 /// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
 #[inline(always)]
 pub(crate) fn decode_buffer<T: DeserializeOwned>(buffer: Cow<'_, [u8]>, offset: usize) -> Result<T, String> {
-    let mut decoder = Decoder::new(buffer, offset);
+    run_decoder(Decoder::new(buffer, offset))
+}
+
+#[inline(always)]
+fn run_decoder<T: DeserializeOwned>(mut decoder: Decoder<'_>) -> Result<T, String> {
+    let offset = decoder.offset;
     match T::deserialize(&mut decoder) {
         Ok(value) if decoder.offset == decoder.payload.len() => Ok(value),
         Ok(_) => Err(format!("the payload has {} bytes after its value", decoder.payload.len() - decoder.offset)),
         Err(error) if decoder.is_buffer_taken => Err(error.to_string()),
-        Err(error) => Err(explain_error::<T>(decoder.payload[offset..].into(), error)),
+        Err(error) => Err(explain_error::<T>(&decoder, offset, error)),
     }
 }
 
 /// Decodes the payload again to find the failing field. Tracking the path allocates, so valid payloads skip it.
 #[cold]
-fn explain_error<T: DeserializeOwned>(payload: Cow<'_, [u8]>, error: Error) -> String {
-    match serde_path_to_error::deserialize::<_, T>(&mut Decoder::new(payload, 0)) {
+fn explain_error<T: DeserializeOwned>(failed: &Decoder<'_>, offset: usize, error: Error) -> String {
+    let mut decoder = Decoder { is_arguments: failed.is_arguments, ..Decoder::new(failed.payload[offset..].into(), 0) };
+    match serde_path_to_error::deserialize::<_, T>(&mut decoder) {
         Err(located) if located.path().iter().len() > 0 => format!("`{}`: {error}", located.path()),
         _ => error.to_string(),
     }
@@ -89,6 +101,7 @@ struct Decoder<'a> {
     visited_some_count: u8,
     total_some_count: usize,
     untyped_value_count: usize,
+    is_arguments: bool,
 }
 
 impl<'a> Decoder<'a> {
@@ -211,14 +224,17 @@ impl<'a> Decoder<'a> {
 
     /// Counts the values inside `token` against `MAX_UNTYPED_VALUES`.
     #[inline]
-    fn count_untyped_values(&mut self, token: &Token) -> Result<()> {
+    fn count_untyped_values<'de, V: Visitor<'de>>(&mut self, token: &Token) -> Result<()> {
         // A false length has its own error.
         let remaining_bytes = self.payload.len() - self.offset;
         self.untyped_value_count += match token {
             Token::Array(count) => remaining_bytes.min(*count),
             Token::Map(count) => remaining_bytes.min(count.saturating_mul(2)),
-            // A byte has no allocation of its own, which doubles the memory of a short string.
-            Token::Extension(BYTE_SEQUENCE_TYPE, range) => range.len().div_ceil(2),
+            // Bytes count only where a peer can make many handlers keep them. A byte has no allocation of its own, which
+            // doubles the memory of a short string.
+            Token::Extension(BYTE_SEQUENCE_TYPE, range) if self.is_arguments && !fills_serde_buffer::<V>() => {
+                range.len().div_ceil(2)
+            }
             Token::Extension(REFERENCE_TYPE | STREAM_TYPE, _) => MARKER_VALUE_COUNT,
             Token::Extension(SOME_NIL_TYPE, _) => 1,
             _ => return Ok(()),
@@ -321,7 +337,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'_> {
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         let token = self.read_token()?;
-        self.count_untyped_values(&token)?;
+        self.count_untyped_values::<V>(&token)?;
         match token {
             Token::Extension(kind @ (REFERENCE_TYPE | STREAM_TYPE), range) if range.len() == 4 => {
                 visit_attachment(kind, (&self.payload[range]).get_u32(), visitor)

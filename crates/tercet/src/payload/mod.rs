@@ -135,4 +135,9 @@ impl Received {
     pub(crate) fn decode<T: DeserializeOwned>(self) -> Result<T, String> {
         attachment::provide(self.tables, || decode_payload(self.payload))
     }
+
+    #[inline]
+    pub(crate) fn decode_arguments<T: DeserializeOwned>(self) -> Result<T, String> {
+        attachment::provide(self.tables, || decode::decode_arguments(self.payload))
+    }
 }

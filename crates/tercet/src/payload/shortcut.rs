@@ -21,26 +21,42 @@ impl LifetimeFree for Vec<u8> {}
 #[inline]
 #[expect(unsafe_code)]
 pub(super) fn bypass_visitor<'de, V: Visitor<'de>, T: LifetimeFree>(create: impl FnOnce() -> T) -> Option<V::Value> {
-    if typeid::of::<V::Value>() != TypeId::of::<T>() || identify_visitor::<T>() != Some(typeid::of::<V>()) {
+    if typeid::of::<V::Value>() != TypeId::of::<T>() || identify_visitor::<T>()?.visitor != typeid::of::<V>() {
         return None;
     }
     // SAFETY: `V::Value` equals `T` up to lifetimes, and `T` has none. The original is not dropped.
     Some(unsafe { std::mem::transmute_copy::<T, V::Value>(&ManuallyDrop::new(create())) })
 }
 
-fn identify_visitor<T: DeserializeOwned>() -> Option<TypeId> {
+/// Whether `V` builds the private buffer of `tag`, `untagged` and `flatten`, which is freed before decoding ends.
+pub(super) fn fills_serde_buffer<'de, V: Visitor<'de>>() -> bool {
+    #[derive(serde::Deserialize)]
+    #[serde(untagged)]
+    enum Buffered {
+        Unit,
+    }
+
+    identify_visitor::<Buffered>().is_some_and(|types| types.value == typeid::of::<V::Value>())
+}
+
+struct VisitorTypes {
+    visitor: TypeId,
+    value: TypeId,
+}
+
+fn identify_visitor<T: DeserializeOwned>() -> Option<VisitorTypes> {
     let mut visitor_id = None;
     _ = T::deserialize(VisitorProbe(&mut visitor_id));
     visitor_id
 }
 
-struct VisitorProbe<'a>(&'a mut Option<TypeId>);
+struct VisitorProbe<'a>(&'a mut Option<VisitorTypes>);
 
 impl<'de> Deserializer<'de> for VisitorProbe<'_> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
-        *self.0 = Some(typeid::of::<V>());
+        *self.0 = Some(VisitorTypes { visitor: typeid::of::<V>(), value: typeid::of::<V::Value>() });
         Err(Error::custom(""))
     }
 

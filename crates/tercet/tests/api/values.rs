@@ -5,7 +5,8 @@ use std::net::IpAddr;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tercet::{ByteStream, Remote, Value};
+use tercet::__private::Method;
+use tercet::{ByteStream, Call, Remote, Value};
 
 use crate::support::*;
 
@@ -29,8 +30,19 @@ struct Route {
     target: ServiceRef,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Request {
+    Put { data: Vec<u8> },
+}
+
 #[tercet::interface]
 trait Store {
+    async fn put(&self, request: Request) -> Vec<u8> {
+        let Request::Put { data } = request;
+        data
+    }
+
     async fn route(&self, upload: Upload) -> Option<String> {
         let Upload::Routed { data, route } = upload else { return None };
         Some(format!("{} {:?}", route.origin, route.target.upload(ByteStream::from_stream(data)).await))
@@ -58,6 +70,18 @@ async fn large_byte_vector_and_nested_option_arrive_equal() -> Result<()> {
     let (_host, store) = host_remotely(|node| StoreRef::new(node, ())).await;
     let data = vec![255; 11 << 20];
     assert!(store.echo(data.clone(), Some(None)).await? == (data, Some(None)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn large_byte_vector_arrives_in_a_tagged_argument_and_an_untyped_result() -> Result<()> {
+    let (_host, store) = host_remotely(|node| StoreRef::new(node, ())).await;
+    let (length, method) = (9 << 20, Method { interface: "", name: "put".into(), returns_reference: false });
+    let arguments = HashMap::from([("request", Request::Put { data: vec![255; length] })]);
+    let Value::Array(elements) = Call::start(store.as_reference(), method, &arguments).await? else {
+        panic!("expected an array")
+    };
+    assert!(elements.len() == length && elements.iter().all(|element| *element == Value::from(255)));
     Ok(())
 }
 
