@@ -32,6 +32,7 @@ pub(crate) struct FileReader {
     prefix: Vec<u8>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
+    end_check: Option<JoinHandle<io::Result<()>>>,
     /// Present while a pipe, socket or terminal has nothing to read. It is never read, so its mode does not matter.
     readiness: Option<pipe::Receiver>,
     /// Cleared if the file system cannot read without blocking.
@@ -49,6 +50,7 @@ impl FileReader {
             prefix: Vec::new(),
             allocator: BufferAllocator::default(),
             read: None,
+            end_check: None,
             readiness: None,
             supports_cached_reads: true,
         }
@@ -58,9 +60,9 @@ impl FileReader {
     pub(super) fn poll_read(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
         // A file under /proc/sys has the length 0, and ends after its first read however short that was.
         let max_length = if self.expected_length == Some(0) { max_length.max(MIN_READ_BYTES) } else { max_length };
-        let chunk = ready!(self.poll_chunk(context, max_length))?;
+        let chunk = if self.end_check.is_some() { Bytes::new() } else { ready!(self.poll_chunk(context, max_length))? };
         if chunk.is_empty() {
-            self.check_end()?;
+            ready!(self.poll_end(context))?;
         } else if self.is_regular() {
             self.prefix.extend_from_slice(&chunk[..chunk.len().min(MAX_PREFIX_BYTES - self.prefix.len())]);
         }
@@ -68,24 +70,17 @@ impl FileReader {
     }
 
     /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
-    fn check_end(&mut self) -> io::Result<()> {
-        let Some(initial_version @ (initial_length, _)) = self.initial_version else { return Ok(()) };
-        let version @ (length, _) = get_version(&self.file.metadata()?);
-        if version == initial_version {
-            return Ok(());
-        }
-        let position = self.file.stream_position()?;
-        if length > initial_length && (initial_length..=length).contains(&position) {
-            let Some(expected_length) = self.expected_length else { return Ok(()) };
-            let mut prefix = vec![0; self.prefix.len()];
-            if self.file.read_exact_at(&mut prefix, initial_length - expected_length).is_ok() && prefix == self.prefix {
-                return Ok(());
+    fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let end_check = match (&mut self.end_check, self.initial_version) {
+            (Some(end_check), _) => end_check,
+            (None, Some(version @ (length, _))) if version != get_version(&self.file.metadata()?) => {
+                let (file, prefix) = (self.file.clone(), std::mem::take(&mut self.prefix));
+                let prefix_offset = self.expected_length.map(|expected_length| length - expected_length);
+                self.end_check.insert(spawn_job(move || check_append(&file, length, &prefix, prefix_offset))?)
             }
-        }
-        let message = format!(
-            "the file of initially {initial_length} bytes was truncated or rewritten; it was read up to offset {position}"
-        );
-        Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
+            _ => return Poll::Ready(Ok(())),
+        };
+        Pin::new(end_check).poll(context)?
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
@@ -144,6 +139,26 @@ impl FileReader {
             }
         }
     }
+}
+
+/// Fails unless a changed `file` has only grown from `initial_length`, and was read beyond that.
+fn check_append(mut file: &File, initial_length: u64, prefix: &[u8], prefix_offset: Option<u64>) -> io::Result<()> {
+    let position = file.stream_position()?;
+    // A write changes the modification time before the length. It holds the inode's lock, which most file systems take to
+    // seek data, and XFS to read.
+    _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(position));
+    file.seek(io::SeekFrom::Start(position))?;
+    file.read_at(&mut [0], 0)?;
+    let (length, mut current_prefix) = (file.metadata()?.len(), vec![0; prefix.len()]);
+    let has_prefix = |offset| file.read_exact_at(&mut current_prefix, offset).is_ok() && current_prefix == prefix;
+    if length > initial_length && (initial_length..=length).contains(&position) && prefix_offset.is_none_or(has_prefix)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "the file of initially {initial_length} bytes was truncated or rewritten; it was read up to offset {position}"
+    );
+    Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
 }
 
 fn get_version(metadata: &Metadata) -> (u64, Option<SystemTime>) {

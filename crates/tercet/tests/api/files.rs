@@ -211,3 +211,23 @@ async fn file_that_is_rewritten_while_it_is_read_fails_its_stream() -> Result<()
     }
     Ok(())
 }
+
+/// An append changes the modification time before the length.
+#[tokio::test]
+async fn append_that_is_under_way_fails_no_stream() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("log");
+    let (sender, receiver) = mpsc::sync_channel::<File>(0);
+    std::thread::spawn(move || receiver.iter().try_for_each(|mut file| (0..4).try_for_each(|_| file.write_all(b"a"))));
+    for _ in 0..500 {
+        _ = fs::remove_file(&path);
+        let file = File::create(&path)?;
+        file.set_modified(std::time::SystemTime::UNIX_EPOCH)?;
+        let stream = ByteStream::from_file(File::open(&path)?);
+        sender.send(file)?;
+        let start = std::time::Instant::now();
+        while path.metadata()?.mtime() == 0 && start.elapsed().as_millis() < 2 {}
+        read_to_end(stream).await?;
+    }
+    Ok(())
+}
