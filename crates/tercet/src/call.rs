@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tercet_proto::{CallId, MethodName, OutgoingCall};
 
 use crate::attempt::AttemptShare;
-use crate::context::{NestedCall, ParentWatch};
+use crate::context::{CallLifetime, NestedCall};
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
@@ -80,10 +80,11 @@ impl<T> Call<T> {
     ///
     /// Returns [`CallError::NotExecuted`] if the call has already been refused, for example because the reference is
     /// broken or its queue is full. Later calls then proceed without it. See [`Remote::writable`].
-    /// A call that has already timed out returns that error.
+    /// A call that has already timed out, or was cancelled with its [context](Remote::with_context), returns that error.
     pub fn detach(mut self) -> Result<(), CallError> {
-        (self.inner.cancels_on_drop, self.inner.parent) = (false, None);
-        self.inner.release(true).map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
+        let cancellation = self.inner.leave_parent().err();
+        self.inner.cancels_on_drop = cancellation.is_some();
+        self.inner.release(true).or(cancellation).map_or(Ok(()), |error| self.inner.finish(Err(error), |_| Ok(())))
     }
 
     /// Signals the handler through its [`Context`](crate::Context), and stops waiting for it.
@@ -97,9 +98,9 @@ impl<T> Call<T> {
     /// cancelled task keeps its `Call` alive.
     #[doc(hidden)]
     pub fn abandon_wait(&mut self) {
-        let UntypedCall { node, stage, parent, is_pipelined, cancels_on_drop, .. } = &mut self.inner;
-        // The drop of such a call cancels it, which lets later calls proceed without it.
-        let may_be_skipped = *cancels_on_drop || (parent.is_some() && !*is_pipelined.get_mut());
+        let UntypedCall { node, stage, parent, cancels_on_drop, .. } = &mut self.inner;
+        // After the drop of such a call, later calls proceed without it.
+        let may_be_skipped = *cancels_on_drop || parent.is_some();
         match stage {
             Stage::Refused(refusal) if !may_be_skipped => refusal.report_end(false),
             Stage::Pending { id, is_unpolled, .. } if !may_be_skipped => {
@@ -150,7 +151,7 @@ struct UntypedCall {
     pipelined: Option<Reference>,
     /// Whether the program has taken `pipelined`.
     is_pipelined: AtomicBool,
-    parent: Option<Box<ParentWatch>>,
+    parent: Option<CallLifetime>,
     observation: Option<Box<Observation>>,
     cancels_on_drop: bool,
 }
@@ -189,7 +190,7 @@ impl Refusal {
 
 impl UntypedCall {
     fn start(target: &Reference, method: Method, arguments: Result<Encoded, String>) -> Self {
-        let parent = target.options().parent.as_ref().map(ParentWatch::new);
+        let parent = target.options().parent.clone();
         let (node, is_pipelined) = (target.node().clone(), false.into());
         let observation = Observation::for_call(&node, &method, &target.options().metadata);
         let mut call = Self {
@@ -219,7 +220,7 @@ impl UntypedCall {
         let find_callee = || shared.lock().endpoint.reference(target.id()).callee_id();
         let arguments = arguments.and_then(|arguments| arguments.prepare_gifts_for(node, find_callee));
         let arguments = arguments.map_err(RejectReason::InvalidArguments)?;
-        if self.parent.as_ref().is_some_and(|parent| parent.lifetime.has_ended()) {
+        if self.parent.as_ref().is_some_and(CallLifetime::has_ended) {
             return Err(RejectReason::Cancelled);
         }
 
@@ -228,7 +229,7 @@ impl UntypedCall {
         let started = shared.update(|state| {
             let message;
             (message, attachments) = arguments.into_message(&mut state.endpoint);
-            let nested = self.parent.as_ref().map(|parent| NestedCall::new(&parent.lifetime, shared, timeout));
+            let nested = self.parent.as_ref().map(|parent| NestedCall::new(parent, shared, timeout));
             let call = OutgoingCall {
                 method: method.name,
                 message,
@@ -237,6 +238,8 @@ impl UntypedCall {
                 metadata: metadata.unwrap_or_default(),
             };
             let (id, pipelined) = state.endpoint.reference(target.id()).start_call(call)?;
+            // The parent may have been cancelled since the check above.
+            nested.iter().for_each(|nested| nested.forward_cancellation(state.endpoint.call(id)));
             Ok::<_, RejectReason>((id, state.calls.insert(id, nested, share.take()), pipelined))
         });
         if let Some(attachments) = attachments {
@@ -263,6 +266,17 @@ impl UntypedCall {
         });
     }
 
+    /// Keeps a later cancellation of the parent from reaching the call. Fails if an earlier one may have reached it.
+    fn leave_parent(&mut self) -> Result<(), CallError> {
+        let (Some(parent), &Stage::Pending { id, .. }) = (self.parent.take(), &self.stage) else { return Ok(()) };
+        let mut state = self.node.shared().lock();
+        state.calls.find_nested(id).into_iter().for_each(|nested| nested.is_detached = true);
+        match parent.is_cancelled() {
+            true => Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)),
+            false => Ok(()),
+        }
+    }
+
     fn cancel(&self) {
         match &self.stage {
             Stage::Pending { id, .. } => self.node.shared().update(|state| state.endpoint.call(*id).cancel()),
@@ -272,9 +286,6 @@ impl UntypedCall {
     }
 
     fn poll_reply(&mut self, context: &mut task::Context<'_>) -> Poll<Result<Received, CallError>> {
-        if self.parent.as_mut().is_some_and(|parent| parent.poll_cancelled(context).is_ready()) {
-            self.cancel();
-        }
         let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
             return Poll::Ready(Err(self.release(true).expect("`Call` polled after completion")));
         };
@@ -289,8 +300,7 @@ impl UntypedCall {
         drop(state);
         let Ok(outcome) = outcome else { return Poll::Pending };
         self.stage = Stage::Ended;
-        let parent = self.parent.as_ref().map(|parent| &parent.lifetime);
-        Poll::Ready(outcome.map(|message| Received::new(&self.node, message).with_parent(parent)))
+        Poll::Ready(outcome.map(|message| Received::new(&self.node, message).with_parent(self.parent.as_ref())))
     }
 
     #[inline]
@@ -332,7 +342,6 @@ impl UntypedCall {
                         {
                             nested.is_dropped = true;
                             state.endpoint.call(id).mark_awaited();
-                            nested.forward_cancellation(state.endpoint.call(id));
                         }
                         (None, _) => state.endpoint.call(id).cancel(),
                     }

@@ -67,7 +67,7 @@ impl Context {
     ///
     /// Cancellation is advisory: the handler runs to completion unless it checks.
     pub fn is_cancelled(&self) -> bool {
-        self.lifetime.get_status().is_cancelled
+        self.lifetime.is_cancelled()
     }
 
     /// Waits until [`is_cancelled`](Self::is_cancelled) is true. That does not change after the handler has returned.
@@ -150,6 +150,10 @@ impl CallLifetime {
         }
     }
 
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.get_status().is_cancelled
+    }
+
     pub(crate) fn has_ended(&self) -> bool {
         let CallStatus { deadline, is_cancelled } = self.get_status();
         is_cancelled || deadline.is_some_and(|deadline| deadline <= tokio::time::Instant::now().into_std())
@@ -166,7 +170,7 @@ fn convert_deadline(shared: &Shared, deadline: Option<Time>) -> Option<Instant> 
 
 /// Lets a task wait for the cancellation of the call on whose behalf it works.
 pub(crate) struct ParentWatch {
-    pub lifetime: CallLifetime,
+    lifetime: CallLifetime,
     /// Never ends, because `lifetime` has the sender.
     changes: WatchStream<CallStatus>,
 }
@@ -177,7 +181,7 @@ impl ParentWatch {
     }
 
     pub(crate) fn poll_cancelled(&mut self, context: &mut task::Context<'_>) -> Poll<()> {
-        while !self.lifetime.get_status().is_cancelled {
+        while !self.lifetime.is_cancelled() {
             ready!(self.changes.poll_next_unpin(context));
         }
         Poll::Ready(())
@@ -193,8 +197,9 @@ pub(crate) struct NestedCall {
     started_at: Instant,
     /// The program's own limit, which `parent` can shorten.
     pub timeout: Option<Duration>,
-    /// Set if no [`Call`](crate::Call) is left to pass the cancellation on, or to read the error.
+    /// Set if no [`Call`](crate::Call) is left to read the error.
     pub is_dropped: bool,
+    pub is_detached: bool,
 }
 
 impl NestedCall {
@@ -202,7 +207,7 @@ impl NestedCall {
     pub(crate) fn new(parent: &CallLifetime, shared: &Arc<Shared>, timeout: Option<Duration>) -> Self {
         let index = parent.0.nested_calls.lock().insert((Arc::downgrade(shared), CallId::default()));
         let started_at = tokio::time::Instant::now().into_std();
-        Self { parent: parent.clone(), index, started_at, timeout, is_dropped: false }
+        Self { parent: parent.clone(), index, started_at, timeout, is_dropped: false, is_detached: false }
     }
 
     pub(crate) fn set_id(&self, id: CallId) {
@@ -216,14 +221,14 @@ impl NestedCall {
     }
 
     pub(crate) fn update_call(&self, mut call: CallHandle<'_>) {
-        match self.parent.get_status().is_cancelled {
+        match self.parent.is_cancelled() {
             false => call.set_timeout(self.compute_timeout()),
             true => self.forward_cancellation(call),
         }
     }
 
     pub(crate) fn forward_cancellation(&self, mut call: CallHandle<'_>) {
-        if self.is_dropped && self.parent.get_status().is_cancelled {
+        if !self.is_detached && self.parent.is_cancelled() {
             call.cancel();
         }
     }

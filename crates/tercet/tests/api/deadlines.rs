@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use tercet::{ByteStream, CallError, Context, NestedCallError, RejectReason, Remote};
+use tercet::{ByteStream, CallError, Context, NestedCallError, RejectReason, Remote, UnknownReason, Value};
 
 use crate::support::*;
 
@@ -22,6 +22,8 @@ test_matrix!(
     nested_call_can_be_pipelined,
     pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_reference,
     cancellation_reaches_a_nested_call_that_was_pipelined,
+    cancellation_reaches_a_held_nested_call_but_no_detached_one,
+    abandoned_wait_does_not_detach_a_pipelined_nested_call,
     cancelling_a_refused_call_lets_gifts_proceed,
     cancellation_ends_the_read_of_a_nested_result,
 );
@@ -82,6 +84,24 @@ trait Relay {
     async fn wait_for_pipeline(&self, context: Context, next: RelayRef, log: ServiceRef) {
         let pipelined = next.with_context(&context).return_after_cancellation(log).pipeline();
         _ = pipelined.ready().await;
+    }
+
+    /// Holds one nested call without polling it and detaches another. Logs 3 if the first cannot be detached later.
+    async fn hold_nested_call(&self, context: Context, held: ServiceRef, detached: ServiceRef) {
+        let call = held.with_context(&context).wait_for_cancellation();
+        detached.with_context(&context).wait_for_cancellation().detach().unwrap();
+        held.read_log().await.unwrap();
+        if call.detach() == Err(CallError::OutcomeUnknown(UnknownReason::Cancelled)) {
+            held.append(3).await.unwrap();
+        }
+    }
+
+    /// Returns the result of a call after the host has refused a pipelined one.
+    async fn abandon_pipeline(&self, context: Context, target: ServiceRef) -> Result<usize, NestedCallError> {
+        let nested = target.with_context(&context);
+        let (mut call, _pipelined) = nested.as_reference().call_dynamic_pipelined("unknown", Value::Map(Vec::new()));
+        call.abandon_wait();
+        Ok(target.append(2).await?)
     }
 
     async fn open_quiet_stream(&self) -> ByteStream {
@@ -247,6 +267,24 @@ async fn cancellation_reaches_a_nested_call_that_was_pipelined() -> Result<()> {
     assert_eq!(host.service.read_log().await?, [1]);
     call.cancel();
     host.server.wait_for_log(&[1, 2]).await;
+    Ok(())
+}
+
+async fn cancellation_reaches_a_held_nested_call_but_no_detached_one() -> Result<()> {
+    let (client, held, detached) = start_triple().await;
+    let relay = RelayRef::new(&client, ()).with_timeout(LONG_TIMEOUT);
+    let call = relay.hold_nested_call(held.service.clone(), detached.service.clone());
+    held.server.wait_for_log(&[0]).await;
+    detached.server.wait_for_log(&[0]).await;
+    call.cancel();
+    held.server.wait_for_log(&[0, 1, 3]).await;
+    assert_eq!(*detached.server.log.lock().unwrap(), [0]);
+    Ok(())
+}
+
+async fn abandoned_wait_does_not_detach_a_pipelined_nested_call() -> Result<()> {
+    let (client, host) = start_pair().await;
+    assert_eq!(RelayRef::new(&client, ()).abandon_pipeline(host.service.clone()).await?, Ok(1));
     Ok(())
 }
 
