@@ -1,6 +1,6 @@
 # Placing the build cluster's blobs
 
-The index that this entry chose has been removed: see [bug-missing-during-restart.md](bug-missing-during-restart.md).
+The index that this entry chose has been replaced: see [bug-search-asks-every-shard.md](bug-search-asks-every-shard.md).
 
 A blob went to any healthy shard, so a search for a new one asked all of them. An action cost 13, 49 and 169 shard calls as shards
 were added. Release 0.1.0 also left its files on arbitrary shards, and those must still be found.

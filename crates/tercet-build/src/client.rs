@@ -1,11 +1,13 @@
 //! The user's side of the cluster.
 
+mod inventories;
 mod jobs;
 pub(crate) mod records;
 
 use std::{
     collections::{HashMap, HashSet},
     num::NonZeroUsize,
+    sync::Arc,
 };
 
 use futures_util::future::join_all;
@@ -13,7 +15,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tercet::{ByteStream, Bytes, Node, NodeId, ReplicaSet, Uri};
 use tokio::io::AsyncReadExt;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::inventories::Inventories;
 use crate::{
     Blob, BuildError, Digest, Key, Result,
     error::{Backoff, retry_operation},
@@ -31,9 +35,16 @@ const MAX_DIGESTS_PER_CALL: usize = 10_000;
 
 /// Stores blobs and records, and runs jobs.
 ///
-/// It reports a blob as missing only after every shard has said so. While one is down, it waits, and then fails.
+/// It reports a blob as missing only after every shard that can hold it has said so. While one of those is down, it
+/// waits, and then fails.
+///
+/// Drop it before its node shuts down, because it keeps a call in progress at each shard.
 pub struct Client {
     shards: MemberChooser<ShardRef>,
+    inventories: Arc<Inventories>,
+    /// Ends the subscriptions of `inventories`.
+    #[cfg_attr(not(feature = "gateway"), expect(dead_code, reason = "it acts when it is dropped"))]
+    subscription_guard: DropGuard,
     schedulers: ReplicaSet<SchedulerRef>,
     /// The shards that stayed down for all attempts of a call.
     unreachable_shard_ids: Mutex<HashSet<NodeId>>,
@@ -60,8 +71,22 @@ impl Client {
     pub async fn from_members(shards: ReplicaSet<ShardRef>, schedulers: ReplicaSet<SchedulerRef>) -> Self {
         join_all(shards.list_ids().into_iter().map(|id| wait_for_member(&shards, id))).await;
         let (locations, contents) = (LruCache::sparse(MAX_CACHED_LOCATIONS), LruCache::sparse(MAX_CACHED_CONTENTS));
-        let (shards, unreachable_shard_ids) = (MemberChooser::new(shards, SHARD_JOIN_DELAY), Mutex::default());
-        Self { shards, schedulers, unreachable_shard_ids, locations: locations.into(), contents: contents.into() }
+        let stop_token = CancellationToken::new();
+        Self {
+            inventories: Inventories::start(shards.clone(), stop_token.clone()),
+            subscription_guard: stop_token.drop_guard(),
+            shards: MemberChooser::new(shards, SHARD_JOIN_DELAY),
+            schedulers,
+            unreachable_shard_ids: Mutex::default(),
+            locations: locations.into(),
+            contents: contents.into(),
+        }
+    }
+
+    /// Returns a guard that ends this client's calls at the shards when it is dropped. Each later search asks every shard.
+    #[cfg(feature = "gateway")]
+    pub(crate) fn create_subscription_guard(&self) -> DropGuard {
+        self.subscription_guard.token().clone().drop_guard()
     }
 
     /// Asks the shards for `digests`, and returns the blobs that exist.
@@ -97,7 +122,7 @@ impl Client {
     /// Stores `data`, which must match `digest`. A stream allows only one attempt, so its shard is checked first.
     pub async fn upload_stream(&self, digest: Digest, data: ByteStream) -> Result<Blob> {
         let choose_shard = || async {
-            let (id, shard) = self.shards.choose_by_digest(digest).await?;
+            let (id, shard) = self.shards.choose_by_digest(digest)?;
             self.record_disk_failure(id, abandon_if_suspect(&shard, shard.check_space(digest.size)).await)?;
             Ok((id, shard))
         };
@@ -106,9 +131,8 @@ impl Client {
 
     /// Stores `content`, which must match `digest`.
     pub async fn upload_bytes(&self, digest: Digest, content: Bytes) -> Result<Blob> {
-        let put_content = || async {
-            self.put_blob(self.shards.choose_by_digest(digest).await?, digest, content.clone().into()).await
-        };
+        let put_content =
+            || async { self.put_blob(self.shards.choose_by_digest(digest)?, digest, content.clone().into()).await };
         let blob = retry_operation(put_content).await?;
         self.cache_content(digest, &content);
         Ok(blob)
@@ -151,23 +175,33 @@ impl Client {
                 None => _ = blobs.insert(digest, Blob { digest, shard: None }),
             }
         }
-        let first_result = self.search_shards(expected_digests.clone(), blobs).await;
-        expected_digests.values_mut().for_each(|digests| digests.retain(|digest| !blobs.contains_key(digest)));
-        let list_other_digests = |id| {
-            let groups = expected_digests.iter().filter(|(expected_id, _)| **expected_id != id);
-            (id, Vec::from_iter(groups.flat_map(|(_, digests)| digests).copied()))
-        };
-        let second_result = self.search_shards(shard_ids.into_iter().map(list_other_digests).collect(), blobs).await;
-        if digests.iter().all(|digest| blobs.contains_key(digest)) { Ok(()) } else { first_result.and(second_result) }
+        let first_failures = self.search_shards(expected_digests.clone(), blobs).await;
+        let mut first_ids = HashMap::new();
+        for (id, digests) in expected_digests {
+            first_ids
+                .extend(digests.into_iter().filter(|digest| !blobs.contains_key(digest)).map(|digest| (digest, id)));
+        }
+        if first_ids.is_empty() {
+            return Ok(());
+        }
+        let mut other_digests = self.inventories.group_by_holder(&Vec::from_iter(first_ids.keys().copied()));
+        other_digests.iter_mut().for_each(|(id, digests)| digests.retain(|digest| first_ids[digest] != *id));
+        let second_failures = self.search_shards(other_digests, blobs).await;
+        // A shard's failure does not matter if others have all that it was asked for.
+        let mut failures = first_failures.into_iter().chain(second_failures);
+        let failure = failures.find(|(digests, _)| digests.iter().any(|digest| !blobs.contains_key(digest)));
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    /// Adds what each shard stores of its digests to `blobs`, and returns any shard's error.
+    /// Adds what each shard stores of its digests to `blobs`, and returns the digests and error of each that fails.
     async fn search_shards(
         &self,
         searches: HashMap<NodeId, Vec<Digest>>,
         blobs: &mut HashMap<Digest, Blob>,
-    ) -> Result<()> {
-        let search_shard = |(id, digests): (NodeId, Vec<Digest>)| async move {
+    ) -> Vec<(Vec<Digest>, BuildError)> {
+        let searches = Vec::from_iter(searches);
+        let search_shard = async |index: usize| {
+            let (id, ref digests) = searches[index];
             let mut found_blobs = Vec::new();
             for digests in digests.chunks(MAX_DIGESTS_PER_CALL) {
                 let shard = get_member(&self.shards.members, id)?;
@@ -176,12 +210,12 @@ impl Client {
             }
             Ok(found_blobs)
         };
-        let results: Vec<Result<_>> = join_all(searches.into_iter().map(search_shard)).await;
+        let results: Vec<Result<_>> = join_all((0..searches.len()).map(&search_shard)).await;
         for &blob in results.iter().flatten().flatten() {
             self.cache_location(blob);
             blobs.insert(blob.digest, blob);
         }
-        results.into_iter().try_for_each(|result| result.map(drop))
+        searches.into_iter().zip(results).filter_map(|((_, digests), result)| Some((digests, result.err()?))).collect()
     }
 
     /// Runs `read` on a location of the blob `digest`, and after each failure searches for the blob again.

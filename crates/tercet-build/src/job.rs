@@ -111,6 +111,13 @@ impl Entry {
         }
     }
 
+    pub(crate) fn blob_mut(&mut self) -> Option<&mut Blob> {
+        match &mut self.kind {
+            EntryKind::File { blob, .. } => Some(blob),
+            _ => None,
+        }
+    }
+
     /// Returns the length of the path and the link target.
     pub(crate) fn count_text_bytes(&self) -> usize {
         self.path.0.len() + if let EntryKind::Symlink { target } = &self.kind { target.len() } else { 0 }

@@ -21,6 +21,7 @@ mod error;
 pub mod gateway;
 mod history;
 mod input_list;
+mod inventory;
 mod job;
 mod job_directory;
 mod member;

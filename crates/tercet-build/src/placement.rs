@@ -1,7 +1,7 @@
 //! Which node gets a new blob, record or job.
 //!
-//! A blob or record has a home shard, chosen by its digest. It is on another shard if it was stored before its home
-//! joined, or while that was down or full. Nothing is moved.
+//! A blob or record goes to one of its candidates: the first shards that rendezvous hashing selects for its digest. The
+//! first of them is its home. Nothing is moved when shards join.
 
 use std::{
     collections::HashMap,
@@ -12,13 +12,16 @@ use std::{
 use parking_lot::Mutex;
 use tercet::{NodeId, Remote, Replica, ReplicaSet};
 
-use crate::{Digest, Result, member::get_member};
+use crate::{BuildError, Digest, Result, member::get_member};
 
+/// The number of candidates of a key.
+pub const CANDIDATE_COUNT: usize = 3;
 /// A node is avoided for this long after its disk or another local resource has failed.
 const FAILURE_PERIOD: Duration = Duration::from_secs(30);
-/// A new shard is avoided for this long, so that every gateway lists it before it stores anything.
+/// A new shard confirms nothing for this long, so that every gateway lists it by then.
 pub const SHARD_JOIN_DELAY: Duration = Duration::from_secs(2);
-const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which a list is checked for changes.
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The name of a file on a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,58 +38,91 @@ impl Key {
         let (Self::Blob(digest) | Self::Record(digest)) = self;
         tercet::choose_id_by_key(shard_ids.iter().copied(), &digest.hash)
     }
-
-    /// Returns `shard_ids` in the order in which each would become the home if those before it left.
-    pub(crate) fn rank_shards(self, mut shard_ids: Vec<NodeId>) -> impl Iterator<Item = NodeId> {
-        std::iter::from_fn(move || self.find_home(&shard_ids).inspect(|home_id| shard_ids.retain(|id| id != home_id)))
-    }
 }
 
-/// Chooses among the healthy members of a set, and avoids those that have just failed or joined unless no other is left.
+/// Returns `shard_ids` in the order in which each would become the home of `key` if those before it left.
+pub fn rank_shards(key: &[u8], shard_ids: &[NodeId]) -> impl Iterator<Item = NodeId> {
+    let mut shard_ids = shard_ids.to_vec();
+    std::iter::from_fn(move || {
+        let home_id = tercet::choose_id_by_key(shard_ids.iter().copied(), key)?;
+        shard_ids.retain(|id| *id != home_id);
+        Some(home_id)
+    })
+}
+
+/// Returns the candidates of `hash` among `shard_ids`, starting with its home.
+pub fn list_candidates(hash: &[u8; 32], shard_ids: &[NodeId]) -> Vec<NodeId> {
+    rank_shards(hash, shard_ids).take(CANDIDATE_COUNT).collect()
+}
+
+/// Returns whether `id` is a candidate of `hash` among `shard_ids`.
+pub fn is_candidate(id: NodeId, hash: &[u8; 32], shard_ids: &[NodeId]) -> bool {
+    rank_shards(hash, shard_ids).take(CANDIDATE_COUNT).any(|candidate_id| candidate_id == id)
+}
+
+/// Chooses among the healthy members of a set, and avoids those that have just failed or joined.
 #[derive(Clone)]
 pub struct MemberChooser<R> {
     pub members: ReplicaSet<R>,
-    /// For every node that has ever been a member, the time until which it is avoided.
-    avoidance_ends: Arc<Mutex<HashMap<NodeId, Instant>>>,
+    /// Has an entry for every node that has ever been a member.
+    avoidances: Arc<Mutex<HashMap<NodeId, Avoidance>>>,
+}
+
+/// The times until which a node is avoided.
+#[derive(Clone, Copy, Default)]
+struct Avoidance {
+    /// `None` while the node is no member, so that the delay also applies when it returns.
+    join_end: Option<Instant>,
+    failure_end: Option<Instant>,
 }
 
 impl<R: Remote> MemberChooser<R> {
     /// Creates a chooser that avoids each later member for `join_delay`.
     pub fn new(members: ReplicaSet<R>, join_delay: Duration) -> Self {
-        let avoidance_ends = members.list_ids().into_iter().map(|id| (id, Instant::now()));
-        let avoidance_ends = Arc::new(Mutex::new(avoidance_ends.collect()));
-        tokio::spawn(record_joins(Arc::downgrade(&avoidance_ends), members.clone(), join_delay));
-        Self { members, avoidance_ends }
+        let avoidance = Avoidance { join_end: Some(Instant::now()), failure_end: None };
+        let avoidances = Arc::new(Mutex::new(members.list_ids().into_iter().map(|id| (id, avoidance)).collect()));
+        tokio::spawn(record_joins(Arc::downgrade(&avoidances), members.clone(), join_delay));
+        Self { members, avoidances }
     }
 
     /// Avoids `id` for [`FAILURE_PERIOD`].
     pub fn record_failure(&self, id: NodeId) {
-        self.avoidance_ends.lock().insert(id, Instant::now() + FAILURE_PERIOD);
+        self.avoidances.lock().entry(id).or_default().failure_end = Some(Instant::now() + FAILURE_PERIOD);
     }
 
     /// Returns whether `id` was a member, and no longer is.
     pub fn has_left(&self, id: NodeId) -> bool {
-        self.members.get_handle(id).is_none() && self.avoidance_ends.lock().contains_key(&id)
+        self.members.get_handle(id).is_none() && self.avoidances.lock().contains_key(&id)
     }
 
-    /// Returns the member `id` if it is healthy and not avoided.
-    pub fn get_preferred_member(&self, id: NodeId) -> Option<R> {
-        let is_preferred = self.avoidance_ends.lock().get(&id).is_some_and(|end| *end <= Instant::now());
-        get_member(&self.members, id).ok().filter(|_| is_preferred)
+    /// Returns whether `id` has been a member for the join delay.
+    pub fn has_joined(&self, id: NodeId) -> bool {
+        self.avoidances
+            .lock()
+            .get(&id)
+            .and_then(|avoidance| avoidance.join_end)
+            .is_some_and(|end| end <= Instant::now())
     }
 
-    /// Returns the member that should store the blob `digest`.
-    pub async fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
-        let mut ids = Key::Blob(digest).rank_shards(self.members.list_ids());
-        match ids.find_map(|id| Some((id, self.get_preferred_member(id)?))) {
-            Some(choice) => Ok(choice),
-            None => Ok(self.members.choose_by_load().await.map(|replica| (replica.id, replica.reference))?),
-        }
+    /// Returns the time until which `id` is avoided after a failure, unless that has passed.
+    fn find_failure_end(&self, id: NodeId) -> Option<Instant> {
+        self.avoidances.lock().get(&id)?.failure_end.filter(|end| *end > Instant::now())
     }
 
-    /// Returns a member with a low load. It also avoids `avoided_ids`.
+    /// Returns the candidate that should store the blob `digest`. If all have failed, it is the one that failed first.
+    pub fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
+        let ids = list_candidates(&digest.hash, &self.members.list_ids()).into_iter().filter(|&id| self.has_joined(id));
+        let candidates = ids.filter_map(|id| Some((id, get_member(&self.members, id).ok()?)));
+        let describe_error = || BuildError::Unavailable(format!("no shard that can store {digest} is healthy"));
+        candidates.min_by_key(|(id, _)| self.find_failure_end(*id)).ok_or_else(describe_error)
+    }
+
+    /// Returns a member with a low load. It also avoids `avoided_ids`, unless no other is left.
     pub async fn choose_by_load(&self, avoided_ids: &[NodeId]) -> Result<Replica<R>> {
-        let is_preferred = |id| !avoided_ids.contains(&id) && self.get_preferred_member(id).is_some();
+        let is_preferred = |id| {
+            let is_avoided = avoided_ids.contains(&id) || !self.has_joined(id) || self.find_failure_end(id).is_some();
+            !is_avoided && get_member(&self.members, id).is_ok()
+        };
         // Each rejected choice counts as load, so another member soon has less.
         let mut rejected_replicas = Vec::new();
         loop {
@@ -100,13 +136,17 @@ impl<R: Remote> MemberChooser<R> {
 }
 
 async fn record_joins<R: Remote>(
-    avoidance_ends: Weak<Mutex<HashMap<NodeId, Instant>>>,
+    avoidances: Weak<Mutex<HashMap<NodeId, Avoidance>>>,
     members: ReplicaSet<R>,
     join_delay: Duration,
 ) {
-    while let Some(avoidance_ends) = avoidance_ends.upgrade() {
-        for id in members.list_ids() {
-            avoidance_ends.lock().entry(id).or_insert_with(|| Instant::now() + join_delay);
+    while let Some(avoidances) = avoidances.upgrade() {
+        let ids = members.list_ids();
+        for (_, avoidance) in avoidances.lock().iter_mut().filter(|(id, _)| ids.binary_search(id).is_err()) {
+            avoidance.join_end = None;
+        }
+        for id in ids {
+            avoidances.lock().entry(id).or_default().join_end.get_or_insert_with(|| Instant::now() + join_delay);
         }
         tokio::time::sleep(UPDATE_INTERVAL).await;
     }

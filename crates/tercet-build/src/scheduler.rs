@@ -163,7 +163,7 @@ impl Giver for Attempt {
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>> {
         let mut homes = HashMap::new();
         for digest in digests {
-            let (shard_id, shard) = self.shards.choose_by_digest(digest).await?;
+            let (shard_id, shard) = self.shards.choose_by_digest(digest)?;
             homes.entry(shard_id).or_insert((shard, Vec::new())).1.push(digest);
         }
         let give_home =

@@ -9,10 +9,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tercet::{ByteStream, Context, Node, Remote};
+use tercet::{ByteStream, Context, Node, NodeId, Remote};
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::{Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, store::Store};
+pub use crate::inventory::{Subscription, SubscriptionRef};
+use crate::{
+    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result,
+    inventory::Subscribers,
+    store::{RecordKey, Store},
+};
 
 /// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
 const RESULT_RETENTION: Duration = Duration::from_secs(60);
@@ -39,6 +44,12 @@ pub trait Shard {
     async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
     /// Stores `record` durably, unless this shard has a later version.
     async fn write_record(&self, key: Digest, record: Record) -> Result<(), BuildError>;
+    /// Subscribes to the files for which this shard is no candidate among `shard_ids`.
+    async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef;
+    /// Returns this shard's copy of the inventory of the shard `shard_id`.
+    async fn read_inventory(&self, shard_id: NodeId) -> Result<RecordCopy, BuildError>;
+    /// Stores `inventory` durably, unless this shard has a later version.
+    async fn write_inventory(&self, shard_id: NodeId, inventory: Record) -> Result<(), BuildError>;
     /// Creates the object through which a worker stores the outputs of a job.
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
     /// Waits until a worker has committed the result of a job here. It serves a client whose scheduler has died.
@@ -67,6 +78,7 @@ pub(crate) async fn open_blob(shard: &ShardRef, digest: Digest, offset: u64) -> 
 /// A shard that keeps its data in a directory.
 pub struct DiskShard {
     store: Store,
+    subscribers: Subscribers,
     jobs: Mutex<HashMap<JobId, Weak<JobState>>>,
     /// Has one permit for each byte of [`MAX_RETAINED_BYTES`].
     retention_budget: Arc<Semaphore>,
@@ -85,7 +97,12 @@ impl DiskShard {
     /// Opens or creates the shard in `directory`.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let retention_budget = Arc::new(Semaphore::new(MAX_RETAINED_BYTES));
-        Ok(Self { store: Store::open(directory)?, jobs: Mutex::default(), retention_budget })
+        Ok(Self {
+            store: Store::open(directory)?,
+            subscribers: Subscribers::default(),
+            jobs: Mutex::default(),
+            retention_budget,
+        })
     }
 
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
@@ -118,7 +135,7 @@ impl Shard for DiskShard {
     }
 
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        store_blob(&self.store, &context, digest, data).await
+        store_blob(&self.store, &self.subscribers, &context, digest, data).await
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
@@ -126,16 +143,31 @@ impl Shard for DiskShard {
     }
 
     async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
-        self.store.read_record(key).await
+        self.store.read_record(RecordKey::Digest(key)).await
     }
 
     async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        self.store.write_record(key, record).await
+        self.store.write_record(RecordKey::Digest(key), record).await?;
+        self.subscribers.announce_file(&key.hash).await;
+        Ok(())
+    }
+
+    async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef {
+        self.subscribers.add_subscriber(context.node(), self.store.clone(), shard_ids)
+    }
+
+    async fn read_inventory(&self, shard_id: NodeId) -> Result<RecordCopy> {
+        self.store.read_record(RecordKey::Inventory(shard_id)).await
+    }
+
+    async fn write_inventory(&self, shard_id: NodeId, inventory: Record) -> Result<()> {
+        self.store.write_record(RecordKey::Inventory(shard_id), inventory).await
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
-        let (store, retention_budget) = (self.store.clone(), self.retention_budget.clone());
-        OutputRef::new(context.node(), JobOutput { store, job: self.open_job(job_id), retention_budget })
+        let (store, subscribers) = (self.store.clone(), self.subscribers.clone());
+        let (job, retention_budget) = (self.open_job(job_id), self.retention_budget.clone());
+        OutputRef::new(context.node(), JobOutput { store, subscribers, job, retention_budget })
     }
 
     async fn wait_for_result(&self, context: Context, job_id: JobId) -> Result<JobResult> {
@@ -157,13 +189,14 @@ impl Shard for DiskShard {
 /// It lives until the last reference to it is released.
 struct JobOutput {
     store: Store,
+    subscribers: Subscribers,
     job: Arc<JobState>,
     retention_budget: Arc<Semaphore>,
 }
 
 impl Output for JobOutput {
     async fn put(&self, context: Context, digest: Digest, data: ByteStream) -> Result<Blob> {
-        store_blob(&self.store, &context, digest, data).await
+        store_blob(&self.store, &self.subscribers, &context, digest, data).await
     }
 
     async fn commit(&self, result: JobResult) {
@@ -186,7 +219,14 @@ impl Output for JobOutput {
     }
 }
 
-async fn store_blob(store: &Store, context: &Context, digest: Digest, data: ByteStream) -> Result<Blob> {
+async fn store_blob(
+    store: &Store,
+    subscribers: &Subscribers,
+    context: &Context,
+    digest: Digest,
+    data: ByteStream,
+) -> Result<Blob> {
     store.write_blob(digest, data).await?;
+    subscribers.announce_file(&digest.hash).await;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }

@@ -1,7 +1,7 @@
 //! A directory of blobs, each named by its digest, and of small records, each named by a key.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tercet::{ByteStream, Node};
+use tercet::{ByteStream, Node, NodeId};
 use tokio::sync::watch;
 
 use crate::{
@@ -26,6 +26,26 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
+const INVENTORY_EXTENSION: &str = "inventory";
+
+/// Names a file with a [`Record`].
+#[derive(Clone, Copy)]
+pub enum RecordKey {
+    /// A client's record.
+    Digest(Digest),
+    /// The inventory of another shard.
+    Inventory(NodeId),
+}
+
+impl RecordKey {
+    /// Returns the part of the key that the file's checksum covers.
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Digest(digest) => &digest.hash,
+            Self::Inventory(id) => id.as_bytes(),
+        }
+    }
+}
 
 /// Stores blobs and records. Whatever it has confirmed survives a power loss.
 #[derive(Clone)]
@@ -105,6 +125,22 @@ impl Store {
         .await
     }
 
+    /// Returns what `select_file` returns for the hash of each blob and of each record's digest.
+    pub async fn scan_files(
+        &self,
+        select_file: impl Fn([u8; 32]) -> Option<u32> + Send + 'static,
+    ) -> Result<BTreeSet<u32>> {
+        let directory = self.directory.clone();
+        run_blocking(move || {
+            let select_entry = |entry: fs::DirEntry| select_file(parse_hash(entry.file_name().to_str()?)?);
+            Ok(directory
+                .read_dir()?
+                .filter_map(|entry| entry.map(&select_entry).transpose())
+                .collect::<io::Result<_>>()?)
+        })
+        .await
+    }
+
     /// Verifies the whole blob `digest`, and returns its content from `offset` on.
     ///
     /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
@@ -139,21 +175,21 @@ impl Store {
     }
 
     /// Returns the record of `key`.
-    pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
+    pub async fn read_record(&self, key: RecordKey) -> Result<RecordCopy> {
         let path = self.locate_record(key);
         run_blocking(move || Ok(load_record(key, &path)?)).await
     }
 
     /// Stores `record` under `key`, unless a later version is there.
-    pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
+    pub async fn write_record(&self, key: RecordKey, record: Record) -> Result<()> {
         self.abandon_if_stalled(self.clone().replace_record(key, record)).await
     }
 
-    async fn replace_record(self, key: Digest, record: Record) -> Result<()> {
+    async fn replace_record(self, key: RecordKey, record: Record) -> Result<()> {
         let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
         let is_replaceable =
             move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
-        let result = self.write_file(path.clone(), record.encode_file(key).into(), is_replaceable).await;
+        let result = self.write_file(path.clone(), record.encode_file(key.as_bytes()).into(), is_replaceable).await;
         if result.is_err() {
             // A full disk can still remove the copy that is now out of date.
             let remove_old_copy = move || {
@@ -242,9 +278,17 @@ impl Store {
         self.directory.join(format!("{prefix}{}", hex::encode(digest.hash)))
     }
 
-    fn locate_record(&self, key: Digest) -> PathBuf {
-        self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size))
+    fn locate_record(&self, key: RecordKey) -> PathBuf {
+        match key {
+            RecordKey::Digest(key) => self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size)),
+            RecordKey::Inventory(id) => self.directory.join(format!("shard-{id}.{INVENTORY_EXTENSION}")),
+        }
     }
+}
+
+/// Returns the hash in the `name` of a blob's or a client's record's file.
+fn parse_hash(name: &str) -> Option<[u8; 32]> {
+    hex::FromHex::from_hex(name.strip_prefix(SHA256_PREFIX).unwrap_or(name).split('.').next()?).ok()
 }
 
 fn is_upload_name(name: &str) -> bool {
@@ -253,9 +297,9 @@ fn is_upload_name(name: &str) -> bool {
     name.strip_prefix(UPLOAD_PREFIX).is_some_and(is_random)
 }
 
-fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {
+fn load_record(key: RecordKey, path: &Path) -> io::Result<RecordCopy> {
     match fs::read(path) {
-        Ok(file) => Ok(RecordCopy::decode_file(key, file.into())),
+        Ok(file) => Ok(RecordCopy::decode_file(key.as_bytes(), file.into())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
         Err(error) if is_file_unreadable(&error) => Ok(RecordCopy::Damaged),
         Err(error) => Err(error),

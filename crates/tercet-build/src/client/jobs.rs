@@ -7,10 +7,12 @@ use tercet::Remote;
 
 use super::Client;
 use crate::{
-    BuildError, EntryKind, Job, JobId, JobResult, Result,
+    Blob, BuildError, Entry, Job, JobId, JobResult, Result,
     error::{Backoff, retry_operation},
     input_list::pack_inputs,
     member::{abandon_if_suspect, get_member, wait_for_member},
+    placement::is_candidate,
+    run_transfers,
     scheduler::Execution,
 };
 
@@ -23,7 +25,7 @@ impl Client {
     /// Runs `job`. Dropping the future cancels it.
     pub async fn execute_job(&self, job: &Job) -> Result<Execution> {
         let job_id = rand::random();
-        let execution = match self.submit_job(job_id, job).await {
+        let mut execution = match self.submit_job(job_id, job).await {
             // A worker does not need its scheduler to finish, so the first submission races with a new one.
             Err(error) if error.is_transient() => tokio::select! {
                 biased;
@@ -32,13 +34,26 @@ impl Client {
             },
             execution => execution?,
         };
-        let JobResult { outputs, stdout, stderr, .. } = &execution.result;
-        outputs
-            .iter()
-            .filter_map(|output| output.blob())
-            .chain([*stdout, *stderr])
-            .for_each(|blob| self.cache_location(blob));
+        let JobResult { outputs, stdout, stderr, .. } = &mut execution.result;
+        let blobs = outputs.iter_mut().filter_map(Entry::blob_mut).chain([stdout, stderr]);
+        run_transfers(Vec::from_iter(blobs).into_iter().map(|blob| self.place_output(blob))).await?;
         Ok(execution)
+    }
+
+    /// Copies `blob` to one of its candidates, if a failure has made its worker store it elsewhere.
+    async fn place_output(&self, blob: &mut Blob) -> Result<()> {
+        let source = *blob;
+        if source.shard.is_some_and(|id| !is_candidate(id, &source.digest.hash, &self.shards.members.list_ids())) {
+            let copy_blob = || async move {
+                let destination = self.shards.choose_by_digest(source.digest)?;
+                self.put_blob(destination, source.digest, self.open_blob(source, 0).await?).await
+            };
+            // A lost output is no missing input, which the client could upload again.
+            let describe_error = |error| BuildError::Unavailable(format!("cannot copy the output {source:?}: {error}"));
+            *blob = retry_operation(copy_blob).await.map_err(describe_error)?;
+        }
+        self.cache_location(*blob);
+        Ok(())
     }
 
     async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
@@ -77,10 +92,7 @@ impl Client {
     }
 
     async fn relocate_inputs(&self, job: &mut Job) -> Result<()> {
-        let blobs = Vec::from_iter(job.inputs.iter_mut().filter_map(|input| match &mut input.kind {
-            EntryKind::File { blob, .. } => Some(blob),
-            _ => None,
-        }));
+        let blobs = Vec::from_iter(job.inputs.iter_mut().filter_map(Entry::blob_mut));
         let current_blobs = self.confirm_blobs(&Vec::from_iter(blobs.iter().map(|blob| blob.digest))).await?;
         blobs.into_iter().zip(current_blobs).for_each(|(blob, current_blob)| *blob = current_blob);
         Ok(())

@@ -1,55 +1,50 @@
 //! Records: values under a key, of which a later one replaces an earlier one.
 //!
-//! Any shard can hold a copy, and any copy can be out of date. A lookup therefore asks every shard, and takes the
-//! highest version.
+//! Any copy can be out of date. A lookup therefore asks every shard that can hold one, and takes the highest version.
 
-use std::time::SystemTime;
+use std::collections::HashMap;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use tercet::{Bytes, NodeId};
 
 use super::Client;
 use crate::{
-    BuildError, Digest, Key, Record, RecordCopy, Result,
+    BuildError, Digest, Record, RecordCopy, Result,
     error::{Backoff, retry_operation},
     member::{abandon_if_suspect, get_member},
-    shard::ShardRef,
+    placement::{CANDIDATE_COUNT, rank_shards},
+    record::read_clock_version,
 };
 
-/// The number of shards that store the first record of a key. A replacement goes to every shard.
-const FIRST_COPY_COUNT: usize = 3;
+/// The number of shards that store a record which differs from an earlier one. It outlasts the restore of all but one.
+const REPLACEMENT_COPY_COUNT: usize = 16;
 
 /// What the shards had for a key at one moment.
 pub(crate) struct RecordLookup {
     key: Digest,
     /// The content of the latest record. It is `None` if there is none, or if it is unknown which is the latest.
     pub content: Option<Bytes>,
-    has_copy: bool,
+    /// The shards with a copy.
+    holder_ids: Vec<NodeId>,
     next_version: u64,
 }
 
 impl Client {
-    /// Returns the latest record of `key`. It fails unless every shard answers.
+    /// Returns the latest record of `key`. It fails unless every shard that can hold it answers.
     pub async fn read_record(&self, key: Digest) -> Result<Option<Bytes>> {
         Ok(self.look_up_record(key).await?.content)
     }
 
-    /// Replaces the record of `key`. It fails unless every shard answers.
+    /// Replaces the record of `key`. It fails unless every shard that can hold it answers.
     pub async fn write_record(&self, key: Digest, record: Bytes) -> Result<()> {
         self.replace_record(&self.look_up_record(key).await?, record).await
     }
 
     pub(crate) async fn look_up_record(&self, key: Digest) -> Result<RecordLookup> {
         // The clock orders a record after those on shards that are not listed now.
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let read_copy = |id| {
-            self.call_shard(
-                id,
-                move |shard| async move { shard.read_record(key).await?.map_err(BuildError::into_remote) },
-            )
-        };
-        let copies = try_join_all(self.shards.members.list_ids().into_iter().map(read_copy)).await?;
-        let copies = Vec::from_iter(copies.into_iter().flatten().filter(|copy| *copy != RecordCopy::Absent));
+        let now = read_clock_version();
+        let (holder_ids, copies): (Vec<_>, Vec<_>) =
+            self.read_copies(key).await?.into_iter().filter(|(_, copy)| *copy != RecordCopy::Absent).unzip();
         let latest = copies.iter().filter_map(RecordCopy::as_record).max_by_key(|record| record.version);
         let is_certain = |latest: &&Record| {
             // A record without a version can be the latest, if it was written after a downgrade.
@@ -59,68 +54,73 @@ impl Client {
         Ok(RecordLookup {
             key,
             content: latest.filter(is_certain).map(|record| record.content.clone()),
-            has_copy: !copies.is_empty(),
+            holder_ids,
             next_version: latest.map_or(0, |record| record.version).saturating_add(1).max(now),
         })
     }
 
     /// Stores `content` in place of what `lookup` found. A record from a later lookup takes precedence over it.
     pub(crate) async fn replace_record(&self, lookup: &RecordLookup, content: Bytes) -> Result<()> {
-        let (record, mut backoff) = (Record { version: lookup.next_version, content }, Backoff::default());
+        let record = Record { version: lookup.next_version, content };
+        retry_operation(|| self.write_copies(lookup, &record)).await
+    }
+
+    /// Returns the answer of each shard that can hold the record of `key`.
+    async fn read_copies(&self, key: Digest) -> Result<HashMap<NodeId, RecordCopy>> {
+        let read_copy = async |id| {
+            let shard = get_member(&self.shards.members, id)?;
+            abandon_if_suspect(&shard, shard.read_record(key)).await.map_err(BuildError::into_remote)
+        };
+        let (mut copies, mut backoff) = (HashMap::new(), Backoff::default());
         loop {
-            match self.write_copies(lookup, &record).await {
-                // Every other error has already been repeated.
-                Err(error @ BuildError::Io(_)) => backoff.wait_after(error).await?,
-                result => return result,
+            // A shard that leaves or is found not to be a holder no longer delays the lookup.
+            let mut ids = self.inventories.list_holders(key);
+            ids.retain(|id| !copies.contains_key(id));
+            let mut failures = Vec::new();
+            for (&id, result) in ids.iter().zip(join_all(ids.iter().copied().map(&read_copy)).await) {
+                match result {
+                    Ok(copy) => _ = copies.insert(id, copy),
+                    Err(error) => failures.push((id, error)),
+                }
             }
+            let (failed_ids, mut errors): (Vec<_>, Vec<_>) = failures.into_iter().unzip();
+            let Some(error) = errors.pop() else { return Ok(copies) };
+            backoff.wait_after(error).await.inspect_err(|_| self.unreachable_shard_ids.lock().extend(failed_ids))?;
         }
     }
 
     async fn write_copies(&self, lookup: &RecordLookup, record: &Record) -> Result<()> {
-        let key = lookup.key;
         let write_copy = async |id| {
-            let result = self.call_shard(id, |shard| async move { shard.write_record(key, record.clone()).await? });
-            self.record_disk_failure(id, result.await)
+            let shard = get_member(&self.shards.members, id)?;
+            self.record_disk_failure(
+                id,
+                abandon_if_suspect(&shard, shard.write_record(lookup.key, record.clone())).await,
+            )
         };
-        let mut ids = Vec::from_iter(Key::Record(key).rank_shards(self.shards.members.list_ids()));
-        ids.sort_by_cached_key(|&id| self.shards.get_preferred_member(id).is_none());
-        let mut last_error = BuildError::Unavailable("the cluster has no shard".into());
-        for ids in ids.chunks(if lookup.has_copy { usize::MAX } else { FIRST_COPY_COUNT }) {
-            // One copy is enough to confirm the record, since a lookup asks every shard.
-            let results = join_all(ids.iter().copied().map(&write_copy)).await;
-            if results.iter().any(|result| matches!(result, Ok(Some(())))) {
-                return Ok(());
+        let is_different = !lookup.holder_ids.is_empty() && lookup.content.as_ref() != Some(&record.content);
+        let copy_count = if is_different { REPLACEMENT_COPY_COUNT } else { CANDIDATE_COUNT };
+        let ranked_ids =
+            Vec::from_iter(rank_shards(&lookup.key.hash, &self.shards.members.list_ids()).take(copy_count));
+        let other_ids = lookup.holder_ids.iter().filter(|id| !ranked_ids.contains(id));
+        let results =
+            join_all(Vec::from_iter(ranked_ids.iter().chain(other_ids).copied()).into_iter().map(&write_copy)).await;
+        // One candidate is enough to confirm the record, since a lookup asks them all.
+        let mut last_error = BuildError::Unavailable(format!("no shard can store the record of {} yet", lookup.key));
+        for (&id, result) in ranked_ids.iter().zip(results).take(CANDIDATE_COUNT) {
+            match result {
+                Ok(()) if self.shards.has_joined(id) => return Ok(()),
+                Ok(()) => {}
+                Err(error) => last_error = error,
             }
-            last_error = results.into_iter().find_map(Result::err).unwrap_or(last_error);
         }
         Err(last_error)
     }
 
-    /// Returns whether a shard that has already outlasted the retries of a call is still down.
+    /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and is still down.
     #[cfg(feature = "gateway")]
-    pub(crate) fn has_shard_outage(&self) -> bool {
+    pub(crate) fn has_shard_outage(&self, key: Digest) -> bool {
         let (members, mut ids) = (&self.shards.members, self.unreachable_shard_ids.lock());
         ids.retain(|&id| members.get_handle(id).is_some_and(|handle| handle.current().is_none()));
-        !ids.is_empty()
-    }
-
-    /// Repeats `call` until the shard `id` answers. Returns `None` if it leaves the cluster first.
-    async fn call_shard<T, F: Future<Output = Result<T>>>(
-        &self,
-        id: NodeId,
-        call: impl Fn(ShardRef) -> F,
-    ) -> Result<Option<T>> {
-        let attempt_call = || async {
-            if self.shards.has_left(id) {
-                return Ok(Ok(None));
-            }
-            let shard = get_member(&self.shards.members, id)?;
-            match abandon_if_suspect(&shard, async { Ok::<_, BuildError>(call(shard.clone()).await) }).await {
-                // A shard whose disk refuses a write has answered.
-                Err(error @ BuildError::Io(_)) => Ok(Err(error)),
-                result => result.map(|value| Ok(Some(value))),
-            }
-        };
-        retry_operation(attempt_call).await.inspect_err(|_| _ = self.unreachable_shard_ids.lock().insert(id))?
+        !ids.is_empty() && self.inventories.list_holders(key).iter().any(|id| ids.contains(id))
     }
 }

@@ -44,6 +44,8 @@ type ReplyStream<T> = futures_util::stream::BoxStream<'static, Result<T, Status>
 
 /// Serves the connections of `listener`.
 pub async fn serve_gateway(listener: TcpListener, client: Client) -> Result<(), tonic::transport::Error> {
+    // A connection can outlive this future, and keeps `client`.
+    let _guard = client.create_subscription_guard();
     let gateway = Gateway { client: Arc::new(client) };
     Server::builder()
         .add_service(CapabilitiesServer::new(gateway.clone()))

@@ -34,7 +34,7 @@ impl Fixture {
         Self::start_shards_in(1, directory).await
     }
 
-    async fn start_shards_in(shard_count: u16, directory: TempDir) -> Self {
+    pub async fn start_shards_in(shard_count: u16, directory: TempDir) -> Self {
         let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
         let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();

@@ -1,29 +1,101 @@
+//! A search asks few shards, and still finds every file.
+
 use std::{
     fs,
     sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
 };
 
-use tercet::{CallInfo, Interceptor, Node, NodeId};
+use futures_util::{future::join_all, stream};
+use rustix::process::Signal;
+use tercet::{CallInfo, Interceptor, Node, NodeId, ReplicaSet, Uri};
 use tercet_build::{
-    Client, Key,
-    cluster::{Cluster, ClusterSize, list_uri_files},
+    BuildError, Client, Digest, Key,
+    cluster::{Cluster, list_uri_files},
     role::load_uris,
+    shard::ShardRef,
 };
 
 use crate::fixture::*;
 
+/// Counts the calls that a node makes for single keys, unlike those for each shard process and list.
 #[derive(Default)]
 struct SearchCounter(AtomicUsize);
 
 impl Interceptor for &'static SearchCounter {
-    fn before_call(&self, _: &mut CallInfo) -> Result<(), String> {
-        self.0.fetch_add(1, Ordering::Relaxed);
+    fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
+        let is_counted = !["subscribe", "read_fingerprints", "write_inventory"].contains(&info.method());
+        self.0.fetch_add(is_counted.into(), Ordering::Relaxed);
         Ok(())
     }
 }
 
+/// A client whose calls are counted, and whose list can change.
+struct CountedClient {
+    client: Client,
+    counter: &'static SearchCounter,
+    shards: ReplicaSet<ShardRef>,
+}
+
+impl CountedClient {
+    async fn connect(cluster: &Cluster, shard_uris: &[Uri]) -> Self {
+        let counter: &'static SearchCounter = Box::leak(Box::default());
+        let node = Node::builder().interceptor(counter).start().await.unwrap();
+        let shards = ReplicaSet::new(&node, shard_uris.to_vec());
+        let schedulers = ReplicaSet::new(&node, load_uris(&list_uri_files(&cluster.schedulers)).unwrap());
+        Self { client: Client::from_members(shards.clone(), schedulers).await, counter, shards }
+    }
+
+    async fn replace_list(&self, shard_uris: &[Uri]) {
+        self.shards.follow_uris(stream::iter([shard_uris.to_vec()]));
+        wait_until(|| self.shards.list_ids().len() == shard_uris.len()).await;
+    }
+
+    fn take_call_count(&self) -> usize {
+        self.counter.0.swap(0, Ordering::Relaxed)
+    }
+
+    /// Returns the number of blobs found, and of calls.
+    async fn search_blob(&self, digest: Digest) -> (usize, usize) {
+        self.take_call_count();
+        (self.client.find_blobs(&[digest]).await.unwrap().len(), self.take_call_count())
+    }
+
+    /// Waits until the client has the inventory of each of at least 8 shards.
+    async fn wait_for_inventories(&self) {
+        let poll_searches = async {
+            // No shard is a candidate of all of these.
+            for digest in (0..30).map(|index| hash_text(&format!("absent {index}"))) {
+                while self.search_blob(digest).await != (0, 3) {}
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), poll_searches).await.expect("a miss asks only the candidates");
+    }
+}
+
+fn load_shard_uris(cluster: &Cluster) -> Vec<Uri> {
+    load_uris(&list_uri_files(&cluster.shards)).unwrap()
+}
+
+/// Returns the number of `shard_uris` that rendezvous hashing prefers to the one at `index` for `text`.
+fn compute_rank(shard_uris: &[Uri], index: usize, text: &str) -> usize {
+    let (key, id) = (Key::Blob(hash_text(text)), shard_uris[index].node_id());
+    shard_uris.iter().filter(|uri| key.find_home(&[id, uri.node_id()]) != Some(id)).count()
+}
+
+/// Returns texts that start with `prefix`, for which the rank of the first of `shard_uris` satisfies `is_selected`.
+fn select_texts(shard_uris: &[Uri], prefix: &str, is_selected: fn(usize) -> bool) -> impl Iterator<Item = String> {
+    let texts = (0..).map(move |index| format!("{prefix} {index}"));
+    texts.filter(move |text| is_selected(compute_rank(shard_uris, 0, text)))
+}
+
+async fn store_text(client: &Client, text: &str) {
+    client.upload_bytes(hash_text(text), text.to_owned().into()).await.unwrap();
+    client.write_record(hash_text(text), "record".into()).await.unwrap();
+}
+
 #[tokio::test]
-async fn calls_of_each_search_are_counted_and_misplaced_files_are_found() {
+async fn search_asks_only_the_candidates_and_finds_misplaced_files() {
     let (directory, texts) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..20).map(|index| index.to_string())));
     let shard_directory = directory.path().join("shard-0");
     fs::create_dir(&shard_directory).unwrap();
@@ -32,45 +104,179 @@ async fn calls_of_each_search_are_counted_and_misplaced_files_are_found() {
         fs::write(shard_directory.join(format!("{name}.{}.record", text.len())), "record").unwrap();
         fs::write(shard_directory.join(name), text).unwrap();
     }
-    let [shard_count, worker_count, scheduler_count] = [8, 1, 1].map(|count| count.try_into().unwrap());
-    let size = ClusterSize { shard_count, worker_count, scheduler_count };
-    let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
-    let [shards, schedulers] =
-        [&cluster.shards, &cluster.schedulers].map(|role| load_uris(&list_uri_files(role)).unwrap());
-    let counter: &'static SearchCounter = Box::leak(Box::default());
-    let node = Node::builder().interceptor(counter).start().await.unwrap();
-    let client = Client::connect(&node, &shards, &schedulers).await.unwrap();
+    let fixture = Fixture::start_shards_in(20, directory).await;
+    let uris = load_shard_uris(&fixture.cluster);
+    let counted = CountedClient::connect(&fixture.cluster, &uris).await;
+    let client = &counted.client;
+    counted.wait_for_inventories().await;
 
-    let shard_ids: Vec<NodeId> = shards.iter().map(|uri| uri.node_id()).collect();
-    let take_call_count = || counter.0.swap(0, Ordering::Relaxed);
-    let search_blob = async |text| (client.find_blobs(&[hash_text(text)]).await.unwrap().len(), take_call_count());
-
-    connect_client(&cluster).await.upload_bytes(hash_text("stored"), "stored".into()).await.unwrap();
-    assert_eq!(search_blob("stored").await, (1, 1));
-    // Any shard can have a blob that its home lacks.
-    assert_eq!(search_blob("absent").await, (0, 8));
+    fixture.client.upload_bytes(hash_text("stored"), "stored".into()).await.unwrap();
+    assert_eq!(counted.search_blob(hash_text("stored")).await, (1, 1));
+    assert_eq!(counted.search_blob(hash_text("absent")).await, (0, 3));
     for text in &texts {
-        let is_at_home = Key::Blob(hash_text(text)).find_home(&shard_ids) == Some(shard_ids[0]);
-        assert_eq!([search_blob(text).await, search_blob(text).await], [(1, if is_at_home { 1 } else { 8 }), (1, 1)]);
-        assert_eq!(
-            (client.read_record(hash_text(text)).await.unwrap().unwrap(), take_call_count()),
-            ("record".into(), 8)
-        );
+        let (digest, rank) = (hash_text(text), compute_rank(&uris, 0, text));
+        let holder_count = if rank < 3 { 3 } else { 4 };
+        assert_eq!(counted.search_blob(digest).await, (1, if rank == 0 { 1 } else { holder_count }));
+        assert_eq!(counted.search_blob(digest).await, (1, 1));
+        assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "record");
+        assert_eq!(counted.take_call_count(), holder_count);
     }
     let absent_digests = Vec::from_iter((0..1000).map(|index| hash_text(&format!("absent {index}"))));
-    assert_eq!((client.find_blobs(&absent_digests).await.unwrap().len(), take_call_count()), (0, 16));
-    assert_eq!((client.read_record(hash_text("key")).await.unwrap(), take_call_count()), (None, 8));
-    for copy_count in [3, 8] {
-        client.write_record(hash_text("key"), "record".into()).await.unwrap();
-        assert_eq!(take_call_count(), 8 + copy_count);
+    assert_eq!((client.find_blobs(&absent_digests).await.unwrap().len(), counted.take_call_count()), (0, 2 * 20));
+    assert_eq!((client.read_record(hash_text("key")).await.unwrap(), counted.take_call_count()), (None, 3));
+    for (content, copy_count) in [("first", 3), ("first", 3), ("second", 16)] {
+        client.write_record(hash_text("key"), content.into()).await.unwrap();
+        assert_eq!(counted.take_call_count(), 3 + copy_count);
     }
 
-    let input = upload_input(&client, "input", "content").await;
+    let shard_ids: Vec<NodeId> = uris.iter().map(|uri| uri.node_id()).collect();
+    let input = upload_input(client, "input", "content").await;
     let job = create_job("cat input input; echo error >&2", vec![input.clone()], &[]);
     let result = client.execute_job(&job).await.unwrap().result;
     for blob in [input.blob().unwrap(), result.stdout, result.stderr] {
         assert_eq!(blob.shard, Key::Blob(blob.digest).find_home(&shard_ids));
     }
+}
+
+#[tokio::test]
+async fn file_is_found_as_soon_as_a_client_with_another_list_has_stored_it() {
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
+    let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
+    let reader = CountedClient::connect(cluster, &uris).await;
+    reader.wait_for_inventories().await;
+    for (index, text) in select_texts(&uris, "text", |rank| rank >= 3).take(20).enumerate() {
+        let digest = hash_text(&text);
+        if index % 2 == 0 {
+            writer.upload_bytes(digest, text.into()).await.unwrap();
+            assert_eq!(reader.search_blob(digest).await.0, 1);
+        } else {
+            writer.write_record(digest, "record".into()).await.unwrap();
+            assert_eq!(reader.client.read_record(digest).await.unwrap().unwrap(), "record");
+        }
+    }
+}
+
+#[tokio::test]
+async fn files_are_found_after_shards_join_and_after_a_restore() {
+    let Fixture { cluster, directory, .. } = &mut Fixture::start_shards(8).await;
+    let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
+    let texts = Vec::from_iter(select_texts(&uris, "text", |rank| rank >= 3).take(3));
+    let reader = CountedClient::connect(cluster, &uris[..2]).await;
+    join_all(texts[..2].iter().map(|text| store_text(&writer, text))).await;
+    reader.replace_list(&uris).await;
+    assert_eq!(reader.search_blob(hash_text(&texts[0])).await.0, 1);
+    reader.wait_for_inventories().await;
+    assert_eq!(reader.search_blob(hash_text(&texts[1])).await.0, 1);
+
+    let handle = reader.shards.get_handle(uris[0].node_id()).unwrap();
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    wait_until(|| handle.current().is_none()).await;
+    let name = format!("shard-0/sha256-{}", hex::encode(hash_text(&texts[2]).hash));
+    fs::write(directory.path().join(name), &texts[2]).unwrap();
+    cluster.shards[0].restart().await.unwrap();
+    wait_until(|| handle.current().is_some()).await;
+    assert_eq!(reader.search_blob(hash_text(&texts[2])).await.0, 1);
+}
+
+#[tokio::test]
+async fn shard_that_is_down_affects_only_the_keys_that_it_can_hold() {
+    let Fixture { cluster, directory, .. } = &Fixture::start_shards(8).await;
+    let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
+    let stored_texts =
+        [|rank| rank == 0, |rank| rank >= 3].map(|rule| select_texts(&uris, "old", rule).next().unwrap());
+    join_all(stored_texts.iter().map(|text| store_text(&writer, text))).await;
+    let earlier_client = CountedClient::connect(cluster, &uris).await;
+    earlier_client.wait_for_inventories().await;
+    // The stored inventory ends with the list of fingerprints.
+    let has_misplaced_file = |index| {
+        let path = directory.path().join(format!("shard-{index}/shard-{}.inventory", uris[0].node_id()));
+        fs::read(path).is_ok_and(|content| !content.ends_with(b"[]}"))
+    };
+    wait_until(|| (1..8).any(has_misplaced_file)).await;
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+
+    let check_client = async |client: &Client, prefix| {
+        let read_stored_text = async |text: &String| {
+            let digests = [hash_text(text)];
+            let (blobs, record) = tokio::join!(client.find_blobs(&digests), client.read_record(digests[0]));
+            assert!(blobs.is_err_and(|error| error.is_transient()) && record.is_err_and(|error| error.is_transient()));
+        };
+        let use_other_keys = async {
+            for text in select_texts(&uris, prefix, |rank| rank >= 3).take(10) {
+                let digest = hash_text(&text);
+                assert!(matches!(client.confirm_blobs(&[digest]).await, Err(BuildError::Missing(_))));
+                assert_eq!(client.read_record(digest).await.unwrap(), None);
+                store_text(client, &text).await;
+                client.write_record(digest, "replacement".into()).await.unwrap();
+                assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "replacement");
+            }
+            for text in select_texts(&uris, prefix, |rank| rank == 0).take(3) {
+                let job = create_job(&format!("printf '{text}'"), Vec::new(), &[]);
+                let digest = client.execute_job(&job).await.unwrap().result.stdout.digest;
+                assert_eq!(client.download_bytes(digest).await.unwrap(), text);
+            }
+        };
+        tokio::join!(join_all(stored_texts.iter().map(&read_stored_text)), use_other_keys);
+    };
+    tokio::join!(check_client(&earlier_client.client, "earlier"), async {
+        check_client(&connect_client(cluster).await, "later").await
+    });
+}
+
+#[tokio::test]
+async fn shard_that_is_down_can_hold_what_it_could_in_any_list_since() {
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
+    let uris = load_shard_uris(cluster);
+    let digest = hash_text(&select_texts(&uris, "absent", |rank| rank >= 3).next().unwrap());
+    let reader = CountedClient::connect(cluster, &uris).await;
+    reader.wait_for_inventories().await;
+    // For the reader, a shard that is paused is like one that only other clients can reach.
+    cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    assert_eq!(reader.search_blob(digest).await.0, 0);
+    reader.replace_list(&uris[..2]).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    reader.replace_list(&uris).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(reader.client.find_blobs(&[digest]).await.is_err_and(|error| error.is_transient()));
+}
+
+#[tokio::test]
+async fn output_that_a_worker_stores_elsewhere_is_copied_to_a_candidate() {
+    let Fixture { client, cluster, .. } = &Fixture::start_shards(8).await;
+    let (uris, mut blocked) = (load_shard_uris(cluster), BlockedJob::new());
+    // Without a scheduler, all outputs go to one shard.
+    blocked.job.arguments[2] += "; mkdir out; for index in $(seq 40); do printf $index > out/$index; done";
+    blocked.job.output_paths = create_job("", Vec::new(), &["out"]).output_paths;
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        blocked.wait_for_start().await;
+        cluster.schedulers[0].send_signal(Signal::KILL).unwrap();
+        blocked.unblock();
+    });
+    let outputs = execution.unwrap().result.outputs;
+    for text in (1..=40).map(|index| index.to_string()) {
+        let blob = outputs.iter().filter_map(|output| output.blob()).find(|blob| blob.digest == hash_text(&text));
+        let index = uris.iter().position(|uri| Some(uri.node_id()) == blob.unwrap().shard).unwrap();
+        assert!(compute_rank(&uris, index, &text) < 3);
+        assert_eq!(client.download_bytes(hash_text(&text)).await.unwrap(), text);
+    }
+}
+
+#[tokio::test]
+async fn shard_that_returns_to_the_list_gets_no_blob_at_first() {
+    let Fixture { cluster, .. } = &Fixture::start_shards(2).await;
+    let uris = load_shard_uris(cluster);
+    let counted = CountedClient::connect(cluster, &uris).await;
+    counted.replace_list(&uris[1..]).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let start = std::time::Instant::now();
+    counted.replace_list(&uris).await;
+    for text in select_texts(&uris, "text", |rank| rank == 0) {
+        let blob = counted.client.upload_bytes(hash_text(&text), text.into()).await.unwrap();
+        if blob.shard == Some(uris[0].node_id()) {
+            break;
+        }
+    }
+    assert!(start.elapsed() >= Duration::from_secs(2));
 }
 
 #[tokio::test]

@@ -66,9 +66,12 @@ async fn run_cluster(directory: &Path) -> Result<JobCounts> {
         never = print_progress(&builder) => never,
         result = run_builds(&builder, &mut cluster) => result?,
     }
+    let counts = builder.counts();
+    // The shutdown would wait for the client's calls at the shards.
+    drop(builder);
     node.shutdown().await;
     cluster.stop().await?;
-    Ok(builder.counts())
+    Ok(counts)
 }
 
 async fn run_builds(builder: &Builder<'_>, cluster: &mut Cluster) -> Result<()> {

@@ -1,0 +1,266 @@
+//! Which shards can hold a key: its candidates, and those that have reported a misplaced file with its fingerprint.
+//!
+//! `journal/bug-search-asks-every-shard.md` shows that these include every shard with a confirmed file.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tercet::{NodeId, ReferenceState, Remote, ReplicaSet};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    BuildError, Digest, Record, RecordCopy, Result,
+    inventory::{FINGERPRINT_COUNT, compute_fingerprint},
+    member::{abandon_if_suspect, get_member, wait_for_member},
+    placement::{CANDIDATE_COUNT, UPDATE_INTERVAL, is_candidate, list_candidates, rank_shards},
+    record::read_clock_version,
+    shard::{ShardRef, SubscriptionRef},
+};
+
+/// A subscription without a new file ends after this long, and its shard scans again.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_hours(24);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a client knows about the files of each shard.
+pub struct Inventories {
+    members: ReplicaSet<ShardRef>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The list of the current subscriptions.
+    shard_ids: Arc<[NodeId]>,
+    inventories: HashMap<NodeId, Inventory>,
+}
+
+/// A shard holds only the files for which it is a candidate in `shard_ids`, and those in `bitmap`.
+struct Inventory {
+    /// A subset of each list since the shard's last report.
+    shard_ids: Arc<[NodeId]>,
+    /// Has one bit for each fingerprint, or is empty if none is set.
+    bitmap: Vec<u8>,
+    status: Status,
+}
+
+enum Status {
+    /// The shard reports each new misplaced file for as long as this reference is healthy.
+    Subscribed(ShardRef),
+    /// The shard is asked for every key as soon as it answers, until it has scanned its files.
+    Unsubscribed,
+    /// The shard answers, but cannot scan its files. It counts as unreachable.
+    Unreadable,
+}
+
+/// The copy of an inventory that other shards keep, for a client that starts while its shard is down.
+#[derive(Serialize, Deserialize)]
+struct StoredInventory {
+    shard_ids: Vec<NodeId>,
+    fingerprints: BTreeSet<u32>,
+}
+
+impl Inventories {
+    /// Follows the files of `members` until `stop_token` is cancelled. After that, any shard can hold any key.
+    pub fn start(members: ReplicaSet<ShardRef>, stop_token: CancellationToken) -> Arc<Self> {
+        let inventories = Arc::new(Self { members, state: Mutex::default() });
+        let follower = inventories.clone();
+        tokio::spawn(async move {
+            stop_token.run_until_cancelled(follower.follow_shards()).await;
+            *follower.state.lock() = State::default();
+        });
+        inventories
+    }
+
+    /// Returns, for each listed shard that can hold any of the blobs or records `digests`, those digests.
+    pub fn group_by_holder(&self, digests: &[Digest]) -> HashMap<NodeId, Vec<Digest>> {
+        let shard_ids = self.members.list_ids();
+        let keys = Vec::from_iter(digests.iter().map(|digest| (digest, list_candidates(&digest.hash, &shard_ids))));
+        let state = self.state.lock();
+        let is_list_current = *shard_ids == *state.shard_ids;
+        let select_digests = |id| {
+            let inventory = state.inventories.get(&id).filter(|inventory| {
+                let is_current = match &inventory.status {
+                    Status::Subscribed(shard) => shard.state() == ReferenceState::Healthy,
+                    Status::Unsubscribed => false,
+                    Status::Unreadable => true,
+                };
+                is_list_current && (is_current || get_member(&self.members, id).is_err())
+            });
+            let is_listed_in = |inventory: &Inventory, hash| {
+                let has_other_list = !Arc::ptr_eq(&inventory.shard_ids, &state.shard_ids);
+                inventory.has_fingerprint(compute_fingerprint(hash))
+                    || (has_other_list && is_candidate(id, hash, &inventory.shard_ids))
+            };
+            let selected_keys = keys.iter().filter(|(digest, candidate_ids)| {
+                candidate_ids.contains(&id) || inventory.is_none_or(|inventory| is_listed_in(inventory, &digest.hash))
+            });
+            (id, Vec::from_iter(selected_keys.map(|(digest, _)| **digest)))
+        };
+        shard_ids.iter().copied().map(select_digests).filter(|(_, digests)| !digests.is_empty()).collect()
+    }
+
+    /// Returns the listed shards that can hold the blob or record `digest`.
+    pub fn list_holders(&self, digest: Digest) -> Vec<NodeId> {
+        self.group_by_holder(&[digest]).into_keys().collect()
+    }
+
+    /// Keeps a subscription at each shard, and replaces them all when the list changes.
+    async fn follow_shards(&self) -> Infallible {
+        loop {
+            let shard_ids = Arc::<[NodeId]>::from(self.members.list_ids());
+            self.state.lock().replace_list(shard_ids.clone());
+            let wait_for_change = async {
+                while *self.members.list_ids() == *shard_ids {
+                    sleep(UPDATE_INTERVAL).await;
+                }
+            };
+            let follow_shards = async {
+                join_all(shard_ids.iter().map(|&id| self.follow_shard(id, &shard_ids))).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = wait_for_change => {}
+                never = follow_shards => return never,
+            }
+        }
+    }
+
+    async fn follow_shard(&self, id: NodeId, shard_ids: &Arc<[NodeId]>) -> Infallible {
+        let mut connection =
+            timeout(RETRY_INTERVAL, wait_for_member(&self.members, id)).await.ok().and_then(Result::ok);
+        loop {
+            let earliest_retry = sleep(RETRY_INTERVAL);
+            if let Some(shard) = connection {
+                let Err(error) = self.read_reports(id, shard, shard_ids).await;
+                tracing::debug!(%id, %error, "the subscription to a shard's misplaced files has ended");
+                if let Some(inventory) = self.state.lock().inventories.get_mut(&id) {
+                    let is_unreadable = matches!(error, BuildError::Io(_));
+                    inventory.status = if is_unreadable { Status::Unreadable } else { Status::Unsubscribed };
+                }
+            }
+            if !self.state.lock().inventories.contains_key(&id) {
+                self.load_inventory(id, shard_ids).await;
+            }
+            earliest_retry.await;
+            connection = wait_for_member(&self.members, id).await.ok();
+        }
+    }
+
+    /// Applies the reports of one subscription until it fails, or `shard` is no longer the member's reference.
+    async fn read_reports(&self, id: NodeId, shard: ShardRef, shard_ids: &Arc<[NodeId]>) -> Result<Infallible> {
+        let apply_reports = async {
+            let version = read_clock_version();
+            let subscription = shard.subscribe(shard_ids.to_vec()).await?.with_timeout(SUBSCRIPTION_TIMEOUT);
+            let fingerprints = subscription.read_fingerprints().cancel_on_drop().await??;
+            let inventory = Inventory::new(shard_ids.clone(), &fingerprints, Status::Subscribed(shard.clone()));
+            self.state.lock().inventories.insert(id, inventory);
+            let inventory = StoredInventory { shard_ids: shard_ids.to_vec(), fingerprints };
+            let (store, apply) =
+                (self.store_inventory(id, version, inventory), self.apply_later_reports(id, subscription));
+            tokio::try_join!(store, apply).map(|((), never)| never)
+        };
+        // A suspect shard keeps its subscription, since a scan is expensive.
+        let wait_for_replacement = async {
+            while shard.wait_for_state(|state| *state != ReferenceState::Healthy).await == ReferenceState::Suspect {
+                if get_member(&self.members, id).is_ok() && shard.state() != ReferenceState::Healthy {
+                    break;
+                }
+                tokio::select! {
+                    () = sleep(UPDATE_INTERVAL) => {}
+                    _ = shard.wait_for_state(|state| *state != ReferenceState::Suspect) => {}
+                }
+            }
+        };
+        tokio::select! {
+            result = apply_reports => result,
+            () = wait_for_replacement => Err(BuildError::Unavailable(format!("node {id} has stopped or moved"))),
+        }
+    }
+
+    async fn apply_later_reports(&self, id: NodeId, subscription: SubscriptionRef) -> Result<Infallible> {
+        loop {
+            let fingerprints = subscription.read_fingerprints().cancel_on_drop().await??;
+            self.state.lock().inventories.entry(id).and_modify(|entry| entry.add_fingerprints(&fingerprints));
+        }
+    }
+
+    /// Stores `inventory` on [`CANDIDATE_COUNT`] shards other than `id`, or on all that can take it.
+    async fn store_inventory(&self, id: NodeId, version: u64, inventory: StoredInventory) -> Result<()> {
+        let record = Record { version, content: serde_json::to_vec(&inventory).map_err(std::io::Error::from)?.into() };
+        let write_copy = async |other_id| {
+            let shard = get_member(&self.members, other_id)?;
+            abandon_if_suspect(&shard, shard.write_inventory(id, record.clone())).await
+        };
+        let mut copy_count = 0;
+        loop {
+            for other_id in rank_shards(id.as_bytes(), &inventory.shard_ids).filter(|&other_id| other_id != id) {
+                copy_count += usize::from(write_copy(other_id).await.is_ok());
+                if copy_count == CANDIDATE_COUNT {
+                    break;
+                }
+            }
+            if copy_count > 0 || inventory.shard_ids.len() == 1 {
+                return Ok(());
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Adopts the latest copy of the inventory of `id` that any healthy shard has.
+    async fn load_inventory(&self, id: NodeId, shard_ids: &[NodeId]) {
+        let read_copy = async |&other_id| {
+            let shard = get_member(&self.members, other_id)?;
+            abandon_if_suspect(&shard, shard.read_inventory(id)).await
+        };
+        let copies: Vec<Result<RecordCopy>> = join_all(shard_ids.iter().map(read_copy)).await;
+        let latest = copies.iter().flatten().filter_map(RecordCopy::as_record).max_by_key(|record| record.version);
+        if let Some(Ok(stored)) = latest.map(|record| serde_json::from_slice::<StoredInventory>(&record.content)) {
+            let common_ids = intersect_lists(&stored.shard_ids, shard_ids);
+            let inventory = Inventory::new(common_ids, &stored.fingerprints, Status::Unsubscribed);
+            self.state.lock().inventories.insert(id, inventory);
+        }
+    }
+}
+
+impl State {
+    fn replace_list(&mut self, shard_ids: Arc<[NodeId]>) {
+        self.inventories.retain(|id, _| shard_ids.binary_search(id).is_ok());
+        for inventory in self.inventories.values_mut() {
+            inventory.shard_ids = intersect_lists(&inventory.shard_ids, &shard_ids);
+            inventory.status = Status::Unsubscribed;
+        }
+        self.shard_ids = shard_ids;
+    }
+}
+
+impl Inventory {
+    fn new(shard_ids: Arc<[NodeId]>, fingerprints: &BTreeSet<u32>, status: Status) -> Self {
+        let mut inventory = Self { shard_ids, bitmap: Vec::new(), status };
+        inventory.add_fingerprints(fingerprints);
+        inventory
+    }
+
+    fn add_fingerprints(&mut self, fingerprints: &BTreeSet<u32>) {
+        for fingerprint in fingerprints.range(..FINGERPRINT_COUNT) {
+            self.bitmap.resize(FINGERPRINT_COUNT as usize / 8, 0);
+            self.bitmap[*fingerprint as usize / 8] |= 1 << (fingerprint % 8);
+        }
+    }
+
+    fn has_fingerprint(&self, fingerprint: u32) -> bool {
+        self.bitmap.get(fingerprint as usize / 8).is_some_and(|byte| byte & (1 << (fingerprint % 8)) != 0)
+    }
+}
+
+/// Returns those of `ids` that are also in `sorted_ids`.
+fn intersect_lists(ids: &[NodeId], sorted_ids: &[NodeId]) -> Arc<[NodeId]> {
+    ids.iter().copied().filter(|id| sorted_ids.binary_search(id).is_ok()).collect()
+}
