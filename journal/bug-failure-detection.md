@@ -1,12 +1,16 @@
-# Suspicion comes late on a long round trip
+# Suspicion came late on a long round trip
 
 **Found by** a model that tested the core.
 
 **Symptom.** With a round trip of 1.4 s, a silent host became `Suspect` after 4 s instead of 2.5 s.
 
-**Cause.** A link pings after 1 s of silence, and then waits for three round trips.
+**Cause.** A link pinged after 1 s of silence, and then waited for three round trips.
 
-**Fix.** None yet. A bound of 2.5 s would leave one ping about one round trip, so a single loss would make a live host
-suspect. docs/calls.md states the present bound.
+**Fix.** An awaited peer is suspect after 2.5 s. Above a round trip of 0.5 s, the first ping leaves earlier, and further ones follow every 0.25 s
+without a wait for its answer, so that one loss does not make a live host suspect. Above 2 s, no answer can arrive in time, and the first ping
+still gets one round trip, up to 3 s.
 
-**Tests.** `silent_host_is_suspect_in_time_on_a_long_round_trip` is expected to fail.
+**Cost.** On such a path, a node that awaits an answer sends up to four pings a second instead of one.
+
+**Tests.** `silent_host_is_suspect_in_time_on_a_long_round_trip`, and the simulator's
+`host_on_a_long_round_trip_is_suspect_only_after_a_silence_of_two_and_a_half_seconds`.

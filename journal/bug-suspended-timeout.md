@@ -7,12 +7,14 @@ host's full link, the call was still pending after 60 s.
 
 **Cause.** One flag for the whole session, in either direction, suspended the timeouts of all channels.
 
-**Fix.** The flag and the accounting of waits are gone. Four times in the session's shortest timeout, each end lists the channels that wait
-there, restarts their timeouts, and names them in `Queued` frames. A channel waits if it needs an allowance or credit that a scheduler withholds,
+**Fix.** The flag and the accounting of waits are gone. Every 2 s, or four times in the session's shortest timeout, each end lists the channels that wait
+there, and names them in `Queued` frames. Both ends extend their timeouts by the time for which the session has had waiters. A channel waits if it needs an allowance or credit that a scheduler withholds,
 or if it has bytes on a link that has delivered some since the last report. A path that carries nothing therefore suspends nothing.
 
-**Cost.** A session with waiting transfers sends a report every 7.5 s instead of one for each wait. A wait restarts the timeout instead of
-pausing it: the waits are sampled, and adding up samples would let a healthy transfer run out of time. The wire format changed.
+**Cost.** A session with waiting transfers sends a report every 2 s instead of one for each wait. The wire format changed.
 
-**Tests.** `time_out_a_stream_without_data_while_another_transfer_is_queued` and `time_out_a_stream_whose_link_delivers_only_messages` in
+**What failed.** A report first restarted the timeout, so a stall before a wait did not count. It also came only every 7.5 s, which
+[failed queued transfers in a partition](bug-queued-in-partition.md).
+
+**Tests.** `time_out_a_stream_without_data_while_another_transfer_is_queued`, `count_the_time_before_and_after_a_wait` and `time_out_a_stream_whose_link_delivers_only_messages` in
 `stream/tests/waiting.rs`.

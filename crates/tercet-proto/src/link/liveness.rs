@@ -3,16 +3,20 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use super::Transport;
+use super::{RoundTripEstimator, Transport};
 use crate::Time;
 use crate::timers::{
-    CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, compute_session_timeout,
+    CONTROL_RETRY_INTERVAL, FALLBACK_TIMEOUT, Jitter, PROBE_INTERVAL, RENEWAL_COUNT, compute_session_timeout, scale,
 };
 
 /// The pings of a node that is cut off from all of its peers, in a `PROBE_INTERVAL`, unless their leases need more.
 const MAX_PINGS_PER_INTERVAL: u32 = 128;
 /// A partition as long as the lease can end 1/96 of the lease before the expiry. Pings are due these fractions before it.
 const FINAL_PING_DIVISORS: [u32; 2] = [112, 224];
+/// An awaited peer is suspect after this silence, unless no answer can have arrived yet.
+const MAX_SILENCE: Duration = scale(PROBE_INTERVAL, 5, 2);
+/// On a long round trip, pings to an awaited peer overlap at this interval, so that one loss causes no suspicion.
+const OVERLAPPING_PING_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 4);
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
 
@@ -120,12 +124,19 @@ impl Liveness {
     }
 
     #[inline]
-    pub fn deadline(&self, round_trip: Duration) -> Time {
+    pub fn deadline(&self, round_trip: &RoundTripEstimator) -> Time {
         self.lease_expiry().min(self.next_ping_at()).min(self.suspect_at(round_trip))
     }
 
     pub fn set_probe_interval(&mut self, interval: Duration) {
         self.probe_interval_ms = interval.as_micros().div_ceil(1000) as u16;
+    }
+
+    /// Leaves three round trips within `MAX_SILENCE`, as far as possible.
+    pub fn reset_probe_interval(&mut self, round_trip: Duration) {
+        self.set_probe_interval(
+            MAX_SILENCE.saturating_sub(3 * round_trip).clamp(OVERLAPPING_PING_INTERVAL, PROBE_INTERVAL),
+        );
     }
 
     /// Aligns renewals to the clock of the node that probably has more links, which then serves them in batches.
@@ -180,6 +191,7 @@ impl Liveness {
             if is_optional { (3 * max_interval).max((self.lease_expiry() - now) / 2) } else { Duration::ZERO };
         let final_ping_at = self.list_final_ping_times().into_iter().find(|&time| time > now).unwrap_or(Time::MAX);
         let min_interval = CONTROL_RETRY_INTERVAL.min(Duration::from_millis(self.probe_interval_ms.into()));
+        let overlaps = self.is_awaiting() && !self.is_suspect() && PROBE_INTERVAL + 3 * round_trip > MAX_SILENCE;
         let probe = self.start_probe(now);
         let elapsed = now - probe.started_at;
         // The interval doubles up to a limit that stays small beside the duration of the outage.
@@ -190,7 +202,8 @@ impl Liveness {
             let rate_limit = PROBE_INTERVAL / MAX_PINGS_PER_INTERVAL * transport.count_node_links() as u32;
             PROBE_INTERVAL.max(elapsed / 16).max(rate_limit)
         };
-        let interval = elapsed.min(limit).max(min_interval + 2 * round_trip);
+        let interval =
+            if overlaps { OVERLAPPING_PING_INTERVAL } else { elapsed.min(limit).max(min_interval + 2 * round_trip) };
         let interval = transport.rng.add_jitter(interval.min(max_interval).max(optional_interval));
         probe.next_ping_at = final_ping_at.min(now + interval);
         probe.ping_count = probe.ping_count.saturating_add(1);
@@ -204,7 +217,7 @@ impl Liveness {
     }
 
     /// Returns whether the peer has just become suspect.
-    pub fn poll_suspicion(&mut self, now: Time, round_trip: Duration) -> bool {
+    pub fn poll_suspicion(&mut self, now: Time, round_trip: &RoundTripEstimator) -> bool {
         self.suspect_at(round_trip) <= now && !std::mem::replace(&mut self.start_probe(now).is_suspect, true)
     }
 
@@ -221,11 +234,11 @@ impl Liveness {
     }
 
     /// Leaves time for a fallback to TCP.
-    fn suspect_at(&self, round_trip: Duration) -> Time {
-        match &self.probe {
-            Some(probe) if !probe.is_suspect => probe.started_at + (2 * FALLBACK_TIMEOUT).max(3 * round_trip),
-            _ => Time::MAX,
-        }
+    fn suspect_at(&self, round_trip: &RoundTripEstimator) -> Time {
+        let Some(probe) = self.probe.as_ref().filter(|probe| !probe.is_suspect) else { return Time::MAX };
+        let limit = self.awaiting_since.map_or(Time::MAX, |since| since.max(self.last_arrival) + MAX_SILENCE);
+        let limit = limit.max(probe.started_at + round_trip.smoothed() + OVERLAPPING_PING_INTERVAL);
+        (probe.started_at + 3 * round_trip.minimum()).min(limit).max(probe.started_at + 2 * FALLBACK_TIMEOUT)
     }
 
     fn next_ping_at(&self) -> Time {

@@ -297,7 +297,7 @@ impl Link {
             log_limited!(WARN, %peer, %address, %error, "lease expired");
             return transport.emit(LinkEvent::Closed(error));
         }
-        if self.liveness.poll_suspicion(now, round_trip) {
+        if self.liveness.poll_suspicion(now, &self.recovery.round_trip) {
             transport.counters.peers_suspected += 1;
             log_limited!(INFO, %peer, %address, "the peer is suspect: it does not answer pings");
         }
@@ -350,7 +350,8 @@ impl Link {
         let poll_deadlines = poll_deadlines.into_iter().flatten().filter(|&deadline| deadline > now);
         let deadlines = self.recovery.timeout_at.into_iter().chain(self.closing.as_ref().map(|closing| closing.1));
         let path_deadline = self.connection.deadline(now, self.compute_demand()).min(self.compute_fallback_time());
-        deadlines.chain(poll_deadlines).fold(self.liveness.deadline(round_trip).min(path_deadline), Time::min)
+        let liveness_deadline = self.liveness.deadline(&self.recovery.round_trip);
+        deadlines.chain(poll_deadlines).fold(liveness_deadline.min(path_deadline), Time::min)
     }
 
     pub fn handle_stall(&mut self, now: Time, stall: Duration) {

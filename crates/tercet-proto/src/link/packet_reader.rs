@@ -69,6 +69,9 @@ impl Link {
         if self.liveness.is_probing() {
             self.recovery.expire_backoff(transport.now);
         }
+        if self.liveness.is_suspect() {
+            self.recovery.restart_backoff();
+        }
         if source.connection.is_none() {
             (transport.last_datagram_at, transport.is_udp_blocked) = (transport.now, false);
             self.connection.set_peer_signal(None);
@@ -148,7 +151,7 @@ impl Link {
         }
         if after.unacknowledged < before.unacknowledged {
             self.recovery.reset_backoff();
-            self.liveness.set_probe_interval(PROBE_INTERVAL);
+            self.liveness.reset_probe_interval(self.min_round_trip());
             let scheduler = &mut transport.transfers[Direction::Outgoing];
             if ack.channel == ChannelId::MESSAGES {
                 scheduler.record_burst(transport.now, self.key, before.unacknowledged);
@@ -179,7 +182,10 @@ impl Link {
         match *frame {
             Frame::Ping(_) if path == PathKind::Connection => self.connection.activity_mut().is_packet_due = true,
             Frame::Ping(token) => self.acks.record_ping(token),
-            Frame::Pong(token) => self.handle_pong(transport, path, token),
+            Frame::Pong(token) => {
+                self.handle_pong(transport, path, token);
+                self.liveness.reset_probe_interval(self.min_round_trip());
+            }
             Frame::DeferAck => {
                 let deferral = self.compute_ack_deferral() * 7 / 8;
                 self.acks.defer_until(transport.now + deferral);

@@ -116,6 +116,11 @@ impl Recovery {
         }
     }
 
+    /// Forgets the timeouts of an outage, so that one more loss after it does not cost seconds.
+    pub fn restart_backoff(&mut self) {
+        self.timeout_count = self.timeout_count.min(2);
+    }
+
     /// Limits the wait for the next retransmission, because data has arrived. The peer's traffic suppresses the pings whose
     /// answers would end the backoff of an outage.
     pub fn limit_backoff(&mut self, now: Time) {

@@ -63,10 +63,10 @@ impl<T: 'static> Streams<T> {
             }
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),
-            StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender } => {
+            StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender, duration } => {
                 let create_key = |number| if is_sender { Recv(ChannelId(number)) } else { Send(ChannelId(number)) };
                 for number in first..first.saturating_add(count.min(MAX_QUEUED_RUN_LENGTH as u64)) {
-                    channels.progress.record_wait(create_key(number), now);
+                    channels.progress.record_wait(create_key(number), now, duration);
                 }
             }
             StreamFrame::SetTimeout { channel, is_upload, timeout } => {
@@ -163,7 +163,7 @@ impl<T: 'static> Channels<T> {
     }
 
     fn advance_progress(&mut self, context: &mut StreamContext) {
-        if self.progress.poll_wait_report(context.link.now()) && !context.link.is_suspect() {
+        if self.progress.poll_wait_report(context.link) {
             let (senders, receivers) = (self.send.list_waiters(context), self.recv.list_waiters());
             self.progress.report_waits(context, senders.into_iter().map(Send).chain(receivers.map(Recv)).collect());
         }

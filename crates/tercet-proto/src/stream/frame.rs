@@ -24,8 +24,8 @@ define_wire_enum! {
         39 => PayloadsQueued(error: LimitError),
         /// From a caller to the host, for a channel whose call may have ended.
         40 => SetTimeout { channel: ChannelId, is_upload: bool, timeout: Duration },
-        /// From either end: these channels wait there for a transfer scheduler or the link, which restarts their timeouts.
-        41 => Queued { first_channel: ChannelId, count: u64, is_sender: bool },
+        /// From either end: these channels wait there for a transfer scheduler or the link, and have for up to `duration`.
+        41 => Queued { first_channel: ChannelId, count: u64, is_sender: bool, duration: Duration },
         /// The channel's reader has made progress since the last such frame, and by this time on its own clock.
         42 => Progress { channel: ChannelId, time: Time },
     }

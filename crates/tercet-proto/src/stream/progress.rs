@@ -1,7 +1,7 @@
 //! The progress timeouts of a session's channels, and the reports that the peer needs for its own.
 //!
-//! A channel that is queued cannot progress. The end at which it waits therefore restarts the timeouts of both ends at
-//! regular intervals, for up to `stream_queue_timeout`.
+//! A channel that is queued cannot progress. The end at which it waits therefore reports the wait at regular intervals, and
+//! both ends add its length to their timeouts, for up to `stream_queue_timeout`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,8 +18,9 @@ use crate::{LimitError, QueueTimeout, StreamError, Time};
 
 /// Progress is reported within this part of a timeout.
 const PROGRESS_REPORT_DIVISOR: u32 = 8;
-const MAX_PROGRESS_REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// A wait is reported this many times in a timeout.
+/// A partition costs a channel at most this much more of its timeout than it lasts.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A wait is reported at least this many times in a timeout.
 const WAIT_REPORT_COUNT: u32 = 4;
 /// The most channels in one `Queued` frame, which bounds the work that it causes.
 pub(super) const MAX_QUEUED_RUN_LENGTH: usize = 16;
@@ -36,8 +37,10 @@ pub(super) struct ProgressTracker {
     unreported: BTreeSet<ChannelId>,
     /// Since when there has been progress to report.
     unreported_since: Option<Time>,
-    /// Since when channels have waited at this end without a report.
+    /// Since when channels have waited at this end without an interruption, and without a report.
     waiting_since: Option<Time>,
+    unreported_wait_since: Option<Time>,
+    is_wait_report_due: bool,
     /// Reports follow the shortest timeout of the session, since queued channels depend on the reports of the others.
     #[default(Duration::from_secs(30))]
     shortest_timeout: Duration,
@@ -46,8 +49,10 @@ pub(super) struct ProgressTracker {
 struct Channel {
     terms: StreamTerms,
     progress_at: Time,
-    /// When its timeout was last restarted, by progress or by a wait.
+    /// Its latest progress, plus the length of its waits since.
     restarted_at: Time,
+    /// The end of the waits that `restarted_at` includes.
+    waited_until: Time,
     /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
     is_started: bool,
     timer: Timer,
@@ -55,15 +60,21 @@ struct Channel {
 
 #[derive(Default)]
 struct Queue {
-    /// The last progress of a started channel, or the last wait of any.
+    /// The latest `restarted_at` of a started or waiting channel.
     restarted_at: Time,
     channel_count: usize,
 }
 
 impl ProgressTracker {
     pub fn insert(&mut self, key: ChannelKey, terms: StreamTerms, now: Time) {
-        let channel =
-            Channel { terms, progress_at: now, restarted_at: now, is_started: false, timer: Timer::default() };
+        let channel = Channel {
+            terms,
+            progress_at: now,
+            restarted_at: now,
+            waited_until: now,
+            is_started: false,
+            timer: Timer::default(),
+        };
         self.channels.insert(key, channel);
         let queue = self.queues.remove(&terms.queue).unwrap_or_default();
         self.queues.insert(terms.queue, Queue { channel_count: queue.channel_count + 1, ..queue });
@@ -118,12 +129,16 @@ impl ProgressTracker {
         }
     }
 
-    /// Records that the channel waits at either end.
-    pub fn record_wait(&mut self, key: ChannelKey, now: Time) {
+    /// Records that the channel has waited at either end for `duration`, which may overlap earlier reports.
+    pub fn record_wait(&mut self, key: ChannelKey, now: Time, duration: Duration) {
         if let Some(channel) = self.channels.get_mut(&key)
             && let Some(queue) = self.queues.get_mut(&channel.terms.queue)
         {
-            (channel.restarted_at, queue.restarted_at) = (now, now);
+            let duration = duration.min(now - std::mem::replace(&mut channel.waited_until, now));
+            let start =
+                if channel.is_started { channel.restarted_at } else { channel.restarted_at.max(queue.restarted_at) };
+            channel.restarted_at = now.min(start + duration);
+            queue.restarted_at = queue.restarted_at.max(channel.restarted_at);
         }
     }
 
@@ -139,7 +154,8 @@ impl ProgressTracker {
     /// Sends the reports of progress that are due. `has_waiters` tells whether any channel may wait at this end.
     pub fn advance(&mut self, context: &mut StreamContext, has_waiters: bool) {
         let now = context.link.now();
-        self.waiting_since = self.waiting_since.or(has_waiters.then_some(now));
+        self.waiting_since = has_waiters.then(|| self.waiting_since.unwrap_or(now));
+        self.unreported_wait_since = self.unreported_wait_since.or(has_waiters.then_some(now));
         self.unreported_since = (!self.unreported.is_empty()).then(|| self.unreported_since.unwrap_or(now));
         if self.find_progress_report_time().is_some_and(|time| time <= now) {
             self.unreported_since = None;
@@ -149,22 +165,28 @@ impl ProgressTracker {
         }
     }
 
-    /// Returns whether [`Self::report_waits`] must be called.
-    pub fn poll_wait_report(&mut self, now: Time) -> bool {
-        self.find_wait_report_time().is_some_and(|time| time <= now) && self.waiting_since.take().is_some()
+    /// Returns whether [`Self::report_waits`] must be called. A report to a suspect peer is due as soon as it answers.
+    pub fn poll_wait_report(&mut self, link: &LinkHandle) -> bool {
+        if self.find_wait_report_time().is_some_and(|time| time <= link.now()) {
+            (self.unreported_wait_since, self.is_wait_report_due) = (None, true);
+        }
+        !link.is_suspect() && std::mem::take(&mut self.is_wait_report_due)
     }
 
-    /// Restarts the timeouts of the channels that wait at this end, and tells the peer.
+    /// Extends the timeouts of the channels that wait at this end, and tells the peer.
     pub fn report_waits(&mut self, context: &mut StreamContext, mut keys: Vec<ChannelKey>) {
         keys.sort_unstable();
-        keys.iter().for_each(|&key| self.record_wait(key, context.link.now()));
+        let now = context.link.now();
+        let duration = now - self.waiting_since.unwrap_or(now);
+        keys.iter().for_each(|&key| self.record_wait(key, now, duration));
         let is_next = |key: &ChannelKey, next: &ChannelKey| match (key, next) {
             (Send(channel), Send(next)) | (Recv(channel), Recv(next)) => channel.0 + 1 == next.0,
             _ => false,
         };
         for run in keys.chunk_by(is_next).flat_map(|run| run.chunks(MAX_QUEUED_RUN_LENGTH)) {
             let (key @ (Send(first_channel) | Recv(first_channel)), count) = (run[0], run.len() as u64);
-            context.send_frame(StreamFrame::Queued { first_channel, count, is_sender: key == Send(first_channel) });
+            let is_sender = key == Send(first_channel);
+            context.send_frame(StreamFrame::Queued { first_channel, count, is_sender, duration });
         }
     }
 
@@ -208,12 +230,12 @@ impl ProgressTracker {
 
     fn find_progress_report_time(&self) -> Option<Time> {
         let since = self.unreported_since?;
-        Some(since + MAX_PROGRESS_REPORT_INTERVAL.min(self.shortest_timeout / PROGRESS_REPORT_DIVISOR))
+        Some(since + MAX_REPORT_INTERVAL.min(self.shortest_timeout / PROGRESS_REPORT_DIVISOR))
     }
 
     fn find_wait_report_time(&self) -> Option<Time> {
-        let since = self.waiting_since?;
+        let since = self.unreported_wait_since?;
         let min_interval = TIMER_GRANULARITY + MIN_WAIT_REPORT_INTERVAL_PER_CHANNEL * self.channels.len() as u32;
-        Some(since + min_interval.max(self.shortest_timeout / WAIT_REPORT_COUNT))
+        Some(since + min_interval.max(MAX_REPORT_INTERVAL.min(self.shortest_timeout / WAIT_REPORT_COUNT)))
     }
 }

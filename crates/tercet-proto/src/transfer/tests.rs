@@ -401,14 +401,18 @@ fn share_a_link_with_flows_that_keep_a_queue() {
 #[test]
 fn subtract_the_nodes_queue_from_a_new_sessions_base_delay_until_it_expires() {
     let (mut recent_delays, mut sessions) = (RecentDelays::default(), <[BaseDelay; 5]>::default());
-    // The time, the session, its sample and its expected base delay. Sessions 2 and 3 are distant.
-    let samples =
-        [(0, 0, 2, 2), (0, 3, 80, 76), (1, 0, 9, 2), (1, 1, 9, 2), (1, 2, 50, 32), (5, 4, 50, 50), (70, 1, 9, 9)];
+    // The time, the session, its sample and its expected base delay. Sessions 2 to 4 are distant.
+    let samples = [
+        [(0, 0, 2, 2), (0, 3, 80, 76), (1, 0, 10, 2), (1, 1, 10, 2), (1, 2, 50, 30)].as_slice(),
+        // Without other transfers a sample is the base, and a guess lasts for the rest of its period and the next one.
+        &[(5, 4, 50, 50), (35, 1, 10, 2), (35, 2, 50, 30), (70, 1, 10, 10), (70, 2, 50, 50), (70, 0, 10, 10)],
+    ]
+    .concat();
     for (seconds, index, sample_ms, expected_ms) in samples {
         let (now, sample) = (Time::ZERO + Duration::from_secs(seconds), sample_ms * MILLISECOND);
         let delay = sessions[index].add_sample(now, sample, || recent_delays.find_queue_delay(now, sample));
         recent_delays.add_samples(now, sample - delay, delay);
-        assert_eq!((sample - delay + MILLISECOND / 2).as_millis(), expected_ms, "seconds={seconds} index={index}");
+        assert_eq!(sample - delay, expected_ms * MILLISECOND, "seconds={seconds} index={index}");
     }
 }
 

@@ -5,6 +5,8 @@ mod congestion;
 mod invariants;
 mod mailbox;
 mod network;
+#[cfg(test)]
+mod partitions;
 mod process;
 mod queue;
 mod tcp;

@@ -136,7 +136,6 @@ async fn blocked_udp_delays_only_the_first_session() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the silent host is not suspect after 2.5 s")]
 async fn silent_host_is_suspect_in_time_on_a_long_round_trip() {
     let [caller, host] = Peer::start_group().await;
     caller.set_conditions_with(&host, Conditions { delay: Duration::from_millis(700), ..Conditions::HEALTHY });

@@ -72,7 +72,12 @@ fn start_no_call_after_a_closed_port_has_failed_its_handoff() {
         network.endpoints[CALLEE].run_handshakes();
         network.endpoints[CALLEE].poll_datagram(&mut datagram, 1).unwrap();
         network.rejected = Some(HOST);
-        network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready().is_ready());
+        network.run_until(|network| network.endpoints[CALLEE].reference(gift).has_failed_handoff());
+        let state = network.endpoints[CALLEE].reference(gift).watch_state();
+        assert!(
+            matches!(&state, ReferenceState::Broken(ReferenceError::Session(SessionError::PortClosed(_)))),
+            "has_session={has_session} state={state:?}"
+        );
 
         network.rejected = None;
         network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut datagram);

@@ -212,13 +212,13 @@ fn suspend_the_timeout_during_a_wait_at_the_peer_and_then_name_the_limit() {
 }
 
 #[test]
-fn time_out_one_timeout_after_the_last_report_of_a_wait() {
+fn extend_the_timeout_only_by_the_length_of_a_wait_at_the_peer() {
     let mut pair = Pair::new(&Config::default());
     pair.open_stream(TIMEOUT);
-    pair.report_wait(50 * SECOND);
-    pair.advance_time(TIMEOUT - 2 * SECOND);
-    assert_eq!(pair.sender.errors, []);
-    pair.advance_time(SECOND);
+    for (is_waiting, seconds) in [(false, 20), (true, 50), (false, 9), (false, 1)] {
+        assert_eq!(pair.sender.errors, []);
+        if is_waiting { pair.report_wait(seconds * SECOND) } else { pair.advance_time(seconds * SECOND) }
+    }
     assert_eq!(pair.sender.errors, [StreamError::Timeout { timeout: TIMEOUT }]);
 }
 

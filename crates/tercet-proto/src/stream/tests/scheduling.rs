@@ -1,6 +1,7 @@
 //! Streams and payloads behind a transfer scheduler.
 
 use std::task::Poll::{Pending, Ready};
+use std::time::Duration;
 
 use super::support::{End, Pair, TIMEOUT};
 use crate::Config;
@@ -37,10 +38,12 @@ fn suspend_the_timeouts_of_both_ends_while_a_transfer_is_queued() {
 
         let link = &mut select_end(&mut pair, direction).link;
         create_keys(100).into_iter().for_each(|key| link.transfers.remove_session(link.now, key));
-        while let End { link, .. } = select_end(&mut pair, direction)
-            && link.transfers.is_queued(link.key)
-        {
-            wait_for_grant(&mut link.transfers, &mut link.now);
+        // Most grants are due at once, and the initial rate spreads the last four over 1.1 ms.
+        let deadline = link.now + Duration::from_micros(1100);
+        for _ in 0..5 {
+            let link = &mut select_end(&mut pair, direction).link;
+            assert_eq!(wait_for_grant(&mut link.transfers, &mut link.now), link.key);
+            assert!(link.now <= deadline, "now={:?} deadline={deadline:?}", link.now);
             pair.exchange_frames();
         }
         assert_eq!(pair.sender.write(writer, 1000), 1000);

@@ -174,12 +174,12 @@ impl Pair {
 
     /// Lets `duration` pass while each end is told that the first channel waits at the other.
     pub fn report_wait(&mut self, duration: Duration) {
-        for _ in 0..duration.as_secs() {
+        for duration in (1..=duration.as_secs()).map(Duration::from_secs) {
+            self.advance_time(Duration::from_secs(1));
             for (side, is_sender) in [(&mut self.sender, false), (&mut self.receiver, true)] {
-                let frame = StreamFrame::Queued { first_channel: ChannelId(1), count: 1, is_sender };
+                let frame = StreamFrame::Queued { first_channel: ChannelId(1), count: 1, is_sender, duration };
                 side.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
             }
-            self.advance_time(Duration::from_secs(1));
         }
     }
 

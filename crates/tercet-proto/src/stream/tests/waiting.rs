@@ -9,6 +9,7 @@ use crate::config::{KIB, MIB};
 use crate::memory::{Category, MemoryAccount, Quota};
 use crate::stream::PayloadKind;
 use crate::transfer::Direction::{Incoming, Outgoing};
+use crate::transfer::tests::{create_keys, wait_for_grant};
 use crate::{Config, StreamError};
 
 #[test]
@@ -22,6 +23,42 @@ fn time_out_a_stream_without_data_while_another_transfer_is_queued() {
         assert_eq!(pair.receiver.read(reader), Ready(Err(StreamError::Timeout { timeout: 2 * SECOND })));
         pair.advance_time(3 * TIMEOUT);
         assert_eq!((pair.sender.errors.len(), pair.receiver.errors.len()), (1, 1));
+    }
+}
+
+#[test]
+fn count_the_time_before_and_after_a_wait() {
+    let mut pair = create_congested_pair(Outgoing);
+    let (writer, reader) = pair.open_stream(TIMEOUT);
+    assert_eq!(pair.receiver.read(reader), Pending);
+    pair.advance_time(20 * SECOND);
+    assert_eq!(pair.sender.write(writer, 1000), 0);
+    pair.advance_time(50 * SECOND);
+    let link = &mut pair.sender.link;
+    create_keys(100).into_iter().for_each(|key| link.transfers.remove_session(link.now, key));
+    wait_for_grant(&mut link.transfers, &mut link.now);
+    pair.advance_time(9 * SECOND);
+    assert_eq!(pair.receiver.read(reader), Pending);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.read(reader), Ready(Err(StreamError::Timeout { timeout: TIMEOUT })));
+}
+
+#[test]
+fn keep_a_queued_stream_during_partitions_that_are_shorter_than_its_timeout() {
+    for direction in [Outgoing, Incoming] {
+        for seconds in 0..16 {
+            let mut pair = create_congested_pair(direction);
+            let (writer, reader) = pair.open_stream(TIMEOUT);
+            assert_eq!((pair.sender.write(writer, 1000), pair.receiver.read(reader)), (0, Pending));
+            pair.advance_time(seconds * SECOND);
+            for _ in 0..3 {
+                [&mut pair.sender, &mut pair.receiver].into_iter().for_each(|end| end.link.is_suspect = true);
+                pair.advance_time(25 * SECOND);
+                [&mut pair.sender, &mut pair.receiver].into_iter().for_each(|end| end.link.is_suspect = false);
+                pair.advance_time(5 * SECOND);
+            }
+            assert_eq!(pair.receiver.read(reader), Pending, "the first partition began after {seconds} s");
+        }
     }
 }
 

@@ -1,0 +1,53 @@
+//! What a network partition costs complete nodes.
+
+use std::time::Duration;
+
+use tercet::{ReferenceState, Remote};
+use tokio::time::{Instant, sleep};
+
+use super::tests::{run_simulation, start_nodes};
+use crate::workload::{Plan, Scale, Scenario};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tercet::interface]
+trait Store {
+    async fn wait_for(&self, seconds: u32);
+}
+
+struct Host;
+
+impl Store for Host {
+    async fn wait_for(&self, seconds: u32) {
+        sleep(seconds * SECOND).await;
+    }
+}
+
+fn create_plan(client_count: usize) -> Plan {
+    Plan::generate(Scenario::Stampede, 0, Scale { worker_count: client_count, duration: SECOND, rate_factor: 1 })
+}
+
+#[test]
+fn host_on_a_long_round_trip_is_suspect_only_after_a_silence_of_two_and_a_half_seconds() {
+    for (round_trip_ms, loss) in [(600, 0.02), (1000, 0.02), (1400, 0.02), (1900, 0.0)] {
+        let mut plan = create_plan(1);
+        let link = &mut plan.nodes[0].link;
+        (link.bottleneck, link.latency, link.loss) = (None, round_trip_ms / 2 * MILLISECOND, loss);
+        run_simulation(async {
+            let (nodes, processes) = start_nodes(&plan, 2).await;
+            let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
+            let store: StoreRef = nodes[1].connect(&uri).await.unwrap();
+            for _ in 0..4 {
+                store.wait_for(25).await.unwrap();
+            }
+            assert_eq!(nodes[1].statistics().counters.peers_suspected, 0, "round_trip_ms={round_trip_ms}");
+            sleep(2 * SECOND).await;
+            processes[0].pause(10 * SECOND);
+            let (start, _call) = (Instant::now(), store.wait_for(0));
+            _ = store.wait_for_state(|state| *state == ReferenceState::Suspect).await;
+            let elapsed = start.elapsed();
+            assert!(elapsed < 2510 * MILLISECOND, "round_trip_ms={round_trip_ms} elapsed={elapsed:?}");
+        });
+    }
+}
