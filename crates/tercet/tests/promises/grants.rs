@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tercet::CallError::NotExecuted;
-use tercet::{Grant, Limit, LimitError, ReferenceError, RejectReason, Remote};
+use tercet::{Config, Grant, Limit, LimitError, ReferenceError, RejectReason, Remote};
 
 use crate::network::Conditions;
 use crate::peer::{Peer, wait_for, wait_until};
@@ -54,6 +54,48 @@ async fn onward_gift_cannot_extend_a_lifetime() {
         assert_matches!(reference.append(2).await, Err(NotExecuted(_)));
     }
     assert_eq!(host.get_entries(), [1]);
+}
+
+#[tokio::test]
+async fn gift_lifetime_ends_everything_that_a_recipient_has_obtained_through_the_gift() {
+    let config = Config { gift_lifetime: Duration::from_secs(5), ..Config::default() };
+    let [host, giver, recipient] = Peer::start_configured_group(config).await;
+    let store = giver.connect_to(&host).await;
+    let gift = recipient.redeem_gift(&store).await;
+    // The gift goes to its host and back, through a reference that never expires.
+    let unlimited = recipient.connect_to(&host).await;
+    unlimited.save_reference(gift.clone()).await.unwrap();
+    let derived_references = [
+        unlimited.take_reference().await.unwrap().unwrap(),
+        recipient.redeem_gift(&gift.restrict(Grant::new().lifetime(Duration::from_hours(1)))).await,
+        gift.create_child(1).await.unwrap().create_child(2).await.unwrap(),
+        gift.create_child(3).pipeline(),
+    ];
+    let download = gift.download(1 << 50).await.unwrap();
+    drop(gift);
+    for reference in derived_references {
+        assert_eq!(wait_for("the reference expires", reference.closed()).await, ReferenceError::GiftExpired);
+    }
+    wait_for("the download fails", verify_stream(download)).await.unwrap_err();
+    store.append(4).await.unwrap();
+    assert_eq!(host.get_entries(), [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+async fn revoking_a_published_reference_ends_its_lookups_and_their_gifts() {
+    let [host, holder, recipient] = Peer::start_group().await;
+    let (revocable, revoker) = host.connect_to(&host).await.revocable();
+    let uri = host.node.publish("revocable", &revocable).unwrap();
+    let store: StoreRef = holder.node.connect(&uri).await.unwrap();
+    let references = [recipient.redeem_gift(&store).await, store.create_child(1).await.unwrap(), store];
+    references[0].append(2).await.unwrap();
+
+    revoker.revoke().await.unwrap();
+    for reference in references {
+        assert_matches!(reference.append(3).await, Err(NotExecuted(_)));
+    }
+    assert_eq!(recipient.node.connect::<StoreRef>(&uri).await.unwrap_err(), ReferenceError::Revoked);
+    assert_eq!(host.get_entries(), [1, 2]);
 }
 
 #[tokio::test]
