@@ -1,19 +1,25 @@
-# Gifts of a host behind NAT fail at a recipient with several partitions, without UDP (open)
+# Gifts of a host behind NAT failed at a recipient with several partitions, without UDP
 
 Known from the journal. A masqueraded host had TCP sessions with a worker of four threads and with eight givers. 4 to 8 of their 8 gifts
-timed out, while the worker's own calls to that host worked. The error is definite, and no call runs.
+timed out, while the worker's own calls to that host worked. The error was definite, and no call ran.
 
-**Cause.** A reference belongs to the partition that received it, and can use only that partition's sessions. The others reach such a
+**Cause.** A reference belongs to the partition that received it, and can use only that partition's sessions. The others reached such a
 host through the NAT's mapping, which passes only datagrams.
 
-**Not fixed.** Three designs were compared on paper, and none was built:
-- Move the reference to the session's partition. The application already holds its ID when a placeholder resolves.
-- Let the host start a session with each partition. The host has no credential for that, and a first message is steered by its node
-  ID so that replays meet.
-- Let the host dial a connection on request, on which the recipient is the initiator. This is the only one that also helps an
-  established session whose UDP becomes blocked, which the simulator excuses too. The pool and the handshake both assume that the
-  initiator dials, so it is a new mechanism in each.
+**Fix.** A handshake with a host that has started a session, from an address that it does not advertise, asks for a connection once
+its own dial has had 250 ms. The request travels in that session. The host dials the address that it has dialled before, and names the
+handshake in the first packet. From then on both nodes treat the connection as if the initiator had dialled it. It is one more
+candidate in the race of addresses, so the certificate is presented once, and the response authenticates the host as before.
+The responder of such a session also renews the lease, since only it can replace a lost connection.
 
-`max_partitions = 1` on the recipient avoids the bug.
+**Rejected on paper.**
+- Moving the reference to the session's partition. The application already holds its ID when a placeholder resolves.
+- Letting the host start a session with each partition. That needs a new credential, and the recipient must choose between the two
+  sessions before it knows whether its own handshake will work.
 
-**Test.** `gifts_of_an_undialable_host_without_udp_reach_every_partition` is expected to fail.
+**First attempt.** The first packet had 9 bytes, and the listener reads 11 before it chooses a partition. It now names the host too.
+
+**Cost.** Such a handoff took up to 0.5 s in the reproduction. While the host's session has a connection, a closed port no longer
+ends a handshake at once.
+
+**Test.** `gifts_of_an_undialable_host_without_udp_reach_every_partition`.

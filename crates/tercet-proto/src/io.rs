@@ -36,6 +36,11 @@ pub fn select_partition(packet: &[u8], partition_count: usize) -> Option<usize> 
     Some(packet.get(index).map_or(0, |&byte| usize::from(byte) % partition_count))
 }
 
+/// Returns the partition that `select_partition` chooses for the first messages of `initiator`.
+pub(crate) fn select_accepting_partition(initiator: crate::NodeId, partition_count: u8) -> u8 {
+    initiator.as_bytes()[0] % partition_count
+}
+
 /// A TCP connection. IDs increase and are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub(crate) u64);

@@ -8,6 +8,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Context;
+use super::dial_back::DialBack;
+use super::initiator::FALLBACK_DELAY;
 use crate::address::{self, MAX_ADDRESSES};
 use crate::io::SessionKey;
 use crate::packet::Source;
@@ -63,6 +65,8 @@ pub(crate) struct Candidates {
     fallback_delay: Duration,
     /// A busy host has asked for no dial before this.
     pub dials_start_at: Time,
+    /// Present if the host has started another session, and may be behind NAT.
+    pub dial_back: Option<Box<DialBack>>,
 }
 
 struct Candidate {
@@ -90,15 +94,30 @@ impl Candidates {
             contacted_count: 0,
             fallback_delay,
             dials_start_at: context.now,
+            dial_back: None,
         }
     }
 
+    /// The requests start once this node's own dial has had its chance.
+    pub fn enable_dial_back(&mut self, now: Time, is_host_connected: bool) {
+        self.dial_back = Some(Box::new(DialBack::new(is_host_connected, now + self.fallback_delay + FALLBACK_DELAY)));
+    }
+
+    /// Whether a first message has no way to the host.
     pub fn is_empty(&self) -> bool {
-        self.resolved.is_empty()
+        self.resolved.is_empty() && !(self.expects_dial_back() && self.have_addresses_failed())
+    }
+
+    pub fn are_exhausted(&self) -> bool {
+        self.have_addresses_failed() && !self.expects_dial_back()
+    }
+
+    fn expects_dial_back(&self) -> bool {
+        self.dial_back.as_ref().is_some_and(|state| state.is_host_connected || state.connection.is_some())
     }
 
     /// Whether every address is unusable, or closed for both protocols. A firewall may reject just one of them.
-    pub fn are_exhausted(&self) -> bool {
+    fn have_addresses_failed(&self) -> bool {
         self.started_count == self.addresses.len()
             && self.unresolved_count == 0
             && self.resolved.iter().all(|candidate| candidate.is_udp_closed && candidate.is_tcp_closed)
@@ -166,6 +185,27 @@ impl Candidates {
         }
     }
 
+    /// Returns whether the host must be asked to dial now.
+    pub fn poll_dial_back_request(&mut self, context: &mut Context) -> bool {
+        let have_addresses_failed = self.dial_back.is_some() && self.have_addresses_failed();
+        let Some(state) = &mut self.dial_back else { return false };
+        if have_addresses_failed {
+            state.first_request_at = Time::ZERO;
+        }
+        let is_due = state.get_request_time().max(self.dials_start_at) <= context.now;
+        if is_due {
+            state.record_request(context);
+        }
+        is_due
+    }
+
+    /// Returns whether the handshake takes connection `id`, which the host has dialled. It keeps its first one.
+    pub fn adopt_dial_back(&mut self, context: &mut Context, key: SessionKey, id: ConnectionId) -> bool {
+        let Some(state) = self.dial_back.as_mut().filter(|state| state.connection.is_none()) else { return false };
+        state.connection = context.pool.adopt_connection(context.now, id, key).then_some(id);
+        state.connection.is_some()
+    }
+
     /// Whether the handshake needs a connection, and has never had a slot for one.
     pub fn is_queued(&self, pool: &Pool) -> bool {
         let mut connections = self.resolved.iter().filter_map(|candidate| candidate.connection).peekable();
@@ -181,6 +221,9 @@ impl Candidates {
 
     /// The next dial waits at least until `redial_at`.
     pub fn handle_dial_failure(&mut self, context: &mut Context, id: ConnectionId, is_refused: bool, redial_at: Time) {
+        if let Some(state) = &mut self.dial_back {
+            state.connection.take_if(|connection| *connection == id);
+        }
         let Some(candidate) = self.resolved.iter_mut().find(|other| other.connection == Some(id)) else { return };
         let backoff = context.rng.compute_backoff(ALTERNATIVE_DELAY, candidate.dial_failure_count, PROBE_INTERVAL);
         (candidate.connection, candidate.is_tcp_closed) = (None, is_refused);
@@ -194,7 +237,8 @@ impl Candidates {
 
     pub fn next_dial_at(&self) -> Time {
         let waiting = self.resolved.iter().filter(|candidate| candidate.connection.is_none());
-        waiting.map(|candidate| candidate.dial_at).fold(Time::MAX, Time::min).max(self.dials_start_at)
+        let request_at = self.dial_back.as_ref().map_or(Time::MAX, |state| state.get_request_time());
+        waiting.map(|candidate| candidate.dial_at).fold(request_at, Time::min).max(self.dials_start_at)
     }
 
     /// Returns the address of a session whose response came from `source`, and all candidates if it may be the wrong one.
@@ -210,7 +254,11 @@ impl Candidates {
     /// Ends the race, and aborts its dials except the one that has carried the `response`.
     pub fn release(&self, context: &mut Context, response: Option<Source>) {
         let (table, kept_connection) = (&mut context.shared.addresses, response.and_then(|source| source.connection));
-        response.inspect(|&source| table.record_response(source));
+        let dial_back = self.dial_back.as_ref().and_then(|state| state.connection);
+        if dial_back.is_none() || dial_back != kept_connection {
+            response.inspect(|&source| table.record_response(source));
+            dial_back.inspect(|&id| context.pool.abort(id));
+        }
         table.handshake_count -= 1;
         for candidate in &self.resolved {
             table.users.remove(&(candidate.address, self.id));

@@ -126,6 +126,15 @@ impl Initiator {
         None
     }
 
+    /// Returns whether the host must be asked to dial now. Call it after `advance`.
+    pub fn poll_dial_back_request(&mut self, context: &mut Context) -> bool {
+        self.awaits_response() && self.candidates.poll_dial_back_request(context)
+    }
+
+    pub fn get_host(&self) -> NodeId {
+        self.request.host
+    }
+
     pub fn next_deadline(&self) -> Time {
         let deadline = self.candidates.next_address_at().min(self.deadline);
         let transmission_at = self.candidates.next_dial_at().min(self.retransmit_at);
@@ -196,7 +205,13 @@ impl Initiator {
     }
 
     /// Handles a host's answer. Returns whether it was queued for a job, together with the sealed packet behind it.
-    pub fn handle_packet(&mut self, context: &mut Context, source: Source, packet: &[u8]) -> Result<bool, Malformed> {
+    pub fn handle_packet(
+        &mut self,
+        context: &mut Context,
+        key: SessionKey,
+        source: Source,
+        packet: &[u8],
+    ) -> Result<bool, Malformed> {
         let mut rest = packet;
         match Header::decode(&mut rest)? {
             Header::Response { mode, noise_message, .. } => {
@@ -208,6 +223,13 @@ impl Initiator {
                 match crypto::run_and_erase_stack(|| exchange.open_response(source, noise_message)) {
                     Step::ForgedResponse => return Err(Malformed),
                     step => self.finish_step(context, step),
+                }
+            }
+            Header::DialBack { host, .. } => {
+                let id = source.connection.filter(|_| host == self.request.host).ok_or(Malformed)?;
+                match self.stage == Stage::Sent && self.candidates.adopt_dial_back(context, key, id) {
+                    true => context.pool.push_packet(id, self.packet.clone()),
+                    false => context.pool.abort(id),
                 }
             }
             Header::Retry(retry) => self.handle_retry(context, retry)?,

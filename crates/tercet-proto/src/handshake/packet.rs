@@ -23,6 +23,8 @@ define_wire_enum! {
         4 => VersionMismatch { version: u8, session: SessionId },
         /// It is not authenticated, because a host that has restarted shares no key with the initiator.
         7 => TicketRejected { session: SessionId },
+        /// Starts a connection that the host has dialled on request. It is not authenticated, but the response will be.
+        8 => DialBack { session: SessionId, host: NodeId },
     }
 }
 
@@ -34,6 +36,7 @@ pub(crate) fn parse_answer(packet: &[u8]) -> Result<Option<(SessionId, usize)>, 
         Header::Response { session, .. }
         | Header::Retry(Retry { session, .. })
         | Header::VersionMismatch { session, .. }
+        | Header::DialBack { session, .. }
         | Header::TicketRejected { session } => Ok(Some((session, packet.len() - rest.len()))),
     }
 }

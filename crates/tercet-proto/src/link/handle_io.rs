@@ -1,5 +1,6 @@
 //! The network side of one session: its handshake's outcome, packets, connections and timeouts.
 
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -16,9 +17,10 @@ impl LinkHandle<'_> {
     /// Prepares the handshake with `host`, which `advance_handshake` starts. Message bytes can be written at once.
     pub fn connect(&mut self, host: NodeId, addresses: &[Address], credential: Credential) {
         let (id, timeout) = (self.id(), self.transport.compute_initial_timeout());
-        let addresses = self.transport.shared.mapped_addresses.extend_addresses(host, addresses);
+        let (addresses, has_connection) = self.transport.shared.mapped_addresses.find_routes(host, addresses);
         let (mut context, _) = self.transport.borrow_handshakes();
-        let initiator = Initiator::new(&mut context, id, host, &addresses, credential, timeout);
+        let mut initiator = Initiator::new(&mut context, id, host, &addresses, credential, timeout);
+        has_connection.inspect(|&has_connection| initiator.candidates.enable_dial_back(context.now, has_connection));
         self.transport.keys_by_id.insert(id, self.key);
         self.link.state = State::Connecting(Box::new((initiator, Sender::default())));
     }
@@ -33,10 +35,19 @@ impl LinkHandle<'_> {
         change: impl FnOnce(&mut Initiator, &mut handshake::Context) -> T,
     ) -> Option<T> {
         let State::Connecting(pending) = &mut self.link.state else { return None };
-        let (initiator, (mut context, _)) = (&mut pending.0, self.transport.borrow_handshakes());
+        let (host, initiator) = (pending.0.get_host(), &mut pending.0);
+        if let Some(state) = &mut initiator.candidates.dial_back {
+            state.is_host_connected = self.transport.shared.mapped_addresses.find_routes(host, &[]).1 == Some(true);
+        }
+        let (mut context, _) = self.transport.borrow_handshakes();
         let output = change(initiator, &mut context);
         match initiator.advance(&mut context, self.key) {
-            None => _ = self.schedule(),
+            None => {
+                if initiator.poll_dial_back_request(&mut context) {
+                    self.transport.emit(LinkEvent::DialBackNeeded);
+                }
+                self.schedule();
+            }
             Some(Outcome::Established(agreement)) => self.establish(agreement),
             Some(Outcome::Refused(incarnation, clock)) => self.transport.emit(LinkEvent::Refused(incarnation, clock)),
             Some(Outcome::Failed(mut error)) => {
@@ -47,6 +58,17 @@ impl LinkHandle<'_> {
             }
         }
         Some(output)
+    }
+
+    /// Passes a host's answer to the initiator, if the session is in its handshake.
+    pub fn handle_answer(&mut self, source: Source, packet: &[u8]) -> Option<Result<bool, Malformed>> {
+        let key = self.key;
+        self.update_initiator(|initiator, context| initiator.handle_packet(context, key, source, packet))
+    }
+
+    /// Returns the address at which this node has dialled the peer.
+    pub fn get_dialed_address(&self) -> Option<SocketAddr> {
+        self.get().filter(|link| link.is_initiator)?.connection.address.as_deref().copied()
     }
 
     /// Call it for a session from `due_initiators`.
@@ -99,7 +121,7 @@ impl LinkHandle<'_> {
                 }
                 if !link.is_initiator {
                     transport.responder.forget_session(link.node_id, link.cipher.remote_id);
-                    transport.shared.mapped_addresses.remove_address(link.node_id, link.key);
+                    transport.shared.mapped_addresses.remove_route(link.node_id, link.key);
                 }
             }
             State::Connecting(pending) => pending.0.candidates.release(&mut transport.borrow_handshakes().0, None),
@@ -199,7 +221,6 @@ impl LinkHandle<'_> {
 /// Connections.
 impl LinkHandle<'_> {
     pub fn handle_connected(&mut self, id: ConnectionId) {
-        self.transport.pool.mark_connected(self.now(), id);
         if let Some((link, transport)) = self.schedule().filter(|(link, _)| link.connection.id() == Some(id)) {
             link.connection.handle_connected();
             transport.pool.signal_writable(id);

@@ -125,9 +125,12 @@ impl Link {
         });
         let is_mapping_dialled = || {
             !is_source_advertised
-                && transport.shared.mapped_addresses.extend_addresses(node_id, &[]).contains(&source.address.into())
+                && transport.shared.mapped_addresses.find_routes(node_id, &[]).0.contains(&source.address.into())
         };
-        let is_directly_reachable = if is_initiator { !is_mapping_dialled() } else { is_source_advertised };
+        // The responder has dialled on request, so it must also renew the lease: nothing else restores a lost connection.
+        let is_dialed_back = source.connection.is_some_and(|id| transport.pool.is_dialed(id) != is_initiator);
+        let is_directly_reachable =
+            if is_initiator { !(is_dialed_back || is_mapping_dialled()) } else { is_source_advertised };
         let datagram_address = dial_address.filter(|_| is_initiator && transport.config.paths == Paths::Auto);
         let peer_address = datagram_address.unwrap_or(source.address);
         let mut link = Self {
@@ -144,9 +147,13 @@ impl Link {
             // An initiator retransmits its first message until the response arrives.
             acks: AckScheduler::new(!is_initiator),
             recovery: Recovery::default(),
-            liveness: Liveness::new(transport, lease_duration, is_initiator),
+            liveness: Liveness::new(transport, lease_duration, is_initiator || is_dialed_back),
             datagram: DatagramPath::new(transport, peer_address, datagram_address.is_some(), has_connection),
-            connection: ConnectionPath::new(is_initiator, dial_address, is_initiator && has_connection),
+            connection: ConnectionPath::new(
+                is_initiator,
+                dial_address,
+                is_initiator && has_connection && !is_dialed_back,
+            ),
             silence: None,
             tokens: TokenBucket::default(),
             may_give: false,

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::mapped_addresses::Route;
 use super::recovery::Recovery;
 use super::{Link, LinkEvent, Transport};
 use crate::packet::{PathKind, Source};
@@ -15,6 +16,7 @@ impl Link {
         self.connection.detach(transport, self.min_round_trip());
         self.connection.rotate_address(&self.datagram.alternatives);
         self.sender.rewind(PathKind::Connection);
+        self.share_address(transport);
     }
 
     /// A port that is closed on each path that has worked suggests that the peer's process has ended. A firewall reports the
@@ -96,7 +98,8 @@ impl Link {
     /// Makes a connection that has carried a fresh packet the link's connection.
     pub(super) fn attach_connection(&mut self, transport: &mut Transport, id: ConnectionId, source: SocketAddr) {
         let current = self.connection.id();
-        if current != Some(id) || !self.connection.is_validated() {
+        let is_new = current != Some(id) || !self.connection.is_validated();
+        if is_new {
             if !transport.pool.validate(transport.now, id, self.key) {
                 return;
             }
@@ -116,6 +119,9 @@ impl Link {
             }
         }
         self.connection.validate(id);
+        if is_new {
+            self.share_address(transport);
+        }
     }
 
     pub(super) fn handle_pong(&mut self, transport: &mut Transport, path: PathKind, token: u64) {
@@ -134,8 +140,10 @@ impl Link {
     }
 
     pub(super) fn share_address(&self, transport: &Transport) {
-        if let Some(address) = self.datagram.address().filter(|_| !self.is_initiator && !self.is_directly_reachable) {
-            transport.shared.mapped_addresses.insert_address(self.node_id, self.key, address);
+        if !self.is_initiator && !self.is_directly_reachable {
+            let route =
+                Route { datagram_address: self.datagram.address(), has_connection: self.connection.is_validated() };
+            transport.shared.mapped_addresses.insert_route(self.node_id, self.key, route);
         }
     }
 }

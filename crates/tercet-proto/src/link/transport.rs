@@ -46,6 +46,8 @@ pub(crate) enum LinkEvent {
     PortClosed(Box<PeerDescription>),
     /// The host, in this incarnation and at this reading of its clock, did not accept the handshake's credential.
     Refused(Incarnation, Time),
+    /// The handshake gets no answer. A session that the host has started must ask it to dial.
+    DialBackNeeded,
     /// The session must end.
     Closed(SessionError),
 }

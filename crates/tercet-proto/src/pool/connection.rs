@@ -118,6 +118,11 @@ impl Connection {
         (now >= slice_end).then_some(EvictionCost::Reachability)
     }
 
+    /// Whether it is a dial for a handshake of the peer, and is not connected yet.
+    pub fn is_dial_back(&self) -> bool {
+        self.session.is_none() && matches!(self.stage, Stage::Queued | Stage::Dialing)
+    }
+
     /// Whether it is a dial that the peer has not answered.
     pub fn is_unanswered(&self) -> bool {
         matches!(self.stage, Stage::Dialing | Stage::Unanswered)

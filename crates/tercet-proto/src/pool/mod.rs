@@ -87,7 +87,12 @@ impl Pool {
     }
 
     pub fn is_flushed(&self) -> bool {
-        self.connections.values().all(|connection| connection.pending_packet.is_none())
+        self.connections.values().all(|connection| connection.pending_packet.is_none() || connection.is_dial_back())
+    }
+
+    /// Whether this node has dialled connection `id`.
+    pub fn is_dialed(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.kind != SlotKind::Accept)
     }
 
     pub fn find_session(&self, id: ConnectionId) -> Option<SessionKey> {
@@ -138,6 +143,30 @@ impl Pool {
         id
     }
 
+    /// Dials a connection that sends `packet`, and then is treated as an accepted one. Behind a long queue it does nothing,
+    /// since the peer repeats its request.
+    pub fn dial_back(&mut self, now: Time, address: SocketAddr, round_trip: Duration, packet: Bytes) {
+        if self.queued_count() < SMALL_POOL_SIZE {
+            let mut connection = Connection::new(now, address, SlotKind::FallbackDial);
+            (connection.pending_packet, connection.round_trip) = (Some(packet), round_trip);
+            let id = self.insert(connection);
+            self.queued_dials.push(id, address);
+            self.start_queued_dials(now);
+        }
+    }
+
+    /// Assigns an anonymous incoming connection to the handshake of `session`. Returns whether it was one.
+    pub fn adopt_connection(&mut self, now: Time, id: ConnectionId, session: SessionKey) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else { return false };
+        let is_usable =
+            connection.kind == SlotKind::Accept && connection.stage == Stage::Anonymous && connection.session.is_none();
+        if is_usable {
+            connection.session = Some(session);
+            self.mark_authorized(now, id);
+        }
+        is_usable
+    }
+
     /// An incoming connection is anonymous, so it may use the slot of any grant.
     pub fn accept(&mut self, now: Time, address: SocketAddr) -> Option<ConnectionId> {
         self.is_accept_waiting = self.slots.count_free(SlotKind::Accept) == 0;
@@ -158,6 +187,11 @@ impl Pool {
     }
 
     pub fn mark_connected(&mut self, now: Time, id: ConnectionId) {
+        if self.connections.get(&id).is_some_and(|connection| connection.is_dial_back()) {
+            self.record_answer(now, id);
+            self.advance_stage(now, id, Stage::Dialing, Stage::Anonymous);
+            self.signal_writable(id);
+        }
         self.advance_stage(now, id, Stage::Dialing, Stage::Unanswered);
     }
 

@@ -10,7 +10,7 @@ use crate::config::KIB;
 use crate::crypto::{Secret, Tag};
 use crate::stream::StreamFrame;
 use crate::wire::{Malformed, Wire, define_wire_enum, wire_struct};
-use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, Time};
+use crate::{CallError, MethodName, NodeId, ReferenceError, RejectReason, RevokerId, SessionId, Time};
 
 pub(super) const MAX_METHOD_NAME_BYTES: usize = 255;
 pub(super) const MAX_METADATA_BYTES: usize = 8 * KIB;
@@ -140,11 +140,13 @@ define_wire_enum! {
         27 => Overdue { call: CallName, timeout: Duration },
         /// The gift behind the placeholder waits for this host.
         28 => SilentHost { placeholder: PlaceholderNumber, host: NodeId },
+        /// To a session's initiator: this handshake of the sender cannot reach it, and needs a connection.
+        29 => DialBack(handshake: SessionId),
     }
 }
 
 impl ImportFrame<'_> {
-    const TAGS: RangeInclusive<u8> = 16..=28;
+    const TAGS: RangeInclusive<u8> = 16..=29;
 }
 
 pub(super) struct RedeemFrame {

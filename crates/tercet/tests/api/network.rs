@@ -89,23 +89,28 @@ async fn start_errors_name_the_cause() -> Result<()> {
     Ok(())
 }
 
-/// A known bug (`journal/bug-nat-without-udp.md`): only the partition that has the host's session can reach it.
+/// The host has started a session with one of the worker's partitions, and the gifts arrive in all of them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "a gift of the host failed")]
 async fn gifts_of_an_undialable_host_without_udp_reach_every_partition() {
     let config = Config { paths: Paths::TcpOnly, handoff_timeout: Duration::from_secs(5), ..Config::default() };
     let builder = |seed| Node::builder().key(NodeKey::from_bytes([seed; 32])).config(config.clone());
-    let start_listener = async |seed| builder(seed).listen(([127, 0, 0, 1], 0).into()).start().await.unwrap();
-    let (host, worker) = (builder(0).start().await.unwrap(), start_listener(1).await);
-    let (object, worker_uri) = (ServiceRef::new(&host, Server::default()), publish_server(&worker));
-    let own_session: ServiceRef = host.connect(&worker_uri).await.unwrap();
-    own_session.append_to(object.clone(), 0).await.unwrap().unwrap();
-    for seed in 2..10 {
-        let giver = start_listener(seed).await;
-        let uri = publish_server(&giver);
-        host.connect::<ServiceRef>(&uri).await.unwrap().store_reference(object.clone()).await.unwrap();
-        let gift = giver.connect::<ServiceRef>(&uri).await.unwrap().take_reference().await.unwrap().unwrap();
-        let recipient: ServiceRef = giver.connect(&worker_uri).await.unwrap();
-        recipient.append_to(gift, seed.into()).await.unwrap().expect("a gift of the host failed");
+    let listener = |seed| builder(seed).listen(([127, 0, 0, 1], 0).into());
+    // A bound socket that does not listen refuses connections.
+    let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    closed_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    for host in [builder(0), listener(0).advertise(closed_socket.local_addr().unwrap().into())] {
+        let (host, worker) = (host.start().await.unwrap(), listener(1).start().await.unwrap());
+        let (object, worker_uri) = (ServiceRef::new(&host, Server::default()), publish_server(&worker));
+        let own_session: ServiceRef = host.connect(&worker_uri).await.unwrap();
+        own_session.append_to(object.clone(), 1).await.unwrap().unwrap();
+        for seed in 2..10 {
+            let giver = listener(seed).start().await.unwrap();
+            let uri = publish_server(&giver);
+            host.connect::<ServiceRef>(&uri).await.unwrap().store_reference(object.clone()).await.unwrap();
+            let gift = giver.connect::<ServiceRef>(&uri).await.unwrap().take_reference().await.unwrap().unwrap();
+            let recipient: ServiceRef = giver.connect(&worker_uri).await.unwrap();
+            recipient.append_to(gift, seed.into()).await.unwrap().expect("a gift of the host failed");
+        }
+        assert_eq!(object.read_log().await.unwrap(), Vec::from_iter(1..10));
     }
 }

@@ -161,7 +161,9 @@ impl TestNode {
 
     fn receive_packet_from(&mut self, source: Source, packet: &[u8]) {
         if let Ok(Some((id, _))) = parse_answer(packet) {
-            self.update_initiator(id, |initiator, context| initiator.handle_packet(context, source, packet));
+            self.update_initiator(id, |initiator, context| {
+                initiator.handle_packet(context, SessionKey::default(), source, packet)
+            });
         } else {
             let Credential { key, expected_delay, .. } = self.credential;
             let (mut context, responder) = self.borrow_context();

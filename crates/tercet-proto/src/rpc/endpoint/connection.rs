@@ -16,6 +16,8 @@ pub struct ConnectionHandle<'a> {
 impl ConnectionHandle<'_> {
     /// Reports that [`IoEvent::Connect`] succeeded.
     pub fn handle_connected(&mut self) {
+        let transport = &mut self.partition.transport;
+        transport.pool.mark_connected(transport.now, self.id);
         self.update_link(|link, id| link.handle_connected(id));
     }
 

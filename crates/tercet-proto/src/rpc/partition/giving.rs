@@ -70,6 +70,11 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         HolderMessage::CloseIdleSession { max_live_count } => {
             _ = routing::close_idle_session(partition, max_live_count)
         }
+        HolderMessage::RequestDialBack(host, handshake) => routing::request_dial_back(partition, host, handshake),
+        HolderMessage::DialBack { handshake, address, round_trip } => {
+            let packet = crate::handshake::encode_dial_back(handshake, partition.tables.node.id).into();
+            partition.transport.pool.dial_back(partition.transport.now, address, round_trip, packet);
+        }
         HolderMessage::ProbeHost(host) => {
             for key in partition.sessions.find_live(host).map(|(key, _)| key).collect::<Vec<_>>() {
                 partition.update_link(key, |link| link.probe());

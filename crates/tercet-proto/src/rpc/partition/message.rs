@@ -1,5 +1,6 @@
 //! How sessions affect one another. The messages from one partition to another must arrive in order.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::rpc::holder::{DeferredGift, Evidence, FencedGift, Import, Offer};
 use crate::rpc::ids::{CallName, ExportAddress, PlaceholderNumber, Position, ReferenceNumber, Serial, SessionAddress};
 use crate::rpc::node::{Object, Rights};
 use crate::rpc::session::{BusyReport, Fork, Parent, Redemption};
-use crate::{CallId, NodeId, ReferenceError, ReferenceId, RevokerId, StreamError, StreamId, Time};
+use crate::{CallId, NodeId, ReferenceError, ReferenceId, RevokerId, SessionId, StreamError, StreamId, Time};
 
 /// A message from one partition of a node to another.
 pub struct PartitionMessage(pub(in crate::rpc) Task);
@@ -96,6 +97,14 @@ pub(in crate::rpc) enum HolderMessage {
     ReleaseGift(FencedGift),
     /// A recipient or a giver has found this host silent, stopped or restarted.
     ProbeHost(NodeId),
+    /// To the partition that has accepted the host's sessions: it asks the host to dial for this handshake.
+    RequestDialBack(NodeId, SessionId),
+    /// To the partition that accepts the requester's sessions.
+    DialBack {
+        handshake: SessionId,
+        address: SocketAddr,
+        round_trip: Duration,
+    },
     /// From a partition that has no idle session, while the node has more sessions than this.
     CloseIdleSession {
         max_live_count: usize,

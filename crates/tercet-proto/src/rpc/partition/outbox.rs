@@ -6,9 +6,9 @@ use std::sync::Arc;
 use slotmap::{Key, SecondaryMap};
 
 use super::{ExportMessage, HolderMessage, PartitionMessage, Revocation, SessionMessage, Task};
-use crate::io::SessionKey;
+use crate::io::{SessionKey, select_accepting_partition};
 use crate::rpc::ids::{ExportAddress, SessionAddress};
-use crate::{Event, ForeignGift, ReferenceError, ReferenceId, StreamError, StreamId};
+use crate::{Event, ForeignGift, NodeId, ReferenceError, ReferenceId, StreamError, StreamId};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Outbox {
@@ -70,6 +70,11 @@ impl Outbox {
 
     pub fn post_to_holder(&mut self, partition: u8, message: HolderMessage) {
         self.send(partition, Task::Holder(Box::new(message)));
+    }
+
+    /// Posts to the partition that accepts the sessions of `peer`.
+    pub fn post_to_acceptor(&mut self, peer: NodeId, message: HolderMessage) {
+        self.post_to_holder(select_accepting_partition(peer, self.partition_count), message);
     }
 
     pub fn broadcast(&mut self, create_message: impl Fn() -> HolderMessage) {

@@ -59,8 +59,7 @@ impl Partition {
     fn handle_handshake_packet(&mut self, source: Source, packet: &[u8]) -> Result<usize, Malformed> {
         self.transport.check_partition(packet)?;
         if let Some((id, length)) = handshake::parse_answer(packet)? {
-            let is_queued =
-                self.update_initiator(id, |initiator, context| initiator.handle_packet(context, source, packet));
+            let is_queued = self.update_link_by_id(id, |link| link.handle_answer(source, packet)).flatten();
             return Ok(if is_queued.transpose()? == Some(true) { packet.len() } else { length });
         }
         let (mut context, responder) = self.transport.borrow_handshakes();

@@ -15,7 +15,7 @@ use crate::packet::ChannelId;
 use crate::rpc::compare_counts;
 use crate::rpc::frame::{Frame, split_releases};
 use crate::rpc::ids::ReferenceNumber;
-use crate::rpc::partition::{Phase, Task, TimerKey};
+use crate::rpc::partition::{HolderMessage, Phase, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
 use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
@@ -51,6 +51,12 @@ impl ActiveSession<'_> {
                     let error = dial.explain_refusal(incarnation, host_time);
                     imports::refuse_waiters(&mut self.context, incarnation, host_time);
                     self.end_link(&error);
+                }
+                LinkEvent::DialBackNeeded => {
+                    let Context { link, tables, peer, .. } = &mut self.context;
+                    tables
+                        .outbox
+                        .post_to_acceptor(peer.node_id, HolderMessage::RequestDialBack(peer.node_id, link.id()));
                 }
                 LinkEvent::Closed(error) => self.end_link(&ReferenceError::Session(error)),
             }

@@ -76,6 +76,12 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 tables.outbox.broadcast(|| HolderMessage::ProbeHost(host));
             }
         }
+        ImportFrame::DialBack(handshake) => {
+            let (address, round_trip) = (context.link.get_dialed_address()?, context.link.round_trip());
+            tables
+                .outbox
+                .post_to_acceptor(context.peer.node_id, HolderMessage::DialBack { handshake, address, round_trip });
+        }
         ImportFrame::Name(name) => *context.peer.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].into(),
         ImportFrame::Draining if imports.is_draining => {}
         ImportFrame::Draining => {

@@ -270,7 +270,10 @@ impl Network {
                 LinkEvent::StatusChanged => node.status_change_count += 1,
                 LinkEvent::Closed(error) => node.errors.push(error),
                 LinkEvent::Refused(..) => panic!("a raw endpoint accepts any credential"),
-                LinkEvent::Confirmed | LinkEvent::Segment(_) | LinkEvent::BacklogReduced => {}
+                LinkEvent::Confirmed
+                | LinkEvent::DialBackNeeded
+                | LinkEvent::Segment(_)
+                | LinkEvent::BacklogReduced => {}
             }
         }
     }
