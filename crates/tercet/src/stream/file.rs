@@ -2,13 +2,12 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -26,8 +25,8 @@ const MAX_PREFIX_BYTES: usize = 512;
 pub(crate) struct FileReader {
     file: Arc<File>,
     pub(super) expected_length: Option<u64>,
-    /// The length and modification time of a regular file when the stream was created.
-    initial_version: Option<(u64, Option<SystemTime>)>,
+    /// Present for a regular file.
+    initial_version: Option<Version>,
     /// The first bytes of a regular file, by which an append is told from a rewrite.
     prefix: Vec<u8>,
     allocator: BufferAllocator,
@@ -39,10 +38,20 @@ pub(crate) struct FileReader {
     supports_cached_reads: bool,
 }
 
+/// Times are in seconds and nanoseconds.
+#[derive(Clone, Copy, PartialEq)]
+struct Version {
+    length: u64,
+    modified_at: (i64, i64),
+    /// A writer cannot restore this time, but a rename or a `chmod` advances it too.
+    changed_at: (i64, i64),
+}
+
 impl FileReader {
     pub(super) fn new(mut file: File) -> Self {
         let initial_version = file.metadata().ok().filter(Metadata::is_file).as_ref().map(get_version);
-        let expected_length = initial_version.and_then(|(length, _)| length.checked_sub(file.stream_position().ok()?));
+        let expected_length =
+            initial_version.and_then(|version| version.length.checked_sub(file.stream_position().ok()?));
         Self {
             file: Arc::new(file),
             expected_length,
@@ -73,10 +82,10 @@ impl FileReader {
     fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let end_check = match (&mut self.end_check, self.initial_version) {
             (Some(end_check), _) => end_check,
-            (None, Some(version @ (length, _))) if version != get_version(&self.file.metadata()?) => {
+            (None, Some(version)) if version != get_version(&self.file.metadata()?) => {
                 let (file, prefix) = (self.file.clone(), std::mem::take(&mut self.prefix));
-                let prefix_offset = self.expected_length.map(|expected_length| length - expected_length);
-                self.end_check.insert(spawn_job(move || check_append(&file, length, &prefix, prefix_offset))?)
+                let prefix_offset = self.expected_length.map(|expected_length| version.length - expected_length);
+                self.end_check.insert(spawn_job(move || check_append(&file, version, &prefix, prefix_offset))?)
             }
             _ => return Poll::Ready(Ok(())),
         };
@@ -141,18 +150,20 @@ impl FileReader {
     }
 }
 
-/// Fails unless a changed `file` has only grown from `initial_length`, and was read beyond that.
-fn check_append(mut file: &File, initial_length: u64, prefix: &[u8], prefix_offset: Option<u64>) -> io::Result<()> {
+/// Fails unless a changed `file` still has its `prefix`, and is unmodified or has grown and was read beyond its initial end.
+fn check_append(mut file: &File, initial: Version, prefix: &[u8], prefix_offset: Option<u64>) -> io::Result<()> {
     let position = file.stream_position()?;
     // A write changes the modification time before the length. It holds the inode's lock, which most file systems take to
     // seek data, and XFS to read.
     _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(position));
     file.seek(io::SeekFrom::Start(position))?;
     file.read_at(&mut [0], 0)?;
-    let (length, mut current_prefix) = (file.metadata()?.len(), vec![0; prefix.len()]);
+    let (Version { length, modified_at, .. }, initial_length) = (get_version(&file.metadata()?), initial.length);
+    let is_unmodified = (length, modified_at) == (initial_length, initial.modified_at) && position >= length;
+    let has_grown = length > initial_length && (initial_length..=length).contains(&position);
+    let mut current_prefix = vec![0; prefix.len()];
     let has_prefix = |offset| file.read_exact_at(&mut current_prefix, offset).is_ok() && current_prefix == prefix;
-    if length > initial_length && (initial_length..=length).contains(&position) && prefix_offset.is_none_or(has_prefix)
-    {
+    if (is_unmodified || has_grown) && prefix_offset.is_none_or(has_prefix) {
         return Ok(());
     }
     let message = format!(
@@ -161,8 +172,10 @@ fn check_append(mut file: &File, initial_length: u64, prefix: &[u8], prefix_offs
     Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
 }
 
-fn get_version(metadata: &Metadata) -> (u64, Option<SystemTime>) {
-    (metadata.len(), metadata.modified().ok())
+fn get_version(metadata: &Metadata) -> Version {
+    let (modified_at, changed_at) =
+        ((metadata.mtime(), metadata.mtime_nsec()), (metadata.ctime(), metadata.ctime_nsec()));
+    Version { length: metadata.len(), modified_at, changed_at }
 }
 
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.

@@ -121,8 +121,8 @@ impl ByteStream {
     }
 
     /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
-    /// end is read, and fails after any other change. A rewrite to a greater length with the same first 512 bytes counts as
-    /// an append.
+    /// end is read, and fails after any other change. A rewrite that keeps the first 512 bytes is not noticed if it
+    /// lengthens the file, or restores its length and modification time.
     pub fn from_file(file: File) -> Self {
         Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }

@@ -231,3 +231,23 @@ async fn append_that_is_under_way_fails_no_stream() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn rewrite_that_restores_the_modification_time_fails_a_stream_and_a_rename_does_not() -> Result<()> {
+    for is_rewritten in [false, true] {
+        let (file, time) = (tempfile::NamedTempFile::new()?, std::time::SystemTime::UNIX_EPOCH);
+        let write_version =
+            |byte| fs::write(&file, vec![byte; 100_000]).and_then(|()| file.as_file().set_modified(time));
+        write_version(1)?;
+        let mut stream = ByteStream::open(&file).await?;
+        stream.chunk().await?;
+        // The change time may advance only with the kernel's tick.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        match is_rewritten {
+            true => write_version(2)?,
+            false => fs::rename(&file, &tempfile::NamedTempFile::new()?)?,
+        }
+        assert_eq!(read_to_end(stream).await.is_err(), is_rewritten);
+    }
+    Ok(())
+}
