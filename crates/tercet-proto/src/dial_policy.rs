@@ -1,9 +1,10 @@
 //! The addresses that a node may dial. Peers choose them, through the certificates that they send.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::LazyLock;
 
 use ipnet::IpNet;
+
+use crate::RacyLazy;
 
 const DENIED_BY_DEFAULT: [&str; 3] = [
     // Unspecified, link-local, multicast and broadcast addresses.
@@ -25,7 +26,7 @@ pub(crate) fn is_allowed(allowed_networks: &[IpNet], address: SocketAddr) -> boo
 }
 
 fn is_denied_by_default(ip: IpAddr) -> bool {
-    static NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+    static NETWORKS: RacyLazy<Vec<IpNet>> = RacyLazy::new(|| {
         DENIED_BY_DEFAULT.join(" ").split(' ').map(|text| text.parse().expect("the networks are valid")).collect()
     });
     match ip {

@@ -4,10 +4,11 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::LazyLock;
 
 use data_encoding::{BASE32_NOPAD, Encoding};
 use zeroize::Zeroizing;
+
+use crate::RacyLazy;
 
 /// The most bytes in a key file or a URI file.
 const MAX_FILE_BYTES: usize = 65_536;
@@ -15,7 +16,7 @@ const MAX_FILE_BYTES: usize = 65_536;
 pub(crate) const FORMAT_VERSION: u8 = 1;
 
 /// Lowercase RFC 4648 base32 without padding.
-pub(crate) static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
+pub(crate) static BASE32: RacyLazy<Encoding> = RacyLazy::new(|| {
     let mut specification = BASE32_NOPAD.specification();
     specification.symbols.make_ascii_lowercase();
     specification.encoding().expect("the lowercase base32 alphabet is valid")

@@ -57,6 +57,7 @@ mod nested_error;
 mod node;
 mod object;
 mod payload;
+mod process_local;
 mod reconnecting;
 mod reference;
 mod reflection;

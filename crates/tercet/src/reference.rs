@@ -1,10 +1,10 @@
 //! Untyped references.
 
-use std::sync::{Arc, LazyLock, OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_proto::{Gift, ReferenceHandle, ReferenceId};
+use tercet_proto::{Gift, RacyLazy, ReferenceHandle, ReferenceId};
 
 use crate::attempt::Attempt;
 use crate::context::CallLifetime;
@@ -120,7 +120,7 @@ impl Reference {
 
     #[inline]
     pub(crate) fn options(&self) -> &ReferenceOptions {
-        static DEFAULT: LazyLock<ReferenceOptions> = LazyLock::new(Default::default);
+        static DEFAULT: RacyLazy<ReferenceOptions> = RacyLazy::new(Default::default);
         self.options.as_deref().unwrap_or(&DEFAULT)
     }
 

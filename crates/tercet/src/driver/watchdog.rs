@@ -9,10 +9,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet_proto::log_limited;
+use tercet_proto::{RacyLazy, log_limited};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::process_local::ProcessLocal;
 use crate::shared::Shared;
 
 /// A driver that has work and makes no progress for this long is replaced.
@@ -21,8 +22,8 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(5);
 /// sparse call a system call.
 const IDLE_INTERVAL: Duration = Duration::from_millis(40);
 
-/// The watchdog thread runs while this has monitors. A forked child has no such thread, so the value names its process.
-static REGISTRY: Mutex<(u32, Vec<Weak<Monitor>>)> = Mutex::new((0, Vec::new()));
+/// The watchdog thread runs while this has monitors.
+static REGISTRY: RacyLazy<ProcessLocal<Mutex<Vec<Weak<Monitor>>>>> = RacyLazy::new(ProcessLocal::new);
 
 /// The progress of one driver.
 #[derive(Default)]
@@ -65,19 +66,18 @@ impl Heartbeat {
 }
 
 fn register_monitor(monitor: &Arc<Monitor>) -> std::io::Result<()> {
-    let mut registry = REGISTRY.lock();
-    if registry.0 != std::process::id() || registry.1.is_empty() {
+    let mut registry = REGISTRY.get().lock();
+    if registry.is_empty() {
         std::thread::Builder::new().name("tercet-watchdog".into()).spawn(run_watchdog)?;
-        *registry = (std::process::id(), Vec::new());
     }
-    registry.1.push(Arc::downgrade(monitor));
+    registry.push(Arc::downgrade(monitor));
     Ok(())
 }
 
 fn run_watchdog() {
     loop {
         let (mut monitors, mut runtimes, mut interval) = (Vec::new(), HashMap::new(), IDLE_INTERVAL);
-        REGISTRY.lock().1.retain(|monitor| monitor.upgrade().map(|monitor| monitors.push(monitor)).is_some());
+        REGISTRY.get().lock().retain(|monitor| monitor.upgrade().map(|monitor| monitors.push(monitor)).is_some());
         if monitors.is_empty() {
             return;
         }
