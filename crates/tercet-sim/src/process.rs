@@ -11,6 +11,8 @@ use crate::partition::Partition;
 use crate::simulation::World;
 use crate::timeline::Event;
 
+/// Detects a partition that never runs out of output at one instant.
+const MAX_FLUSH_COUNT: usize = 100_000;
 /// The length of a record, and the bytes that [`select_partition`] needs.
 const ROUTING_BYTES: std::ops::Range<usize> = 4..15;
 
@@ -181,7 +183,8 @@ impl Process {
         }
         partition.application.handle_events(world);
         partition.application.run_tasks(world);
-        while partition.flush_output(world) && !partition.has_crashed() {}
+        let is_flushed = (0..MAX_FLUSH_COUNT).any(|_| !partition.flush_output(world) || partition.has_crashed());
+        assert!(is_flushed, "n{} produces output without end", self.node);
         while let Some((receiver, message)) = partition.endpoint().poll_partition_message() {
             let delay = Duration::from_micros(world.random.choose_item([0, 0, 20, 500, 5_000]));
             self.messages[receiver * count + index].push_back((now + delay, message));

@@ -239,8 +239,9 @@ impl Link {
     }
 
     pub fn request_ack(&mut self) {
+        let has_stream_data = self.sender.has_stream_data() && !self.avoids_connection();
         let activity = self.connection.activity_mut();
-        activity.is_ack_request_due |= activity.has_new_stream_bytes || self.sender.has_stream_data();
+        activity.is_ack_request_due |= activity.has_new_stream_bytes || has_stream_data;
     }
 
     /// Seals a packet with any `header` and `plaintext`, as no correct node does.

@@ -218,8 +218,13 @@ fn request_one_acknowledgement_on_a_connection_that_bulk_data_avoids() {
     network.start_stream(CLIENT, HOST, 16 * MIB);
     network.run_until(|network| network.nodes[HOST].stream_bytes == 16 * MIB);
     assert!(network.peer_statistics(HOST, CLIENT).has_connection);
-    let mut link = network.link(HOST, CLIENT);
-    link.write_channel(channel, vec![0; 16 * MIB].into());
-    link.get_mut().unwrap().0.request_ack();
+    network.link(HOST, CLIENT).write_channel(channel, vec![0; 16 * MIB].into());
+    // Each record lets the streams advance, and they then repeat their request.
+    let sent_bytes = [(); 3].map(|()| {
+        network.link(HOST, CLIENT).schedule().unwrap().0.request_ack();
+        network.run_node(HOST);
+        network.peer_statistics(HOST, CLIENT).bytes_sent
+    });
+    assert_eq!(sent_bytes[1], sent_bytes[2], "each request has caused a record");
     network.run_until(|network| network.nodes[CLIENT].stream_bytes == 17 * MIB);
 }
