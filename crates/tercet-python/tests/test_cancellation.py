@@ -88,6 +88,31 @@ async def test_refusal_of_a_call_whose_wait_was_cancelled_stops_later_calls(
     assert server.entries == []
 
 
+@pytest.mark.parametrize("method", ["append", "absent_method"])
+@pytest.mark.parametrize("cancellation_delay", [0, 1.2])
+async def test_call_that_is_cancelled_after_its_wait_can_be_skipped(
+    service: tercet.Reference,
+    recipient: tercet.Reference,
+    client: tercet.Node,
+    server: Gate,
+    method: str,
+    cancellation_delay: float,
+) -> None:
+    service.wait_until_open().detach()
+    call = service[method](entry="cancelled").timeout(1 if method == "append" or cancellation_delay else 30)
+    with pytest.raises(TimeoutError):
+        await cancel_with_wait_for(call)
+    await asyncio.sleep(cancellation_delay)
+    call.cancel()
+    await asyncio.sleep(1.5 - cancellation_delay)
+    later_call = service.append(entry="later")
+    # This call follows the cancellation on the session.
+    await (await client.connect(server.node.publish("echo", server.node.host(Service())))).echo(value=None)
+    server.is_open.set()
+    assert await later_call == ["later"]
+    await recipient.keep_reference(reference=service)
+
+
 async def test_call_that_is_awaited_again_delivers_its_outcome(service: tercet.Reference, server: Gate) -> None:
     service.wait_until_open().detach()
     calls = [service.absent_method(), service.echo(value=bytes(2_000_000))]

@@ -50,7 +50,10 @@ impl IncomingCall {
             CallUpdate::Detach | CallUpdate::RetractSkip => self.flags.set(CallFlags::DETACHED, true),
             CallUpdate::Await => self.flags.set(CallFlags::AWAITED, true),
             CallUpdate::SetTimeout(timeout) => self.timeout = timeout,
-            CallUpdate::Waive(waiver) => self.waiver = waiver,
+            CallUpdate::Waive(waiver) => {
+                self.waiver = waiver;
+                self.flags.set(CallFlags::DETACHED, false);
+            }
             CallUpdate::CheckRetention(_) => {}
         }
     }

@@ -232,3 +232,25 @@ fn cancel_no_handler_of_a_giver_that_only_defers_its_acknowledgement() {
     }
     assert!(!is_cancelled(&network, &job));
 }
+
+#[test]
+fn drop_a_call_that_is_cancelled_after_its_wait_was_abandoned() {
+    for (send_delay, cancellation_delay) in [(0, 0), (1, 0), (0, 20), (1, 20)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, OutgoingCall::default());
+        let running = network.take_request(HOST).unwrap();
+        let id = network.start_call(reference, create_call_with_timeout(SECOND));
+        (0..send_delay).for_each(|_| network.run_for(SECOND / 10));
+        network.endpoints[CALLER].call(id).abandon_wait();
+        (0..cancellation_delay).for_each(|_| network.run_for(SECOND / 10));
+        network.endpoints[CALLER].call(id).cancel();
+        let later_id = network.start_call(reference, OutgoingCall::default());
+        network.run_for(2 * SECOND);
+        network.endpoints[HOST].request(running.id).finish(Ok(OutgoingMessage::default()));
+        let request = network.take_request(HOST).unwrap();
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        network.run_for(SECOND);
+        assert_eq!(network.find_outcome(later_id), Some(Ok(())), "delays {send_delay} and {cancellation_delay}");
+    }
+}

@@ -71,12 +71,20 @@ impl CallHandle<'_> {
 
     /// Declares that the program has read the call's error, so that gifts made from now on may run without the call.
     pub fn mark_error_read(&mut self) {
-        let Tables { calls, references, outbox, .. } = self.tables;
+        let Tables { calls, references, .. } = self.tables;
         let Some(unread) = calls.unread_errors.remove(&self.id) else { return };
         let Some(reference) = references.get_mut(unread.reference) else { return };
         reference.calls.unread_drop_count -= usize::from(unread.is_dropped);
-        if let Some(call) = calls.entries.get_mut(self.id).filter(|call| call.is_listed() && !call.is_ignored) {
-            let waiver = *call.waiver.insert(reference.calls.create_waiver(true));
+        self.waive_call();
+    }
+
+    /// Lets later calls and gifts run without the call, even if a wait for it was abandoned earlier.
+    fn waive_call(&mut self) {
+        let Tables { calls, references, outbox, .. } = self.tables;
+        let is_waivable = |call: &&mut Call| call.is_listed() && !call.is_ignored && call.waiver.is_none();
+        if let Some(call) = calls.entries.get_mut(self.id).filter(is_waivable) {
+            let waiver = *call.waiver.insert(references[call.reference].calls.create_waiver(true));
+            call.flags.set(CallFlags::DETACHED, false);
             call.update_host(outbox, CallUpdate::Waive(waiver));
         }
     }
@@ -93,14 +101,21 @@ impl CallHandle<'_> {
         (is_refusal || *is_dropped).then(|| error.clone()).inspect(|_| self.mark_error_read())
     }
 
-    /// Stops waiting for a call and signals its handler. The call can start until its deadline.
+    /// Stops waiting for a call and signals its handler. The call can start until its deadline. This reverses
+    /// [`abandon_wait`](Self::abandon_wait).
     pub fn cancel(&mut self) {
+        let was_ignored =
+            self.tables.calls.entries.get_mut(self.id).is_some_and(|call| std::mem::take(&mut call.is_ignored));
         if self.tables.calls.find_pending(self.id).is_some() {
             let error = StreamError::Aborted("its call was cancelled".into());
             self.tables.abandon_call(self.id, UnknownReason::Cancelled, &error);
             self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);
         }
         self.mark_error_read();
+        // A call that has timed out since then has no unread error.
+        if was_ignored {
+            self.waive_call();
+        }
     }
 
     /// The payload of a detached call outlasts `timeout`, as the call does. That of an ended call keeps its timeout,
