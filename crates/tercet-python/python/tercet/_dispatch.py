@@ -8,9 +8,12 @@ import contextvars
 import itertools
 import threading
 from collections.abc import Coroutine
+from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
+from tercet._errors import ForkedProcessError
+from tercet._event_loop import get_driver
 from tercet._handlers import HostedObject, run_builtin_method
 from tercet._native import NativeNode, Reference, Request, RequestQueue
 from tercet._thread_pool import ThreadPool
@@ -87,18 +90,30 @@ class _LoopDispatcher:
     ) -> None:
         self.queue = RequestQueue(node)
         self.is_closed = False
+        self._node = node
         self._objects = objects
         self._tasks: set[asyncio.Task[None]] = set()
         self._used_spare_task_count = 0
         # Handlers get the context variables of their object, not those of the task that hosts the first one.
         self._task = loop.create_task(self._serve_events(), name="tercet-dispatcher", context=contextvars.Context())
         self._task.add_done_callback(self._cancel_handlers)
+        get_driver().close_listeners.add(self)
 
     def close(self) -> None:
         """Refuses the queued and later calls of `async def` methods. The objects live on for their `def` methods."""
         self.is_closed = True
         for object_key in self.queue.close():
             self._objects.pop(object_key, None)
+
+    def handle_loop_close(self) -> None:
+        """Ends the handlers that can never resume, so that later calls on their references start."""
+        self.close()
+        with suppress(ForkedProcessError):
+            self._node.check_process()
+            while self._tasks:
+                coroutine = self._tasks.pop().get_coro()
+                with suppress(Exception):  # Its clean-up may need the loop.
+                    cast(Coroutine[Any, Any, None], coroutine).close()
 
     def _cancel_handlers(self, _: object = None) -> None:
         if not self.is_closed:

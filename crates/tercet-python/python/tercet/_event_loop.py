@@ -8,9 +8,27 @@ import asyncio
 import weakref
 from collections.abc import Generator
 from functools import partial
-from typing import Any
+from typing import Any, Protocol
 
 from tercet._native import Notifier, Save
+
+
+class CloseListener(Protocol):
+    def handle_loop_close(self) -> None: ...
+
+
+class _Reader:
+    """The callback of a driver's socket. A loop has no hook for `close`, but it then drops its callbacks."""
+
+    def __init__(self, driver: "_Driver") -> None:
+        self._driver = driver
+
+    def __call__(self) -> None:
+        self._driver._wake_tasks()
+
+    def __del__(self) -> None:
+        for listener in list(self._driver.close_listeners):
+            listener.handle_loop_close()
 
 
 class _Driver:
@@ -19,7 +37,8 @@ class _Driver:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.notifier = Notifier()
         self._waits: dict[int, tuple[asyncio.Future[None], object]] = {}
-        loop.add_reader(self.notifier.fileno(), self._wake_tasks)
+        self.close_listeners = weakref.WeakSet[CloseListener]()
+        loop.add_reader(self.notifier.fileno(), _Reader(self))
 
     def suspend_task(self, token: int, waiter: object) -> object:
         """Returns what the current task must yield. Keeps `waiter` until the task is woken or cancelled."""
