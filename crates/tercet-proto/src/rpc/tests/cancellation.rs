@@ -254,3 +254,19 @@ fn drop_a_call_that_is_cancelled_after_its_wait_was_abandoned() {
         assert_eq!(network.find_outcome(later_id), Some(Ok(())), "delays {send_delay} and {cancellation_delay}");
     }
 }
+
+#[test]
+fn deliver_no_result_of_a_handler_that_was_cancelled_for_the_gift_of_its_silent_caller() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let id = network.start_call(reference, OutgoingCall::default());
+    let (request, certificate) = (network.take_request(HOST).unwrap(), network.issue_certificate(reference));
+    network.endpoints[CALLEE].redeem(certificate);
+    network.isolated = Some(CALLER);
+    network.run_until(|network| is_cancelled(network, &request));
+    network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    network.isolated = None;
+    network.run_for(5 * SECOND);
+    let outcome = network.find_outcome(id);
+    assert!(matches!(outcome, Some(Err(CallError::OutcomeUnknown(_)))), "{outcome:?}");
+}

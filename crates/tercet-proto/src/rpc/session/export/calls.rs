@@ -223,7 +223,9 @@ impl Export {
             for &stream in call.attachments.iter().flat_map(|attachments| &attachments.streams) {
                 context.fail_stream(stream, StreamError::Timeout { timeout });
             }
-            self.update_call(context, position, CallUpdate::Cancel);
+            if !call.flags.contains(CallFlags::CANCELLED) {
+                self.cancel_overdue_call(context, position, timeout);
+            }
         }
         Some(deadline)
     }

@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use super::{CallName, Context, Export, ImportFrame, IncomingCall};
+use super::{CallName, Context, Export, ImportFrame, IncomingCall, Position};
 use crate::ReferenceError::CallDropped;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::{RejectReason, Time};
@@ -79,10 +79,13 @@ impl Export {
         }
         self.cancel_at = Time::MAX;
         self.request_cancellation(now, Some(cancel_at));
-        for (position, timeout) in overdue {
-            context.send(&ImportFrame::Overdue { call: CallName { reference: self.number, position }, timeout });
-            self.update_call(context, position, CallUpdate::Cancel);
-        }
+        overdue.into_iter().for_each(|(position, timeout)| self.cancel_overdue_call(context, position, timeout));
+    }
+
+    /// Cancels a handler whose caller may still be waiting, and so must not take its early result for a complete one.
+    pub(super) fn cancel_overdue_call(&mut self, context: &mut Context, position: Position, timeout: Duration) {
+        context.send(&ImportFrame::Overdue { call: CallName { reference: self.number, position }, timeout });
+        self.update_call(context, position, CallUpdate::Cancel);
     }
 
     /// Drops the calls that have expired behind a blocking call, and names that call to a holder whose calls are delayed.
