@@ -6,8 +6,9 @@
 //! - Up to seven eighths, a session may grow while more is free than it holds, so the largest holder waits first.
 //! - The rest is reserved for sessions within their guaranteed share, which are never refused.
 //!
-//! What a node sends may wait for its peers' memory, which may be full of what they send. A complete result leaves the
-//! account at once, so results break such a cycle: they may use the reserve, and one at a time may exceed the limit.
+//! What a node sends may wait for its peers' memory, and its running calls may wait for results. A complete result leaves
+//! the account at once, so results break such a cycle: they may use the reserve, and one at a time may exceed the limit.
+//! Arguments stay until they have run, so they get only the reserve, and only on a node that is sending.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -103,15 +104,17 @@ impl MemoryAccount {
 
     /// Like [`Self::check`], for a result while the session receives no other payload.
     pub fn admit_result(&self, byte_count: usize) -> Result<Option<Overdraft>, LimitError> {
-        let (Err(error), root) = (self.check(byte_count), self.quota.root()) else { return Ok(None) };
-        if root.sender_count.load(Relaxed) == 0 {
-            return Err(error);
+        match self.check(byte_count) {
+            Err(_) if self.fits_reserve(byte_count) => Ok(None),
+            Err(_) if !self.quota.root().has_overdraft.swap(true, Relaxed) => Ok(Some(Overdraft(self.quota.clone()))),
+            result => result.map(|()| None),
         }
-        match self.quota.check(Resource::Bytes, byte_count.saturating_add(self.maximum() / GUARANTEE_DIVISOR)) {
-            Ok(()) => Ok(None),
-            Err(_) if root.has_overdraft.swap(true, Relaxed) => Err(error),
-            Err(_) => Ok(Some(Overdraft(self.quota.clone()))),
-        }
+    }
+
+    /// Like [`Self::check`], for arguments whose wait has stalled, perhaps because their sender waits for this node.
+    pub fn check_stalled_arguments(&self, byte_count: usize) -> Result<(), LimitError> {
+        let is_sending = self.quota.root().sender_count.load(Relaxed) > 0;
+        if is_sending && self.fits_reserve(byte_count) { Ok(()) } else { self.check(byte_count) }
     }
 
     /// Checks that a suspect peer may keep what it holds. It yields while streams still have memory.
@@ -155,6 +158,11 @@ impl MemoryAccount {
             return Ok(());
         }
         self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR * reserve_count))
+    }
+
+    /// Whether `byte_count` more bytes leave only the guaranteed shares free.
+    fn fits_reserve(&self, byte_count: usize) -> bool {
+        self.quota.check(Resource::Bytes, byte_count.saturating_add(self.maximum() / GUARANTEE_DIVISOR)).is_ok()
     }
 
     fn maximum(&self) -> usize {

@@ -12,7 +12,6 @@ use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
 use crate::stream::{INITIAL_CREDIT_BYTES, StreamContext, StreamFrame};
 use crate::transfer::Direction::Incoming;
-use crate::transfer::MAX_UNSCHEDULED_BYTES;
 use crate::{Limit, LimitError, StreamError, Time};
 
 #[derive(Default)]
@@ -52,20 +51,17 @@ impl PayloadQueue {
 
     /// Returns whether `length` bytes may be allocated beside `allocated` ones. If not, starts or continues a wait.
     fn poll_memory(&mut self, context: &mut StreamContext, allocated: usize, length: usize, is_result: bool) -> bool {
+        let (now, served_count) = (context.link.now(), context.account.served_wait_count());
+        let stalled_wait = self.wait.as_ref().filter(|wait| wait.served_count == served_count && allocated == 0);
+        let stalled_since = stalled_wait.map_or(now, |wait| wait.stalled_since);
         // One payload may exceed the peer's limit by itself.
         let result = match allocated {
             0 if is_result && !context.link.is_suspect() => {
                 self.overdraft = None;
                 context.account.admit_result(length).map(|overdraft| self.overdraft = overdraft)
             }
-            // Arguments stay in the account until they have run, so they may use the reserve but not exceed the limit.
-            0 if context.account.get(Category::IncomingCalls) < length
-                && context.account.get(Category::SendStreams) > MAX_UNSCHEDULED_BYTES =>
-            {
-                match context.account.admit_result(length) {
-                    Ok(None) => Ok(()),
-                    _ => context.account.check(length),
-                }
+            0 if stalled_since + RETRY_INTERVAL <= now && context.account.get(Category::IncomingCalls) < length => {
+                context.account.check_stalled_arguments(length)
             }
             0 => context.account.check(length),
             _ => context.check_memory(allocated + length, length),
@@ -76,9 +72,6 @@ impl PayloadQueue {
             }
             return true;
         };
-        let (now, served_count) = (context.link.now(), context.account.served_wait_count());
-        let stalled_wait = self.wait.as_ref().filter(|wait| wait.served_count == served_count && allocated == 0);
-        let stalled_since = stalled_wait.map_or(now, |wait| wait.stalled_since);
         let wait = MemoryWait { limit, retry_at: now + RETRY_INTERVAL, served_count, stalled_since };
         if self.wait.replace(Box::new(wait)).is_none() {
             context.send_frame(StreamFrame::PayloadsQueued(limit));

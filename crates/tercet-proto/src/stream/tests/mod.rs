@@ -240,7 +240,7 @@ fn let_payloads_wait_beyond_their_timeout_while_other_waiters_get_memory() {
     let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
     let mut other_account = MemoryAccount::new(&pair.receiver.quota);
     other_account.set(Category::IncomingCalls, 7 * MIB);
-    (0..20).for_each(|_| pair.send_result(MIB));
+    (0..20).for_each(|_| pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB));
     for _ in 0..6 {
         pair.advance_time(TIMEOUT / 2);
         other_account.record_served_wait();
@@ -255,7 +255,7 @@ fn let_payloads_wait_beyond_their_timeout_while_other_waiters_get_memory() {
 fn refuse_payloads_by_name_if_the_calls_behind_them_hold_the_memory() {
     let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
     pair.receiver.account.set(Category::IncomingCalls, 4 * MIB);
-    (0..3).for_each(|_| pair.send_result(MIB));
+    (0..3).for_each(|_| pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB));
     pair.advance_time(TIMEOUT + SECOND);
     assert_eq!(pair.sender.errors.len(), 3);
     assert!(pair.sender.errors[0].to_string().contains("max_buffered_bytes = 8388608"));

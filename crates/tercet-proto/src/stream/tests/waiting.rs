@@ -148,6 +148,32 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
     }
 }
 
+/// Returns whether a payload of `kind` arrives at a node whose other sessions hold 7/8 of its memory as `category`.
+fn is_received_beside(category: Category, kind: PayloadKind) -> bool {
+    let config = Config { max_buffered_bytes: 16 * MIB, ..Config::default() };
+    let (mut pair, quota) = (Pair::new(&config), Quota::new(&config));
+    let mut other_account = MemoryAccount::new(&quota);
+    other_account.set(category, 14 * MIB);
+    pair.receiver.account.set_quota(&quota);
+    match kind {
+        PayloadKind::Result => pair.send_result(MIB),
+        PayloadKind::Arguments => pair.sender.send_payload(&mut pair.receiver, kind, 1, MIB),
+    }
+    pair.advance_time(SECOND);
+    pair.receiver.payload_lengths == [MIB]
+}
+
+#[test]
+fn receive_a_result_while_the_arguments_of_running_calls_fill_the_node() {
+    assert!(is_received_beside(Category::IncomingCalls, PayloadKind::Result));
+    assert!(!is_received_beside(Category::IncomingCalls, PayloadKind::Arguments));
+}
+
+#[test]
+fn receive_arguments_while_arguments_to_other_peers_fill_the_node() {
+    assert!(is_received_beside(Category::SendStreams, PayloadKind::Arguments));
+}
+
 /// Each end sends two arguments of `length` bytes, and has a limit of 1 MiB.
 fn exchange_arguments(length: usize) {
     let mut pair = Pair::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
