@@ -66,9 +66,6 @@ impl Simulation {
         world.timeline.write_trace(node, format_args!("FAULT {fault:?}"));
         world.timeline.count_variant("fault", &fault);
         world.ledger.faulted_nodes.push(node);
-        if let Fault::Pause { duration } = fault {
-            world.ledger.longest_pause = world.ledger.longest_pause.max(duration);
-        }
         if let Fault::Isolation { duration } | Fault::OneWayPartition { duration, .. } | Fault::Rejection { duration } =
             fault
         {

@@ -61,7 +61,7 @@ pub enum Detail {
 pub enum Restriction {
     /// The bit set of the methods that it allows.
     Methods(u64),
-    /// Its lifetime ends at this time at the earliest, unless its giver was paused.
+    /// Its lifetime ends at this time at the earliest.
     Expiry(Duration),
     Revocation(Duration),
     NoOnwardGifts,
@@ -103,7 +103,6 @@ pub struct Ledger {
     /// The references that have had a call with a large argument or result.
     pub large_payload_references: FxHashSet<ReferenceId>,
     pub restrictions: Vec<(ReferenceId, Restriction)>,
-    pub longest_pause: Duration,
     /// The index of each call's method.
     pub methods: FxHashMap<CallId, usize>,
     /// The calls that break their reference if they are refused.
@@ -219,8 +218,7 @@ impl Ledger {
         let excludes_call = |methods: u64, call: &CallId| methods & (1 << self.methods[call]) == 0;
         let mut restrictions = self.restrictions.iter().filter(|(gift, _)| causes.contains(&Operation::Handoff(*gift)));
         restrictions.any(|(gift, restriction)| match (restriction, operation) {
-            // A giver that reads its handshake's response late dates its gifts early, until the next round trip.
-            (&Restriction::Expiry(expiry), _) => expiry <= time + self.longest_pause,
+            (&Restriction::Expiry(expiry), _) => expiry <= time,
             (&Restriction::Revocation(revoked_at), _) => revoked_at <= time,
             (&Restriction::Methods(methods), Operation::Call(call) | Operation::Start(call)) => {
                 excludes_call(methods, &call)

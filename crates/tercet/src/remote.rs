@@ -161,7 +161,8 @@ pub trait Remote: Clone + Send + Sync + 'static {
     }
 
     /// Creates a certificate that `recipient` can [`redeem`](crate::Node::redeem) once, within
-    /// [`Config::certificate_ttl`](crate::Config::certificate_ttl). The host is not contacted.
+    /// [`Config::certificate_ttl`](crate::Config::certificate_ttl). The host is not contacted, unless this node has read
+    /// its clock late, as after a pause. It then waits for one round trip, and for at most 2 s.
     ///
     /// Use it to pass a reference through a queue or a database. The recipient's calls run after those that were made
     /// on this reference before the returned future completed.
@@ -180,9 +181,11 @@ pub trait Remote: Clone + Send + Sync + 'static {
         async move {
             reference.check_grant()?;
             reference.ready().await?;
-            match shared.update(|state| state.endpoint.issue_certificate(&reference.to_gift(), recipient)) {
-                Poll::Ready(result) => result,
-                Poll::Pending => unreachable!("a confirmed reference does not become pending"),
+            loop {
+                match shared.update(|state| state.endpoint.issue_certificate(&reference.to_gift(), recipient)) {
+                    Poll::Ready(result) => return result,
+                    Poll::Pending => reference.wait_until(|handle| handle.poll_host_clock()).await,
+                }
             }
         }
     }

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use super::LinkHandle;
+use super::{LinkHandle, SessionLink};
 use crate::Time;
 use crate::packet::Timestamp;
 use crate::timers::INITIAL_TIMEOUT;
 
 /// The estimate tolerates clock rates that differ by one part in this many.
 const DRIFT_DIVISOR: u32 = 8;
+/// An estimate that may be further behind needs another round trip before it dates a certificate.
+const MAX_CLOCK_ERROR: Duration = Duration::from_millis(250);
 
+/// Packed, since padding would enlarge every link.
+#[repr(Rust, packed)]
 pub(super) struct PeerClock {
     pub latest_sample: Time,
     /// The estimate of the peer's clock at `sampled_at`.
@@ -17,11 +21,13 @@ pub(super) struct PeerClock {
     /// The same without the correction for drift, which an old sample would cause too.
     max_estimate: Time,
     sampled_at: Time,
+    /// False while the estimate may rest on a delayed sample.
+    is_verified: bool,
 }
 
 impl PeerClock {
     pub fn new(now: Time, sample: Time) -> Self {
-        Self { latest_sample: sample, estimate: sample, max_estimate: sample, sampled_at: now }
+        Self { latest_sample: sample, estimate: sample, max_estimate: sample, sampled_at: now, is_verified: false }
     }
 
     /// A sample that waited in a buffer during a pause is old, so it corrects only for drift.
@@ -29,7 +35,8 @@ impl PeerClock {
         let elapsed = now - self.sampled_at;
         let max_estimate = sample.max(self.max_estimate + elapsed);
         let estimate = sample.max(self.estimate + (elapsed - elapsed / DRIFT_DIVISOR)).min(max_estimate);
-        *self = Self { latest_sample: sample, estimate, max_estimate, sampled_at: now };
+        let is_verified = self.is_verified && self.estimate_time(now) - estimate <= MAX_CLOCK_ERROR;
+        *self = Self { latest_sample: sample, estimate, max_estimate, sampled_at: now, is_verified };
     }
 
     /// The next samples have waited in a buffer for this node's `stall`, which is no drift.
@@ -41,6 +48,7 @@ impl PeerClock {
     pub fn limit_estimate(&mut self, round_trip: Duration) {
         self.estimate = self.estimate.min(self.latest_sample + round_trip);
         self.max_estimate = self.max_estimate.min(self.latest_sample + round_trip);
+        self.is_verified |= round_trip <= MAX_CLOCK_ERROR;
     }
 
     /// Assumes that the peer's clock has run as fast as this node's since the last round trip.
@@ -64,7 +72,22 @@ impl PeerClock {
     }
 }
 
+impl SessionLink {
+    /// Whether another round trip could raise the estimate of the peer's clock by more than [`MAX_CLOCK_ERROR`].
+    #[inline]
+    pub fn is_peer_time_unverified(&self) -> bool {
+        self.get().is_some_and(|link| !link.clock.is_verified)
+    }
+}
+
 impl LinkHandle<'_> {
+    /// Declares that the estimate is behind by at most `max_error`.
+    pub fn verify_peer_time(&mut self, max_error: Duration) {
+        if let Some((link, _)) = self.get_mut() {
+            link.clock.is_verified |= max_error <= MAX_CLOCK_ERROR;
+        }
+    }
+
     /// Like [`Self::estimate_peer_time`], but only a round trip lowers it.
     pub fn estimate_max_peer_time(&self) -> Time {
         self.get().map_or(self.now(), |link| link.clock.estimate_max_time(self.now()))

@@ -17,7 +17,7 @@ pub use self::request::RequestHandle;
 pub use self::stream::StreamHandle;
 use super::holder::{Capability, State};
 use super::node::NodeState;
-use super::partition::giving::issue_certificate;
+use super::partition::giving::{issue_certificate, poll_gift};
 use super::partition::{Partition, Phase, STEP_SIZE, Tables};
 use crate::address::{self, MAX_ADDRESS_BYTES, MAX_ADDRESSES};
 use crate::handshake::{Handshakes, LocalNode};
@@ -204,12 +204,13 @@ impl Endpoint {
         self.0.tables.create_reference(SessionKey::LOOPBACK, State::Failed(Box::new(error)))
     }
 
-    /// Computes a certificate for `recipient`, once the reference is confirmed.
+    /// Computes a certificate for `recipient`, once the reference is confirmed. It is also pending until
+    /// [`ReferenceHandle::poll_host_clock`] is ready.
     pub fn issue_certificate(&mut self, gift: &Gift, recipient: NodeId) -> Poll<Result<Certificate, ReferenceError>> {
         let gift = self.0.tables.fence_gift(gift.clone());
         // Earlier calls enter the message channel first, so that the wormhole can carry them.
         self.0.run_tasks();
-        let route = self.0.tables.poll_gift(&gift);
+        let route = poll_gift(&mut self.0, &gift);
         let result = route.map(|route| route.and_then(|_| issue_certificate(&mut self.0, &gift, recipient, true)));
         self.0.tables.release_gift(gift);
         result
@@ -221,7 +222,7 @@ impl Endpoint {
         let mut foreign = ForeignGift::new(self.0.tables.outbox.partition, self.0.tables.fence_gift(gift));
         let Some(recipient) = recipient else { return foreign };
         self.0.run_tasks();
-        if let Poll::Ready(Ok(route)) = self.0.tables.poll_gift(&foreign.gift)
+        if let Poll::Ready(Ok(route)) = poll_gift(&mut self.0, &foreign.gift)
             && route.session != SessionKey::LOOPBACK
             && let Ok(certificate) = issue_certificate(&mut self.0, &foreign.gift, recipient, true)
         {

@@ -60,6 +60,11 @@ impl<'a> ReferenceHandle<'a> {
         self.partition.tables.references[self.id].poll_ready()
     }
 
+    /// Pending while a certificate waits for a reading of the host's clock. [`Event::ReferenceChanged`] follows.
+    pub fn poll_host_clock(&self) -> Poll<()> {
+        if self.partition.tables.references[self.id].awaits_host_clock { Poll::Pending } else { Poll::Ready(()) }
+    }
+
     /// While set, a draining host waits for further calls on the reference, for up to `handoff_timeout`.
     pub fn set_drain_delay(&mut self, is_enabled: bool) {
         let tables = &mut self.partition.tables;

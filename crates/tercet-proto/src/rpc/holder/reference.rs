@@ -44,6 +44,8 @@ pub(in crate::rpc) struct Reference {
     pub delays_drain: bool,
     /// Its handoff has ended with calls under way, and only the host's clock keeps those from starting.
     pub relies_on_clock: bool,
+    /// Its gifts wait for a reading of the host's clock.
+    pub awaits_host_clock: bool,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }

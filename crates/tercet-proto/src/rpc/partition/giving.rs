@@ -28,11 +28,22 @@ pub(in crate::rpc) fn create_offers(partition: &mut Partition, key: SessionKey, 
     gifts.map(|(index, gift)| create_offer(partition, gift, recipient, index < MAX_WORMHOLES)).collect()
 }
 
+/// Returns the route of a gift's reference, once that is confirmed and a certificate would have the right date.
+pub(in crate::rpc) fn poll_gift(partition: &mut Partition, gift: &FencedGift) -> Poll<Result<Route, ReferenceError>> {
+    let route = std::task::ready!(partition.tables.poll_gift(gift))?;
+    if partition.sessions.get(route.session).is_some_and(|session| session.link.is_peer_time_unverified()) {
+        partition.update_context(route.session, |context| imports::await_host_clock(context, gift.gift.reference));
+        return Poll::Pending;
+    }
+    Poll::Ready(Ok(route))
+}
+
 /// Resolves the placeholders of reference `id` if it is confirmed or broken.
 #[inline]
 pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId) {
     let reference = &mut partition.tables.references[id];
-    if reference.deferred_gifts.is_empty() || (reference.error().is_none() && !reference.is_confirmed()) {
+    let is_settled = reference.error().is_some() || (reference.is_confirmed() && !reference.awaits_host_clock);
+    if reference.deferred_gifts.is_empty() || !is_settled {
         return;
     }
     for DeferredGift { gift, recipient, placeholder, promise } in std::mem::take(&mut *reference.deferred_gifts) {
@@ -40,6 +51,9 @@ pub(super) fn resolve_deferred_gifts(partition: &mut Partition, id: ReferenceId)
         let offer = if promise.is_some() && promise == reference.route && reference.error().is_none() {
             partition.tables.release_gift(gift);
             Offer::Ready(Descriptor::Promise)
+        } else if poll_gift(partition, &gift).is_pending() {
+            partition.tables.references[id].deferred_gifts.push(DeferredGift { gift, recipient, placeholder, promise });
+            continue;
         } else {
             create_offer(partition, gift, recipient, true)
         };
@@ -85,8 +99,9 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
 
 #[inline(never)]
 fn create_offer(partition: &mut Partition, gift: FencedGift, recipient: Recipient, has_wormhole: bool) -> Offer {
-    let (lazy_since, tables) = (gift.gift.is_lazy.then_some(partition.tables.now), &mut partition.tables);
-    let (route, reference) = (tables.poll_gift(&gift), &mut tables.references[gift.gift.reference]);
+    let (route, tables) = (poll_gift(partition, &gift), &mut partition.tables);
+    let (lazy_since, reference) =
+        (gift.gift.is_lazy.then_some(tables.now), &mut tables.references[gift.gift.reference]);
     // A host reads its own session in order.
     let is_to_host = |route: Route| tables.outbox.create_address(route.session) == recipient.session;
     let has_wormhole = has_wormhole && !reference.route.is_some_and(is_to_host);

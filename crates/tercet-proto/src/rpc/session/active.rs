@@ -181,7 +181,7 @@ impl ActiveSession<'_> {
     pub fn advance(&mut self) {
         self.handle_stream_events();
         self.context.with_streams(|streams, context| streams.advance(context));
-        imports::advance(&mut self.context);
+        let clock_check_at = imports::advance(&mut self.context);
         let deadline = self.exports.advance(&mut self.context);
         let deadline =
             self.dispatcher.advance(&mut self.context, self.exports).min(deadline).min(self.update_idleness());
@@ -209,7 +209,8 @@ impl ActiveSession<'_> {
             return self.context.tables.node.remove_issuer(self.context.link.id());
         }
         let flush_at = (!peer.deferred_frames.is_empty()).then(|| tables.now + PROBE_INTERVAL);
-        let deadlines = [imports.next_backoff_deadline().or(flush_at), streams.next_deadline(), wake_at];
+        let deadlines =
+            [imports.next_backoff_deadline().or(flush_at), streams.next_deadline(), wake_at, clock_check_at];
         let deadline = deadlines.into_iter().flatten().fold(deadline, Time::min);
         if deadline < self.context.peer.advance_at {
             self.context.peer.advance_at = deadline;

@@ -271,19 +271,79 @@ fn keep_the_lifetime_of_a_gift_that_is_made_just_after_its_givers_pause() {
     assert!(age < SECOND / 4, "the certificate is already {age:?} old");
 }
 
-#[test]
-#[should_panic(expected = "the certificate is already")]
-fn keep_the_lifetime_of_a_gift_whose_giver_was_paused_during_its_handshake() {
-    let mut network = Network::new(&Config::default());
+/// Returns a reference whose giver has just read the response to its handshake, `pause` after the host sent it.
+fn connect_across_pause(network: &mut Network, pause: Duration) -> ReferenceId {
     let uri = network.publish_object(HOST);
     let reference = network.endpoints[CALLER].connect(&uri);
     network.poll_endpoint(CALLER);
     let datagrams = take_datagrams(&mut network.endpoints[HOST]);
-    network.set_time(network.now + 3 * SECOND);
+    network.set_time(network.now + pause);
     for mut datagram in datagrams {
         network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut datagram);
         network.endpoints[CALLER].run_handshakes();
     }
-    let age = network.now - network.issue_certificate(reference).claims.issued_at;
-    assert!(age < SECOND, "the certificate is already {age:?} old");
+    assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Ok(())));
+    reference
+}
+
+/// Returns the error of the time of issue in the first certificate that `reference` yields, and the wait for that.
+fn measure_first_certificate(network: &mut Network, reference: ReferenceId) -> (Duration, Duration) {
+    let (recipient, mut issued_at) = (network.endpoints[CALLEE].0.tables.node.id, Time::ZERO);
+    let wait = network.run_until(|network| {
+        let certificate = network.endpoints[CALLER].issue_certificate(&reference.into(), recipient);
+        certificate.map(|certificate| issued_at = certificate.unwrap().claims.issued_at).is_ready()
+    });
+    ((network.now - issued_at).max(issued_at - network.now), wait)
+}
+
+#[test]
+fn keep_the_lifetime_of_a_gift_whose_giver_was_paused_during_its_handshake() {
+    for pause in [SECOND / 2, 3 * SECOND] {
+        let mut network = Network::new(&Config::default());
+        let reference = connect_across_pause(&mut network, pause);
+        let (error, wait) = measure_first_certificate(&mut network, reference);
+        assert!(error.max(wait) < SECOND / 4, "the certificate is already {error:?} old, after a wait of {wait:?}");
+    }
+}
+
+#[test]
+fn end_a_gift_in_a_call_at_its_lifetime_although_its_giver_was_paused_during_its_handshake() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, CALLEE);
+    let reference = connect_across_pause(&mut network, 3 * SECOND);
+    let start = network.now;
+    network.start_call(inbox, create_gift_call(Gift { grant: Grant::new().lifetime(2 * SECOND), ..reference.into() }));
+    let gift = network.take_request(CALLEE).unwrap().message.references[0];
+    let expired = Poll::Ready(Err(ReferenceError::GiftExpired));
+    network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready() == expired);
+    assert_eq!(network.now - start, 2 * SECOND);
+}
+
+#[test]
+fn give_without_a_round_trip_if_the_giver_is_cut_off_after_its_paused_handshake() {
+    let mut network = Network::new(&Config::default());
+    let inbox = network.obtain_reference(CALLER, CALLEE);
+    let reference = connect_across_pause(&mut network, 3 * SECOND);
+    network.cut = Some([CALLER, HOST]);
+    network.start_call(inbox, create_gift_call(reference.into()));
+    let gift = network.take_request(CALLEE).unwrap().message.references[0];
+    let wait = network.run_until(|network| network.endpoints[CALLEE].reference(gift).poll_ready().is_ready());
+    assert!(wait <= 2 * SECOND, "the handoff took {wait:?}");
+    assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+    assert_eq!(measure_first_certificate(&mut network, reference).1, Duration::ZERO);
+}
+
+#[test]
+fn keep_the_lifetime_of_a_gift_after_a_pause_that_ends_before_the_givers_next_timer() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.run_until(|network| network.find_next_deadline().unwrap().0 > network.now + 7 * SECOND);
+    network.endpoints[HOST]
+        .0
+        .update_all_sessions(|session| _ = session.context.send(&ImportFrame::Name(String::new())));
+    let mut datagram = take_datagrams(&mut network.endpoints[HOST]).remove(0);
+    network.set_time(network.now + 6 * SECOND);
+    network.endpoints[CALLER].handle_datagram(create_address(HOST), &mut datagram);
+    let (error, _) = measure_first_certificate(&mut network, reference);
+    assert!(error < SECOND / 4, "the certificate is already {error:?} old");
 }

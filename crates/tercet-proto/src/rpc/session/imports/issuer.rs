@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Context;
+use super::host_clock::ClockWait;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
@@ -29,7 +30,8 @@ pub(super) struct CertificateIssuer {
     /// The revokers whose `Revoke` frame the host has not confirmed.
     pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame.
-    keeps_open: bool,
+    pub keeps_open: bool,
+    pub clock_wait: Option<Box<ClockWait>>,
 }
 
 impl CertificateIssuer {
@@ -57,7 +59,9 @@ pub(in crate::rpc) fn issue_certificate(
 ) -> Option<Certificate> {
     let (now, config, info) = (context.now(), &context.tables.config, context.peer.info()?);
     let is_third_node = !context.is_loopback() && recipient != context.peer.node_id;
-    let can_redeem = context.imports.hosts_results == Some(true) && !info.addresses.is_empty();
+    let can_redeem = context.imports.hosts_results == Some(true)
+        && !info.addresses.is_empty()
+        && !context.link.is_peer_time_unverified();
     let reference = &mut context.tables.references[gift.reference];
     if reference.is_promise() && !(is_third_node && can_redeem) {
         return None;

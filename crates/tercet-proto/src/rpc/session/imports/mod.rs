@@ -2,6 +2,7 @@
 
 mod answers;
 mod descriptors;
+mod host_clock;
 mod issuer;
 mod presentation;
 mod sending;
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 
 pub(in crate::rpc) use self::answers::{fail_import, handle_frame};
 pub(super) use self::descriptors::{receive_references, refuse_message};
+pub(in crate::rpc) use self::host_clock::await_host_clock;
 pub(in crate::rpc) use self::issuer::{bind_revokers, issue_certificate};
 pub(in crate::rpc) use self::presentation::{poll_handshake, present_capability};
 pub(in crate::rpc) use self::sending::{send_calls, send_next_call};
@@ -138,6 +140,9 @@ pub(in crate::rpc) fn handle_message(context: &mut Context, message: ImportMessa
 
 /// The session's credit has grown, and streams can be opened.
 pub(super) fn handle_established(context: &mut Context) {
+    if let Some(dial) = &context.peer.dial {
+        context.link.verify_peer_time(context.tables.now - dial.started_at);
+    }
     let waiters = std::mem::take(&mut context.imports.waiters);
     context.imports.entries.values().chain(waiters.iter()).for_each(|&id| context.tables.outbox.schedule_reference(id));
 }
@@ -153,8 +158,9 @@ pub(super) fn refuse_waiters(context: &mut Context, incarnation: Incarnation, ho
     }
 }
 
+/// Returns when the wait for the host's clock needs another call.
 #[inline]
-pub(super) fn advance(context: &mut Context) {
+pub(super) fn advance(context: &mut Context) -> Option<Time> {
     let Context { imports, tables, .. } = context;
     let throttled = imports.backoff.as_mut().and_then(|backoff| backoff.poll_waiter(tables.now));
     imports.credit.poll_waiter().into_iter().chain(throttled).for_each(|id| tables.outbox.schedule_reference(id));
@@ -173,6 +179,7 @@ pub(super) fn advance(context: &mut Context) {
             repeat_presentations(context, |is_lookup, _| is_lookup);
         }
     }
+    host_clock::advance_clock_wait(context)
 }
 
 /// Ends the handoffs, calls and streams that wait for `peer`. Confirmed references stay, since it may be alive.
