@@ -12,7 +12,6 @@ and the result streams of all of them, also of earlier calls on that export, sin
 also counts as silent if it acknowledges nothing. Calls to that node which derive from no such callback are not affected.
 
 A model that reviewed the fix found that a deferred acknowledgement counted as silence if `handoff_timeout` was 2 s, so that wait is at least 5 s.
-A session grows to 648 bytes, which the allocator rounds up to 768 instead of 640.
 
 **Test.** `end_every_wait_for_a_silent_giver_that_derives_from_a_callback` and
 `end_a_call_on_the_unconfirmed_callback_of_a_giver_that_is_cut_off`

@@ -2,7 +2,9 @@
 
 | Report | What was run | Result |
 |---|---|---|
-| A refusal on an unresolved promise broke it | `ShuttingDown` on a promise and on its gift, in `rpc/tests/breaks.rs` | The promise stays healthy, and its gift fails as `Draining`. |
+| A refusal on an unresolved promise broke it | `ShuttingDown` on a promise, on one whose result is hosted elsewhere, and on its gift, in `rpc/tests/breaks.rs` | The promise stays healthy, and its gift fails as `Draining`. |
+| The mark of revocations that had no room outlives its session | `forget_the_revocations_of_an_ended_session_although_they_had_no_room` | It has a fixed size, and does not keep the session. |
+| A call without a timeout never ends if a later call breaks its reference | `end_a_call_without_a_timeout_that_precedes_a_break_as_on_a_healthy_reference` | It gets its result, and still ends with its gift or its session. |
 | One `ReferenceOrder` in the random fault test of version 3 | 300 runs of the present test with 600 seeds, 12 at a time on four loaded cores | None. One run reported `UnboundedCall` for calls of several nodes that all took about 4 s. A stall of the test's process would explain that, but was not shown. |
 
 The simulator excused any failure of a restricted or revocable gift. It now excuses a call outside the grant, an onward gift that is

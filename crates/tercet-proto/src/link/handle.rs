@@ -281,11 +281,11 @@ impl LinkHandle<'_> {
     }
 
     /// Seals the unacknowledged message bytes before `end` for a third node to deliver, if they are
-    /// within `max_wormhole_bytes`. `serial` is the nonce, so it must be unique in the session.
-    pub fn seal_wormhole(&self, serial: u64, end: u64) -> Option<Vec<u8>> {
+    /// within `max_bytes`. `serial` is the nonce, so it must be unique in the session.
+    pub fn seal_wormhole(&self, serial: u64, end: u64, max_bytes: usize) -> Option<Vec<u8>> {
         let link = self.get()?;
         let mut offset = link.sender.messages.acknowledged();
-        if end <= offset || end - offset > self.config().max_wormhole_bytes as u64 {
+        if end <= offset || end - offset > max_bytes as u64 {
             return None;
         }
         let mut plaintext = offset.encode_to_vec();

@@ -127,6 +127,15 @@ impl MemoryAccount {
         if self.total() <= self.compute_guarantee() { Ok(()) } else { self.quota.check_node(Resource::Bytes) }
     }
 
+    /// Checks that `byte_count` is within the session's equal share of the limit, or the node within that limit.
+    pub fn check_share(&self, byte_count: usize) -> Result<(), LimitError> {
+        if byte_count <= self.quota.divide_fairly(self.maximum()) {
+            Ok(())
+        } else {
+            self.quota.check_node(Resource::Bytes)
+        }
+    }
+
     /// Tells the node's other waiters that memory is being freed.
     pub fn record_served_wait(&self) {
         self.quota.root().served_wait_count.fetch_add(1, Relaxed);

@@ -191,6 +191,8 @@ bitflags::bitflags! {
         const AWAITED = 1;
         /// The progress of the call's streams or payload restarts its timeout.
         const COUNTS_PROGRESS = 16;
+        /// The timeout is `call_timeout`. For a detached call without streams, it then starts with the handler.
+        const HAS_DEFAULT_TIMEOUT = 32;
     }
 }
 

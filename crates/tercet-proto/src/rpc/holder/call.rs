@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::FencedGift;
 use super::budget::Usage;
+use super::{FencedGift, WormholeEnd};
 use crate::io::SessionKey;
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::ids::{Position, Route, Waiver};
@@ -34,13 +34,15 @@ pub(in crate::rpc) struct Call {
     pub(super) content: Option<Content>,
     /// The pipelined reference to the result. The call holds one handle.
     pub promise: Option<ReferenceId>,
+    /// Once it is sent: the end of the wormhole for the gifts that directly precede it.
+    pub earlier_wormhole_end: WormholeEnd,
     pub flags: CallFlags,
     /// It has streams or a large payload.
     pub has_channels: bool,
     pub(super) has_streams: bool,
     pub timeout: Duration,
     /// The program has chosen the timeout.
-    pub(super) has_own_timeout: bool,
+    pub has_own_timeout: bool,
     /// The timeout changed after the call was sent, so the host may have answered with the earlier one.
     pub(super) has_late_timeout: bool,
     /// Its deadline has passed while it was unsent. The host still runs it if it is detached, or a gift waits for it.
@@ -146,6 +148,11 @@ impl Call {
     /// Whether progress leaves the deadline where it is, because the program waits for no longer than it has chosen.
     pub(super) fn has_fixed_deadline(&self) -> bool {
         self.has_own_timeout && !self.has_streams && !self.is_ignored && self.outcome == Outcome::Pending
+    }
+
+    /// Whether the host counts the call's timeout from the start of its handler.
+    pub(super) fn has_handler_timeout(&self) -> bool {
+        self.is_detached() && matches!(self, Self { has_own_timeout: false, has_streams: false, .. })
     }
 
     /// Whether the progress of its streams or payload restarts its timeout.

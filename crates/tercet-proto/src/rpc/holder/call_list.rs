@@ -90,6 +90,12 @@ impl CallList {
         self.find_index(position).filter(|&index| index < self.sent_count).map(|index| self.entries[index].1)
     }
 
+    /// Returns the first sent call from `position` on.
+    pub(super) fn find_sent_from(&self, position: Position) -> Option<CallId> {
+        let index = self.entries.partition_point(|entry| entry.0 < position);
+        (index < self.sent_count).then(|| self.entries[index].1)
+    }
+
     pub(super) fn mark_sent(&mut self) {
         debug_assert!(self.sent_count < self.entries.len());
         self.sent_count += 1;

@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use super::State;
+use super::{State, WormholeEnd};
 use crate::io::SessionKey;
 use crate::rpc::ids::{Fence, PlaceholderNumber, Route, SessionAddress};
 use crate::rpc::message::Descriptor;
@@ -132,6 +132,13 @@ impl Tables {
             None if reference.is_confirmed() => Poll::Ready(Ok(reference.route.expect("it is confirmed"))),
             None => Poll::Pending,
         }
+    }
+
+    /// Returns the end of the frames that `gift` depends on, which later calls may have followed.
+    pub fn find_wormhole_end(&self, FencedGift { gift, fence, .. }: &FencedGift) -> WormholeEnd {
+        let reference = &self.references[gift.reference];
+        let later_call = reference.calls.find_sent_from(fence.end);
+        later_call.map_or(reference.import.wormhole_end, |id| self.calls[id].earlier_wormhole_end)
     }
 
     /// Checks that `gift` is a valid gift of one of this node's objects.

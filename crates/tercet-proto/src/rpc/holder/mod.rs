@@ -23,7 +23,7 @@ pub(super) use self::capability::{Capability, Dial, Origin};
 pub(super) use self::credit::SessionCredit;
 pub use self::gift::ForeignGift;
 pub(super) use self::gift::{DeferredGift, FencedGift, Offer, Recipient};
-pub(super) use self::reference::{Import, Reference, Speculation, State};
+pub(super) use self::reference::{Import, Reference, Speculation, State, WormholeEnd};
 pub(super) use self::revokers::Revokers;
 use super::partition::Tables;
 use crate::{CallId, ReferenceId, RevokerId};

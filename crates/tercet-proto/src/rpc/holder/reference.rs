@@ -46,6 +46,8 @@ pub(in crate::rpc) struct Reference {
     pub relies_on_clock: bool,
     /// Its gifts wait for a reading of the host's clock.
     pub awaits_host_clock: bool,
+    /// Until this time, its calls end at once if its host is silent, because a gift waits for their handler.
+    pub interrupted_until: Time,
     pub(super) capacity_wait: Option<CapacityWait>,
     pub(super) timer: Timer,
 }
@@ -57,8 +59,8 @@ pub(in crate::rpc) struct Import {
     pub is_unconfirmed: bool,
     /// The session was established before the import was created.
     pub is_session_reused: bool,
-    /// The offset in the message channel after the last frame that a gift depends on.
-    pub sent_offset: u64,
+    /// The end of the last frame that a gift depends on.
+    pub wormhole_end: WormholeEnd,
     /// The position that the host gives to the next call.
     pub next_position: Position,
     pub certificates: IssuedCertificates,
@@ -66,6 +68,14 @@ pub(in crate::rpc) struct Import {
     pub(super) used_bytes: usize,
     /// Present while its next call waits for the session's credit.
     pub(super) rank: Option<Rank>,
+}
+
+/// A point in a session's message channel.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(in crate::rpc) struct WormholeEnd {
+    pub offset: u64,
+    /// An upper bound on the unacknowledged bytes of calls before it.
+    pub call_bytes: u16,
 }
 
 #[derive(Default)]

@@ -233,7 +233,11 @@ impl Partition {
     #[cold]
     fn break_reference(&mut self, id: ReferenceId, error: ReferenceError, evidence: Evidence) {
         self.tables.end_speculation(id);
-        let Some(route) = self.tables.references[id].route else { return self.tables.fail_unrouted(id, error) };
+        let reference = &self.tables.references[id];
+        let Some(route) = reference.route else {
+            let is_unknown = reference.is_promise() && evidence == Evidence::None;
+            return self.tables.fail_reference(id, error, if is_unknown { Time::MAX } else { Time::ZERO });
+        };
         self.update_context(route.session, |context| imports::fail_import(context, id, error, evidence));
     }
 

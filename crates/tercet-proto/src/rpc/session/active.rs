@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::exports::compute_last_issue;
+use super::silent_giver::MIN_ACKNOWLEDGEMENT_WAIT;
 use super::{Context, Exports, Load, SessionState, StreamOwner, imports};
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
-use crate::link::LinkEvent;
+use crate::link::{Link, LinkEvent};
 use crate::memory::{Category, RETRY_INTERVAL};
 use crate::packet::ChannelId;
 use crate::rpc::compare_counts;
@@ -201,7 +202,7 @@ impl ActiveSession<'_> {
         link.set_may_give(imports.len() > 0);
         let wake_at = tables.wake_peer_waiters(link.key()).then(|| tables.now + RETRY_INTERVAL);
         let entry_count = imports.len() + self.exports.len() + self.exports.ledger.len();
-        if peer.is_ended() && entry_count == 0 {
+        if peer.is_ended() && entry_count == 0 && !self.exports.has_dormant_exports() {
             if link.is_absent() {
                 peer.state = SessionState::Finished;
                 self.disarm_timer();
@@ -225,7 +226,7 @@ impl ActiveSession<'_> {
         let is_stopping = self.context.tables.phase >= Phase::ShuttingDown;
         let awaits_delivery = is_stopping && self.awaits_delivery() && !self.context.link.is_peer_port_closed();
         Load {
-            queued_call_count: usage.queued_count as u32,
+            queued_call_count: usage.queued_count,
             gift_count: gift_count + u32::from(self.exports.awaits_certificates(&self.context)),
             busy_count: (self.exports.is_busy() || self.context.streams.len() > 0 || awaits_delivery).into(),
             congested_count: self.dispatcher.throttle.is_congested.into(),
@@ -321,7 +322,7 @@ impl ActiveSession<'_> {
             StreamOwner::Export(number) => {
                 self.exports.update(context, number, |export, _| {
                     export.streams.take_element(&id);
-                    export.stream_progress_at = export.stream_progress_at.max(progress_at);
+                    export.queue.record_stream_progress(progress_at);
                 });
             }
             StreamOwner::Arguments(call) => {
@@ -342,8 +343,10 @@ impl ActiveSession<'_> {
     fn count_held_bytes(&self) -> [(Category, usize); 3] {
         let (Context { link, tables, peer, .. }, usage) = (&self.context, self.exports.usage());
         let message_bytes = if peer.is_ended() { 0 } else { link.count_message_bytes() };
-        let frame_bytes =
-            message_bytes + self.context.peer.partial_frame.capacity() + self.exports.count_ledger_bytes();
+        let frame_bytes = message_bytes
+            + self.context.peer.partial_frame.capacity()
+            + self.exports.ledger.byte_count()
+            + self.exports.count_drop_bytes();
         [
             (Category::OutgoingCalls, tables.budgets.usage(link.key()).unsent_bytes),
             (Category::IncomingCalls, usage.charged_bytes - usage.missing_bytes),
@@ -351,21 +354,29 @@ impl ActiveSession<'_> {
         ]
     }
 
-    /// Frames cannot be refused. So a session is closed if its control frames exceed its limit, or if it grows beyond
-    /// its share while the node exceeds its limit.
+    /// Frames cannot be refused. So a session is closed if its control frames exceed its limit. While the node exceeds its
+    /// limit, it is also closed if what no other limit stops grows beyond its guarantee, or if it acknowledges nothing
+    /// and holds more than its share.
     fn update_account(&mut self) {
-        let held_bytes = self.count_held_bytes();
+        let (held_bytes, drop_bytes) = (self.count_held_bytes(), self.exports.count_drop_bytes());
         let Context { link, tables, peer, imports, .. } = &mut self.context;
         let (message_bytes, previous_bytes) = (link.count_message_bytes(), peer.account.get(Category::Frames));
         peer.data_bytes = peer.data_bytes.min(message_bytes);
         held_bytes.into_iter().for_each(|(category, byte_count)| peer.account.set(category, byte_count));
-        if peer.account.get(Category::Frames) <= previous_bytes.max(MIN_CLOSABLE_BYTES) {
+        if peer.account.get(Category::Frames) <= MIN_CLOSABLE_BYTES {
             return;
         }
         let control_bytes = (message_bytes - peer.data_bytes).saturating_sub(imports.credit.used_bytes());
-        let maximum = tables.config.max_buffered_bytes_per_peer.max(MIN_CLOSABLE_BYTES);
-        let result =
-            Limit::BufferedBytesPerPeer.check(control_bytes, maximum).and_then(|()| peer.account.check_overdraft());
+        let unlimited_bytes = control_bytes + peer.partial_frame.capacity() + drop_bytes;
+        let mut result = Ok(());
+        if peer.account.get(Category::Frames) > previous_bytes && unlimited_bytes > MIN_CLOSABLE_BYTES {
+            let maximum = tables.config.max_buffered_bytes_per_peer.max(MIN_CLOSABLE_BYTES);
+            result = Limit::BufferedBytesPerPeer.check(control_bytes, maximum).and(peer.account.check_overdraft());
+        }
+        let unacknowledged_since = link.get().and_then(Link::unacknowledged_since);
+        if unacknowledged_since.is_some_and(|since| since + MIN_ACKNOWLEDGEMENT_WAIT <= tables.now) {
+            result = result.and(peer.account.check_share(message_bytes));
+        }
         if let Err(error) = result {
             log_limited!(WARN, peer = %peer.node_id, %error, "closed a session that does not acknowledge its frames");
             self.close(SessionError::Limit(error));

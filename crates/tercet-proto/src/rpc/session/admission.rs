@@ -21,7 +21,7 @@ const CHARGE_STEP_BYTES: usize = 4 * crate::config::KIB;
 #[inline]
 pub(super) fn receive_call(context: &mut Context, table: &mut Exports, frame: &mut CallFrame) -> Result<(), Violation> {
     let (usage, mut promise) = (table.usage(), None);
-    if usage.drop_count * DROP_BYTES > context.config().max_buffered_bytes_per_peer {
+    if usage.drop_count as usize * DROP_BYTES > context.config().max_buffered_bytes_per_peer {
         return Err("dropped calls without a decision exceed max_buffered_bytes_per_peer");
     }
     let result = table.update(context, frame.reference, |export, context| {

@@ -44,15 +44,23 @@ impl IncomingCall {
         self.flags.contains(CallFlags::DETACHED)
     }
 
+    /// Whether the timeout starts with the handler, because nobody waits for the call and nobody has chosen its deadline.
+    pub fn has_handler_timeout(&self) -> bool {
+        self.flags.contains(CallFlags::DETACHED | CallFlags::HAS_DEFAULT_TIMEOUT) && !self.has_streams()
+    }
+
     pub fn apply_update(&mut self, update: CallUpdate) {
         match update {
             CallUpdate::Cancel | CallUpdate::Expire => self.flags.set(CallFlags::CANCELLED, true),
             CallUpdate::Detach | CallUpdate::RetractSkip => self.flags.set(CallFlags::DETACHED, true),
             CallUpdate::Await => self.flags.set(CallFlags::AWAITED, true),
-            CallUpdate::SetTimeout(timeout) => self.timeout = timeout,
             CallUpdate::Waive(waiver) => {
                 self.waiver = waiver;
                 self.flags.set(CallFlags::DETACHED, false);
+            }
+            CallUpdate::SetTimeout(timeout) => {
+                self.timeout = timeout;
+                self.flags.set(CallFlags::HAS_DEFAULT_TIMEOUT, false);
             }
             CallUpdate::CheckRetention(_) => {}
         }
@@ -124,7 +132,7 @@ pub(in crate::rpc) struct CallQueue {
     calls: LazyBox<Calls>,
 }
 
-#[derive(Default)]
+#[derive(smart_default::SmartDefault)]
 pub(in crate::rpc) struct Calls {
     pub queued: VecDeque<QueuedCall>,
     incomplete: BTreeSet<Position>,
@@ -135,6 +143,11 @@ pub(in crate::rpc) struct Calls {
     pub is_starting: bool,
     /// Until this time, that call's executor may have passed its check without having reached the method.
     pub start_grace_end: Time,
+    /// No running call reaches its deadline before this time.
+    #[default(Time::MAX)]
+    pub cancel_at: Time,
+    /// The last progress of the export's streams that have ended while calls were queued.
+    pub stream_progress_at: Time,
     pub charged_bytes: usize,
     /// The part of `charged_bytes` that has not arrived.
     pub missing_bytes: usize,
@@ -148,6 +161,8 @@ impl Empty for Calls {
         is_blocked: false,
         is_starting: false,
         start_grace_end: Time::ZERO,
+        cancel_at: Time::MAX,
+        stream_progress_at: Time::ZERO,
         charged_bytes: 0,
         missing_bytes: 0,
     };
@@ -191,6 +206,7 @@ impl CallQueue {
             self.calls = spare.take_buffer();
             // This moves the head to the start of the buffer.
             self.calls.queued.clear();
+            (self.calls.cancel_at, self.calls.stream_progress_at) = (Time::MAX, Time::ZERO);
         }
         self.calls.charged_bytes += queued.call.charge;
         if let Some((_, length)) = queued.missing_payload {
@@ -220,9 +236,12 @@ impl CallQueue {
 
     /// Starts the call that [`Self::peek_startable`] has returned. Returns its method, arguments and metadata.
     #[inline]
-    pub fn start_first(&mut self, schedule: Schedule) -> (MethodName, IncomingMessage, Box<[u8]>) {
+    pub fn start_first(&mut self, schedule: Schedule, now: Time) -> (MethodName, IncomingMessage, Box<[u8]>) {
         debug_assert!(self.peek_startable().is_some());
         let QueuedCall { call, message, metadata, .. } = &mut self.calls.queued[0];
+        if call.has_handler_timeout() {
+            call.made_at = now;
+        }
         let parts = (call.method.clone(), take(message), take(metadata));
         let call =
             IncomingCall { method: take(&mut call.method), attachments: call.attachments.take(), schedule, ..*call };
@@ -244,6 +263,17 @@ impl CallQueue {
 
     pub fn set_start_grace_end(&mut self, time: Time) {
         self.calls.start_grace_end = time;
+    }
+
+    /// Only a queue that has calls may be changed.
+    pub fn set_cancel_time(&mut self, time: Time) {
+        self.calls.cancel_at = time;
+    }
+
+    pub fn record_stream_progress(&mut self, time: Time) {
+        if !self.calls.queued.is_empty() {
+            self.calls.stream_progress_at = time.max(self.calls.stream_progress_at);
+        }
     }
 
     #[inline]

@@ -28,12 +28,12 @@ impl Dispatcher {
             return;
         }
         while let Some((number, schedule)) = match has_room {
-            true => table.pop_ready().zip(Some(Schedule::Normal)),
+            true => self.throttle.find_preferred(table).or_else(|| table.pop_ready()).zip(Some(Schedule::Normal)),
             false => self.throttle.pop_forced(context, table),
         } {
             table.update(context, number, |export, context| export.start_call(context, schedule, output));
             if let Some(request) = output {
-                request.later_call_count = table.usage().queued_count;
+                request.later_call_count = table.usage().queued_count as usize;
                 return;
             }
         }

@@ -9,24 +9,39 @@ use std::time::Duration;
 use super::{Context, Exports, StreamOwner};
 use crate::link::Link;
 use crate::rpc::ids::Route;
-use crate::{StreamError, Time};
+use crate::{ReferenceId, StreamError, Time};
 
-/// The handlers may call back again, so the waits are ended this many times in a timeout.
-const CHECKS_PER_TIMEOUT: u32 = 8;
+/// The search for callbacks visits every reference, so it runs only this many times in a timeout.
+const SCANS_PER_TIMEOUT: u32 = 8;
 /// A healthy peer may defer an acknowledgement for up to 3 s.
-const MIN_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(5);
+pub(super) const MIN_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(5);
 
-/// Returns when to call it again.
-#[inline(never)]
-pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports) -> Time {
-    let (now, key, timeout) = (context.now(), context.link.key(), context.config().handoff_timeout / 2);
-    let mut next_check = now + timeout / CHECKS_PER_TIMEOUT;
+/// Returns the timeout of the waits for a silent peer, and from when this peer counts as one.
+fn compute_silence(context: &Context) -> (Duration, Time) {
+    let timeout = context.config().handoff_timeout / 2;
     // A peer that receives nothing is not suspect, since its own packets arrive.
     let unacknowledged_since = context.link.get().and_then(Link::unacknowledged_since);
     let mut silent_at = unacknowledged_since.map_or(Time::MAX, |since| since + timeout.max(MIN_ACKNOWLEDGEMENT_WAIT));
     if context.link.is_suspect() {
         silent_at = silent_at.min(context.link.last_arrival() + timeout);
     }
+    (timeout, silent_at)
+}
+
+/// Ends the new calls on a callback that the latest scan has found, so that no queued handler waits for the next scan.
+#[cold]
+pub(super) fn interrupt_callback(context: &mut Context, id: ReferenceId) {
+    let (timeout, silent_at) = compute_silence(context);
+    if silent_at <= context.now() {
+        context.tables.expire_calls(id, timeout);
+    }
+}
+
+/// Returns when to call it again.
+#[inline(never)]
+pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, scan_at: &mut Time) -> Time {
+    let (now, key, (timeout, silent_at)) = (context.now(), context.link.key(), compute_silence(context));
+    let mut next_check = now + timeout / SCANS_PER_TIMEOUT;
     if now < silent_at {
         return next_check.min(silent_at);
     }
@@ -40,10 +55,15 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports) -> 
             deadline => next_check = next_check.min(deadline.unwrap_or(Time::MAX)),
         }
     }
+    if now < *scan_at || numbers.is_empty() {
+        return if now < *scan_at { next_check.min(*scan_at) } else { next_check };
+    }
+    *scan_at = next_check;
     let is_affected =
         |owner: Option<Route>| owner.is_some_and(|own| own.session == key && numbers.contains(&own.number));
     for id in context.imports.list_references() {
-        if context.tables.references.get(id).is_some_and(|reference| is_affected(reference.callback_of)) {
+        if let Some(reference) = context.tables.references.get_mut(id).filter(|held| is_affected(held.callback_of)) {
+            reference.interrupted_until = now + 2 * timeout / SCANS_PER_TIMEOUT;
             context.tables.expire_calls(id, timeout);
         }
     }

@@ -24,6 +24,7 @@ const MIN_REPLY_BYTES: usize = 16 * KIB;
 /// `max_concurrent_calls_per_peer` smaller results fit `max_buffered_bytes_per_peer`, at their defaults.
 pub(super) const LARGE_REPLY_BYTES: usize = 8 * KIB;
 const MAX_LARGE_METHODS: usize = 16;
+const MAX_PREFERRED_EXPORTS: usize = 16;
 const MAX_GIFT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -35,7 +36,7 @@ pub(in crate::rpc) struct Throttle {
     suspended: LazyBox<VecDeque<CallName>>,
     /// Present from when gifts wait in a session without room, until none waits.
     delay: Option<Box<GiftDelay>>,
-    silence_check_at: Time,
+    callback_scan_at: Time,
 }
 
 struct GiftDelay {
@@ -54,9 +55,18 @@ impl Throttle {
     pub fn update(&mut self, context: &Context, table: &Exports) -> bool {
         self.is_congested = check_reply_memory(context, 1).is_err();
         let has_room = !self.is_congested
-            && (table.usage().running_count < context.config().max_concurrent_calls_per_peer || context.is_loopback());
+            && (context.config().max_concurrent_calls_per_peer > table.usage().running_count as usize
+                || context.is_loopback());
         self.stalled_since = if has_room { None } else { self.stalled_since.or(Some(context.now())) };
         has_room
+    }
+
+    /// Returns an export that a gift waits for, if the session has lacked room since, so that the gift needs no more.
+    #[inline]
+    pub fn find_preferred(&self, table: &Exports) -> Option<ReferenceNumber> {
+        let mut numbers =
+            self.delay.as_ref().map(|_| table.delaying_gifts().iter().copied().take(MAX_PREFERRED_EXPORTS))?;
+        numbers.find(|&number| table.get(number).is_some_and(|export| export.is_ready() && export.has_foreign_fork()))
     }
 
     /// Returns an export that may start a call although the session has no room.
@@ -119,10 +129,7 @@ impl Throttle {
             self.delay.get_or_insert_with(|| Box::new(GiftDelay { since, forced: Vec::new() }));
         }
         self.expedite_gifts(context, table);
-        if self.silence_check_at <= context.now() {
-            self.silence_check_at = interrupt_handlers(context, table);
-        }
-        deadline.min(self.silence_check_at)
+        deadline.min(interrupt_handlers(context, table, &mut self.callback_scan_at))
     }
 
     /// Prefers a call that a gift waits for.
@@ -142,7 +149,7 @@ impl Throttle {
     fn select_forced_schedule(&self, context: &Context, table: &Exports) -> Option<Schedule> {
         let is_overdue = self.delay.as_ref().is_some_and(|delay| delay.since + MAX_GIFT_DELAY <= context.now());
         if !is_overdue
-            || (table.usage().running_count >= 2 * context.config().max_concurrent_calls_per_peer
+            || (table.usage().running_count as usize >= 2 * context.config().max_concurrent_calls_per_peer
                 && !context.is_loopback())
         {
             None
@@ -164,7 +171,7 @@ impl Throttle {
         let is_stalled = self.is_stalled(now);
         let can_start = self.stalled_since.is_some() && self.select_forced_schedule(context, table).is_some();
         // The calls through a gift in this session have no room either.
-        let has_foreign_fork = |&number| table.get(number).is_some_and(|export| export.forks.has_foreign());
+        let has_foreign_fork = |&number| table.get(number).is_some_and(|export| export.has_foreign_fork());
         let is_forcing = (is_stalled || can_start) && table.delaying_gifts().iter().any(has_foreign_fork);
         for reference in table.delaying_gifts().iter().copied().take_while(|_| is_forcing).collect::<Vec<_>>() {
             let Some(export) = table.get(reference) else { continue };

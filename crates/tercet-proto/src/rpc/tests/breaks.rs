@@ -172,6 +172,22 @@ fn keep_a_promise_whose_call_its_callee_refuses_during_a_shutdown() {
 }
 
 #[test]
+fn send_the_calls_on_a_promise_to_its_host_although_its_callee_shuts_down() {
+    let mut network = Network::new(&Config::default());
+    let result = network.obtain_reference(CALLEE, HOST);
+    let (promise, creation) = network.create_promise();
+    network.start_call(promise, create_call(vec![0]));
+    network.run_for(SECOND);
+    network.endpoints[CALLEE].start_shutdown();
+    let id = network.start_call(promise, create_call(vec![0; 2]));
+    network.endpoints[CALLER].call(id).detach();
+    network.run_for(SECOND);
+    network.endpoints[CALLEE].request(creation.id).finish(Ok(create_gift_call(result.into()).message));
+    assert_eq!(list_payload_lengths(&network.answer_requests(HOST)), [1, 2]);
+    assert_eq!(network.endpoints[CALLER].reference(promise).watch_state(), ReferenceState::Healthy);
+}
+
+#[test]
 fn blame_no_dropped_call_for_the_gift_of_a_promise_whose_callee_shuts_down() {
     let mut network = Network::new(&Config::default());
     let inbox = network.obtain_reference(CALLER, HOST);

@@ -270,3 +270,111 @@ fn deliver_no_result_of_a_handler_that_was_cancelled_for_the_gift_of_its_silent_
     let outcome = network.find_outcome(id);
     assert!(matches!(outcome, Some(Err(CallError::OutcomeUnknown(_)))), "{outcome:?}");
 }
+
+#[test]
+fn end_the_waits_of_all_queued_calls_of_a_silent_giver_at_once() {
+    for has_stream in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        for _ in 0..60 {
+            let giver = &mut network.endpoints[CALLER];
+            let callback = giver.create_object(Default::default()).1;
+            let call = if has_stream { create_stream_call(giver) } else { create_gift_call(callback.into()) };
+            network.start_call(reference, call);
+        }
+        let certificate = network.issue_certificate(reference);
+        network.endpoints[CALLEE].redeem(certificate);
+        network.run_for(SECOND / 10);
+        network.isolated = Some(CALLER);
+        let start = network.now;
+        for _ in 0..60 {
+            network.run_until(|network| !network.requests[HOST].is_empty());
+            let Request { id, message, .. } = network.requests[HOST].pop_front().unwrap();
+            network.events[HOST].clear();
+            match has_stream {
+                true => {
+                    network.run_until(|network| network.endpoints[HOST].stream(message.streams[0]).read().is_ready())
+                }
+                false => network.run_until(await_call(message.references[0])),
+            };
+            network.endpoints[HOST].request(id).finish(Ok(OutgoingMessage::default()));
+        }
+        assert!(network.now - start < 6 * SECOND, "has_stream={has_stream}: {:?}", network.now - start);
+    }
+}
+
+#[test]
+fn start_the_default_timeout_of_a_detached_call_with_its_handler() {
+    let timeout = Config::default().call_timeout;
+    for (own_timeout, earlier_bytes) in [(None, 0), (None, 60_000), (Some(timeout), 0)] {
+        let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 128 << 10, ..Config::default() });
+        let reference = network.obtain_reference(CALLER, HOST);
+        // Behind a large call, the detached one waits at its caller.
+        let job = OutgoingCall { timeout: Some(2 * timeout), ..create_call(vec![0; earlier_bytes]) };
+        network.start_call(reference, job);
+        let id = network.start_call(reference, OutgoingCall { timeout: own_timeout, ..OutgoingCall::default() });
+        network.endpoints[CALLER].call(id).detach();
+        let job = network.take_request(HOST).unwrap();
+        network.run_for(timeout + SECOND);
+        let start = network.now;
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        let request = network.take_request(HOST).unwrap();
+        assert_eq!(request.is_cancelled, own_timeout.is_some(), "earlier_bytes={earlier_bytes}");
+        if own_timeout.is_none() {
+            assert_eq!(request.deadline, Some(start + timeout));
+            network.run_until(|network| is_cancelled(network, &request));
+            assert_eq!(network.now - start, timeout);
+        }
+    }
+}
+
+#[test]
+fn end_a_call_without_a_timeout_that_precedes_a_break_as_on_a_healthy_reference() {
+    type Trigger = fn(&mut Network, &Request);
+    let broken = |error| Err(CallError::OutcomeUnknown(UnknownReason::BrokenReference(error)));
+    let cases: [(Trigger, _); 3] = [
+        (|network, request| network.endpoints[HOST].request(request.id).finish(Ok(Default::default())), Ok(())),
+        (|_, _| {}, broken(ReferenceError::GiftExpired)),
+        (
+            |network, request| _ = network.endpoints[HOST].evict(request.caller),
+            broken(ReferenceError::Session(SessionError::Evicted)),
+        ),
+    ];
+    for (trigger, expected) in cases {
+        let mut network = Network::new(&Config::default());
+        let reference = obtain_expiring_reference(&mut network);
+        let id = network.start_call(reference, create_call_with_timeout(Duration::MAX));
+        let request = start_concurrent_handler(&mut network);
+        let later_id = network.start_call(reference, OutgoingCall::default());
+        network.endpoints[CALLER].call(later_id).detach();
+        let later_request = network.take_request(HOST).unwrap();
+        network.endpoints[HOST].request(later_request.id).finish(Err(RequestError::UnknownMethod));
+        network.run_for(SECOND / 10);
+        assert_eq!(
+            network.endpoints[CALLER].reference(reference).poll_ready(),
+            Err(ReferenceError::CallDropped).into()
+        );
+        trigger(&mut network, &request);
+        network.run_for(SECOND);
+        assert_eq!(is_cancelled(&network, &request), expected.is_err());
+        assert_eq!(network.find_outcome(id), Some(expected));
+    }
+}
+
+#[test]
+fn report_the_promise_of_a_call_with_an_unknown_outcome_as_broken() {
+    for is_cancelled in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let call = OutgoingCall { returns_reference: true, ..create_call_with_timeout(Duration::MAX) };
+        let (id, promise) = network.endpoints[CALLER].reference(reference).start_call(call).unwrap();
+        let request = network.take_request(HOST).unwrap();
+        match is_cancelled {
+            true => network.endpoints[CALLER].call(id).cancel(),
+            false => _ = network.endpoints[HOST].evict(request.caller),
+        }
+        network.run_for(SECOND);
+        let state = network.endpoints[CALLER].reference(promise.unwrap()).watch_state();
+        assert!(matches!(state, ReferenceState::Broken(_)), "is_cancelled={is_cancelled}: {state:?}");
+    }
+}

@@ -307,13 +307,19 @@ fn limit_the_sessions_of_all_partitions_together() {
 }
 
 /// Redeems a certificate 28 s after its giver has issued it, 50 s into a partition.
-fn redeem_certificate_from_partition(is_giver_restarted: bool) -> ReferenceState {
+fn redeem_certificate_from_partition(is_giver_restarted: bool, is_published: bool) -> ReferenceState {
     let mut network = Network::new(&Config::default());
-    let reference = network.obtain_reference(CALLER, HOST);
+    let (_, object) = network.endpoints[HOST].create_object(Default::default());
+    let uri = network.endpoints[HOST].publish("object", object.into()).unwrap();
+    network.endpoints[HOST].reference(object).release();
+    let reference = network.endpoints[CALLER].connect(&uri);
     // The host pings only a session that its initiator has confirmed.
     network.run_for(20 * SECOND);
     network.start_call(reference, OutgoingCall::default());
     network.answer_requests(HOST);
+    if !is_published {
+        network.endpoints[HOST].unpublish("object");
+    }
     network.isolated = Some(CALLER);
     network.run_for(50 * SECOND);
     let certificate = network.issue_certificate(reference);
@@ -327,12 +333,74 @@ fn redeem_certificate_from_partition(is_giver_restarted: bool) -> ReferenceState
 
 #[test]
 fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_restart() {
-    assert_eq!(redeem_certificate_from_partition(true), ReferenceState::Healthy);
+    assert_eq!(redeem_certificate_from_partition(true, false), ReferenceState::Healthy);
+}
+
+#[test]
+fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_lease_expired() {
+    assert_eq!(redeem_certificate_from_partition(false, true), ReferenceState::Healthy);
 }
 
 /// A known limit (`journal/bug-certificate-of-cut-giver.md`).
 #[test]
 #[should_panic(expected = "Failed(InvalidCertificate)")]
-fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_lease_expired() {
-    assert_eq!(redeem_certificate_from_partition(false), ReferenceState::Healthy);
+fn honor_a_certificate_from_a_partition_for_an_object_that_only_its_giver_held() {
+    assert_eq!(redeem_certificate_from_partition(false, false), ReferenceState::Healthy);
+}
+
+#[test]
+fn apply_every_rule_to_the_certificates_of_a_giver_whose_lease_has_expired() {
+    for is_revoked in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let (_, object) = network.endpoints[HOST].create_object(Default::default());
+        let (host, giver_id) = (&mut network.endpoints[HOST], NodeKey::from_bytes([CALLER as u8; 32]).id());
+        let revoker = host.create_revoker();
+        let gift = Gift { grant: Grant::new().methods(["get"]), revokers: vec![revoker], ..object.into() };
+        let Poll::Ready(Ok(certificate)) = host.issue_certificate(&gift, giver_id) else { panic!("`object` is local") };
+        // The giver never calls its gift, and so never accepts it.
+        let reference = network.endpoints[CALLER].redeem(certificate);
+        network.run_for(SECOND);
+        network.isolated = Some(CALLER);
+        network.run_for(60 * SECOND);
+        let [first, second] = [(); 2].map(|()| network.issue_certificate(reference));
+        network.run_for(20 * SECOND);
+        assert_eq!(network.endpoints[HOST].statistics().hosted_reference_count, 1);
+
+        let gift = network.endpoints[CALLEE].redeem(first.clone());
+        network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+        let is_refusal = |event: &Event| {
+            matches!(
+                event,
+                Event::CallEnded { result: Err(CallError::NotExecuted(RejectReason::NotGranted { .. })), .. }
+            )
+        };
+        assert!(network.take_events(CALLEE).iter().any(is_refusal));
+        assert_eq!(network.redeem_at_callee(first), ReferenceState::Failed(ReferenceError::AlreadyRedeemed));
+        let mut expected = ReferenceState::Healthy;
+        if is_revoked {
+            network.endpoints[HOST].revoke(revoker);
+            expected = ReferenceState::Failed(ReferenceError::Revoked);
+        }
+        assert_eq!(network.redeem_at_callee(second), expected);
+        network.run_for(20 * SECOND);
+        assert_eq!(network.endpoints[HOST].statistics().retained_session_count, 0);
+    }
+}
+
+#[test]
+fn forget_the_revocations_of_an_ended_session_although_they_had_no_room() {
+    let mut network = create_small_network();
+    let reference = network.obtain_reference(CALLER, HOST);
+    let session = network.find_route(reference).session;
+    for _ in 0..4000 {
+        let ([revoker, ..], serials) =
+            ([(); 64].map(|()| network.endpoints[CALLER].create_revoker()), Default::default());
+        network.send_frame(CALLER, session, &ExportFrame::Revoke { revoker, last_expiry: Time::MAX, serials });
+    }
+    network.run_for(SECOND);
+    assert!((1000..4000).contains(&network.endpoints[HOST].statistics().certificate_record_count));
+    network.endpoints[CALLER].close();
+    network.run_for(120 * SECOND);
+    let statistics = network.endpoints[HOST].statistics();
+    assert_eq!([statistics.retained_session_count, statistics.buffered_bytes], [0, 0]);
 }

@@ -60,6 +60,32 @@ fn keep_a_session_within_its_share_while_another_fills_the_node() {
 }
 
 #[test]
+fn keep_a_session_that_acknowledges_its_replies_while_another_fills_the_node() {
+    let mut network = Network::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+    let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    buffer_replies(&mut network, 100, |_| other_session.set(crate::memory::Category::SendStreams, 9 * MIB));
+}
+
+#[test]
+fn close_only_the_silent_session_whose_replies_overfill_the_node() {
+    for (reply_count, is_kept) in [(100, true), (400, false)] {
+        let mut network = Network::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
+        let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+        let references: Vec<_> = (0..reply_count).map(|_| network.obtain_reference(CALLER, HOST)).collect();
+        references.into_iter().for_each(|reference| _ = network.start_call(reference, OutgoingCall::default()));
+        network.run_for(Duration::from_millis(100));
+        other_session.set(crate::memory::Category::SendStreams, 900 * KIB);
+        network.isolated = Some(CALLER);
+        for request in std::mem::take(&mut network.requests[HOST]) {
+            let result = OutgoingMessage { payload: vec![0; 4 * KIB], ..OutgoingMessage::default() };
+            network.endpoints[HOST].request(request.id).finish(Ok(result));
+        }
+        network.run_for(Duration::from_secs(10));
+        assert_eq!(has_session(&network, CALLER), is_kept, "reply_count={reply_count}");
+    }
+}
+
+#[test]
 fn limit_the_probes_that_reports_of_failed_hosts_cause() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, CALLEE);
@@ -205,8 +231,8 @@ fn release_local_objects_as_fast_as_they_are_created() {
 #[test]
 fn keep_exports_and_sessions_within_their_size_classes() {
     use crate::rpc::session::{Export, Session};
-    assert!(size_of::<Export>() <= 248, "an export takes {} bytes", size_of::<Export>());
-    assert!(size_of::<Session>() <= 648, "a session takes {} bytes", size_of::<Session>());
+    assert!(size_of::<Export>() <= 224, "an export takes {} bytes", size_of::<Export>());
+    assert!(size_of::<Session>() <= 640, "a session takes {} bytes", size_of::<Session>());
 }
 
 #[test]

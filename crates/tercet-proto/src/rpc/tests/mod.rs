@@ -20,6 +20,7 @@ mod sessions;
 mod throttle;
 mod timeouts;
 mod wide_messages;
+mod wormholes;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

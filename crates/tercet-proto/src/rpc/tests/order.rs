@@ -315,7 +315,7 @@ fn issue_failing_certificate(network: &mut Network, reference: ReferenceId) -> C
 
 fn count_drop_records(network: &Network) -> usize {
     let caller_id = network.endpoints[CALLER].0.tables.node.id;
-    network.endpoints[HOST].0.sessions.find_live(caller_id).next().unwrap().1.exports.usage().drop_count
+    network.endpoints[HOST].0.sessions.find_live(caller_id).next().unwrap().1.exports.usage().drop_count as usize
 }
 
 #[test]

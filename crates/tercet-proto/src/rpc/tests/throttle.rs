@@ -78,6 +78,23 @@ fn open_a_gift_while_its_givers_other_handlers_finish_slowly() {
 }
 
 #[test]
+fn give_a_free_handler_to_the_calls_before_a_gift_first() {
+    let mut network = create_network(Config { max_concurrent_calls_per_peer: 10, ..Config::default() });
+    let [queue, reference] = [(); 2].map(|()| network.obtain_reference(CALLER, HOST));
+    network.start_calls(queue, 100, 0);
+    let mut running = network.start_concurrent_handlers(SECOND / 2);
+    network.start_calls(reference, 10, 1);
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(SECOND / 10);
+    for _ in 0..10 {
+        network.endpoints[HOST].request(running.pop().unwrap().id).finish(Ok(OutgoingMessage::default()));
+        running = network.start_concurrent_handlers(SECOND / 100);
+        assert_eq!(Vec::from_iter(running.iter().map(|request| request.message.payload[0])), [1]);
+    }
+}
+
+#[test]
 fn limit_the_results_with_attachments_of_a_suspect_caller() {
     for (payload_bytes, reference_count, stream_count) in [(30 * KIB, 1, 0), (30 * KIB, 0, 1), (0, 200, 0)] {
         let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });

@@ -77,8 +77,12 @@ impl Tables {
         }
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
+        let flags = call.flags;
         self.abandon_call(id, reason, &StreamError::Timeout { timeout });
-        self.calls[id].update_host(&mut self.outbox, CallUpdate::Expire);
+        match &mut self.calls.entries[id] {
+            call if call.has_handler_timeout() => call.flags = flags,
+            call => call.update_host(&mut self.outbox, CallUpdate::Expire),
+        }
         is_unsent.then(|| self.retain_unsent_call(id))
     }
 

@@ -19,6 +19,7 @@ impl Tables {
         let call = &mut self.calls.entries[id];
         let reference = &mut self.references[call.reference];
         call.delivery = Delivery::Sent { credit, is_replayable };
+        call.earlier_wormhole_end = reference.import.wormhole_end;
         reference.calls.mark_sent();
         self.budgets.update(call.peer, |usage| usage.unsent_bytes -= call.charge);
         self.outbox.schedule_session(call.peer);

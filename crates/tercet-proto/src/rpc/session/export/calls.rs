@@ -121,7 +121,8 @@ impl Export {
             return self.fail(context, ReferenceError::GiftExpired);
         }
         let Some(object) = self.object.as_ref().map(|object| object.key) else { return };
-        let (now, deadline) = (context.now(), queued.call.deadline().map(|deadline| deadline.min(queued.deadline())));
+        let (now, max_deadline) =
+            (context.now(), if queued.call.has_handler_timeout() { Time::MAX } else { queued.deadline() });
         let IncomingCall { position, timeout, flags, arrived_at, .. } = queued.call;
         let is_droppable = self.is_droppable(&queued.call);
         if is_droppable {
@@ -139,7 +140,8 @@ impl Export {
         if let Err(reason) = self.rights.check_method(&self.queue.queued[0].call.method) {
             return self.drop_call(context, position, reason);
         }
-        let (method, message, metadata) = self.queue.start_first(schedule);
+        let (method, message, metadata) = self.queue.start_first(schedule, now);
+        let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
         (self.busy_since, self.is_blocker_reported) = (now, false);
         self.request_cancellation(now, deadline);
         context.link.counters().calls_handled += 1;

@@ -24,8 +24,9 @@ impl Export {
     /// Like [`Self::request_scan`], for the deadline of a running call.
     #[inline]
     pub(super) fn request_cancellation(&mut self, now: Time, deadline: Option<Time>) {
-        if let Some(deadline) = deadline.filter(|&deadline| deadline < self.cancel_at) {
-            self.cancel_at = self.cancel_at.min(deadline.max(now + compute_scan_interval(self.queue.running.len())));
+        if let Some(deadline) = deadline.filter(|&deadline| deadline < self.queue.cancel_at) {
+            let time = deadline.max(now + compute_scan_interval(self.queue.running.len()));
+            self.queue.set_cancel_time(time.min(self.queue.cancel_at));
         }
     }
 
@@ -65,7 +66,7 @@ impl Export {
     fn find_stream_deadline(&self, context: &mut Context, call: &IncomingCall) -> Time {
         let streams = call.attachments.iter().flat_map(|attachments| &attachments.streams);
         let find_start = |&id| context.with_streams(|streams, context| streams.find_timeout_start(context, id));
-        streams.filter_map(find_start).fold(call.made_at.max(self.stream_progress_at), Time::max) + call.timeout
+        streams.filter_map(find_start).fold(call.made_at.max(self.queue.stream_progress_at), Time::max) + call.timeout
     }
 
     /// Cancels the running calls whose deadlines have passed, since their caller's `Expire` may not arrive.
@@ -77,7 +78,7 @@ impl Export {
                 deadline => cancel_at = cancel_at.min(deadline),
             }
         }
-        self.cancel_at = Time::MAX;
+        self.queue.set_cancel_time(Time::MAX);
         self.request_cancellation(now, Some(cancel_at));
         overdue.into_iter().for_each(|(position, timeout)| self.cancel_overdue_call(context, position, timeout));
     }

@@ -56,8 +56,6 @@ impl Parent {
 pub(in crate::rpc) struct Forks {
     unconfirmed: LazyBox<BTreeMap<(Position, ExportAddress), ForkRequest>>,
     unopened: LazyBox<BTreeMap<(Position, ExportAddress), Fence>>,
-    /// Another session has had a fork in `unopened` since that was last empty.
-    is_any_foreign: bool,
 }
 
 impl Forks {
@@ -67,11 +65,6 @@ impl Forks {
 
     pub fn has_confirmed(&self) -> bool {
         !self.unopened.is_empty()
-    }
-
-    /// Whether a confirmed fork may belong to another session.
-    pub fn has_foreign(&self) -> bool {
-        self.is_any_foreign && self.has_confirmed()
     }
 
     pub fn has_unconfirmed(&self) -> bool {
@@ -126,6 +119,11 @@ impl Forks {
 }
 
 impl Export {
+    /// Whether a confirmed fork may belong to another session.
+    pub fn has_foreign_fork(&self) -> bool {
+        self.has_had_foreign_fork && self.forks.has_confirmed()
+    }
+
     /// Only a holder that has accepted its confirmation can issue a certificate, except for a promise.
     pub fn record_redemption(&mut self) {
         self.redeemed_count += 1;
@@ -189,7 +187,7 @@ impl Export {
         }
         let finished_end = self.extend_past_truncation(self.queue.first_unfinished());
         let parent = (!matches!(self.state, State::Open) || finished_end < fence.end).then(|| {
-            self.forks.is_any_foreign = self.forks.has_foreign() || fork.address.session != address.session;
+            self.has_had_foreign_fork = self.has_foreign_fork() || fork.address.session != address.session;
             self.forks.unopened.insert((fence.end, fork.address), fence);
             let next_method = self.queue.queued.front().map(|queued| &queued.call.method);
             let blocking_method = self.find_blocking_method().or(next_method).cloned();

@@ -51,9 +51,6 @@ pub(in crate::rpc) struct Export {
     awaits_caller_time: bool,
     /// From when the timeout of the latest call that started counts, for the detached calls behind it.
     busy_since: Time,
-    /// No running call reaches its deadline before this time.
-    #[default(Time::MAX)]
-    cancel_at: Time,
     /// Until this time, the queued calls waited for something other than the CPU.
     blocked_until: Time,
     is_blocker_reported: bool,
@@ -64,10 +61,10 @@ pub(in crate::rpc) struct Export {
     /// True until the holder of a certificate has been told whether this node hosts its object.
     withholds_drops: bool,
     pub forks: Forks,
+    /// Another session has had a confirmed fork since none waited.
+    has_had_foreign_fork: bool,
     /// The open streams of its calls and results.
     pub streams: LazyBox<BTreeSet<StreamId>>,
-    /// The last progress of its streams that have ended.
-    pub stream_progress_at: Time,
     /// Revocations that wait for the start of a handler.
     revocations: LazyBox<Vec<Arc<Revocation>>>,
 
@@ -132,6 +129,10 @@ impl Export {
         matches!(self.state, State::Promised)
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open)
+    }
+
     pub fn accepts_calls(&self) -> bool {
         self.release.is_none() && self.error().is_none() && self.truncation.is_none()
     }
@@ -153,9 +154,9 @@ impl Export {
         Usage {
             charged_bytes: self.queue.charged_bytes,
             missing_bytes: self.queue.missing_bytes,
-            queued_count: self.queue.queued.len(),
-            running_count: self.queue.running.len(),
-            drop_count: self.drops.len(),
+            queued_count: self.queue.queued.len() as u32,
+            running_count: self.queue.running.len() as u32,
+            drop_count: self.drops.len() as u32,
             unreleased_count: u32::from(self.release.is_none()),
             gift_count: u32::from(self.rights.has_certificate && self.accepts_calls()),
             retained_count: u32::from(
@@ -254,7 +255,7 @@ impl Export {
         }
     }
 
-    /// Opens the export of a new local object.
+    /// Opens the export of a new local object, or a dormant one.
     pub fn set_object(&mut self, object: Arc<Object>) {
         (self.state, self.object) = (State::Open, Some(object));
     }
@@ -355,11 +356,11 @@ impl Export {
         let armed_deadline = self.timer.deadline().unwrap_or(Time::MAX);
         let is_steady = matches!(self.state, State::Open) && self.release.is_none() && self.forks.is_empty();
         if is_steady && self.queue.free_if_idle(&mut context.tables.spare_queues) {
-            (self.scan_at, self.cancel_at) = (Time::MAX, Time::MAX);
+            self.scan_at = Time::MAX;
         }
         (is_steady
             && context.now() < armed_deadline
-            && armed_deadline <= self.next_deadline().min(self.cancel_at).min(self.drops.next_expiry()))
+            && armed_deadline <= self.next_deadline().min(self.queue.cancel_at).min(self.drops.next_expiry()))
             || self.handle_changes(context)
     }
 
@@ -372,14 +373,15 @@ impl Export {
             _ if self.rights.expiry <= now => self.fail(context, ReferenceError::GiftExpired),
             _ => self.expire_calls(context),
         }
-        if self.cancel_at <= now {
+        if self.queue.cancel_at <= now {
             self.cancel_expired_handlers(context);
         }
         let retention = self.compute_retention(context);
         if retention.is_none() {
             self.release = self.release.and(Some(IssuedCertificates::default()));
         }
-        if self.release.is_some() && retention.is_none() && self.start_deadline != ACCEPTED {
+        let has_waiters = !self.queue.queued.is_empty() || !self.forks.is_empty();
+        if self.release.is_some() && retention.is_none() && self.start_deadline != ACCEPTED && has_waiters {
             self.discard(context);
         }
         // No `Decide` follows a release.
@@ -410,7 +412,7 @@ impl Export {
                 return false;
             }
         }
-        let mut deadline = self.next_deadline().min(self.cancel_at).min(retention.unwrap_or(Time::MAX));
+        let mut deadline = self.next_deadline().min(self.queue.cancel_at).min(retention.unwrap_or(Time::MAX));
         if !self.revocations.is_empty() && now < self.queue.start_grace_end {
             deadline = deadline.min(self.queue.start_grace_end);
         }

@@ -60,7 +60,7 @@ impl Exports {
             }
             ExportFrame::Decide { call, is_skipped, waiver, last_expiry } => {
                 // The other half of the limit is for drops without a decision.
-                let byte_count = 2 * self.usage().drop_count * DROP_BYTES;
+                let byte_count = 2 * self.usage().drop_count as usize * DROP_BYTES;
                 let admission =
                     Limit::BufferedBytesPerPeer.check(byte_count, context.config().max_buffered_bytes_per_peer);
                 self.update(context, call.reference, |export, context| {

@@ -1,5 +1,6 @@
 //! The references that the peer holds through one session, with the totals and indexes that derive from them.
 
+mod dormant;
 mod drain;
 mod gift_sender;
 mod inputs;
@@ -9,6 +10,7 @@ mod reply;
 mod teardown;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use derive_more::{Add, Sub};
 
@@ -36,10 +38,10 @@ pub(in crate::rpc) struct Usage {
     pub charged_bytes: usize,
     /// The part of `charged_bytes` that has not arrived.
     pub missing_bytes: usize,
-    pub queued_count: usize,
-    pub running_count: usize,
+    pub queued_count: u32,
+    pub running_count: u32,
     /// The records of dropped calls.
-    pub drop_count: usize,
+    pub drop_count: u32,
     pub unreleased_count: u32,
     /// The working references that derive from a certificate.
     pub gift_count: u32,
@@ -49,7 +51,7 @@ pub(in crate::rpc) struct Usage {
 
 impl Usage {
     pub fn call_count(&self) -> usize {
-        self.queued_count + self.running_count
+        self.queued_count as usize + self.running_count as usize
     }
 }
 
@@ -64,6 +66,7 @@ pub(in crate::rpc) struct Exports {
     pub is_in_run_queue: bool,
     delaying_gifts: LazyBox<BTreeSet<ReferenceNumber>>,
     teardown: Option<Box<teardown::Teardown>>,
+    dormant: Option<Box<dormant::DormantExports>>,
     last_holder_number: ReferenceNumber,
 
     /// The gifts to the peer that this node must resolve.
@@ -150,6 +153,7 @@ impl Exports {
             export.abandon(context, last_expiry);
         }
         let output = change(export, context);
+        let object = self.dormant.as_ref().and(export.object.as_ref()).map(Arc::downgrade);
         let is_alive = export.advance(context);
         self.usage = self.usage - before + if is_alive { export.usage() } else { Usage::default() };
         if export.is_ready() && !std::mem::replace(&mut export.is_listed_as_ready, true) {
@@ -162,7 +166,7 @@ impl Exports {
             self.delaying_gifts.take_element(&number);
         }
         if !is_alive {
-            self.entries.remove(&number);
+            self.remove_export(number, object);
         }
         Some(output)
     }
@@ -193,8 +197,8 @@ impl Exports {
         Some(number)
     }
 
-    pub(super) fn count_ledger_bytes(&self) -> usize {
-        self.ledger.byte_count() + self.usage().drop_count * DROP_BYTES
+    pub(super) fn count_drop_bytes(&self) -> usize {
+        self.usage().drop_count as usize * DROP_BYTES
     }
 
     /// Tells a peer with references that this node will shut down. Others learn it with their next confirmation.
@@ -233,11 +237,15 @@ impl Exports {
         self.later_ready.free_if_empty();
         let purge_at = self.ledger.purge(context.now(), context.config().certificate_ttl);
         let expiry = self.awaited_certificates.as_mut().and_then(|awaited| awaited.advance(&self.ledger, context));
-        expiry.unwrap_or(Time::MAX).min(teardown_at).min(purge_at)
+        expiry.unwrap_or(Time::MAX).min(teardown_at).min(purge_at).min(self.expire_dormant_exports(context.now()))
     }
 
-    /// The peer's certificates remain valid until `last_expiry`.
+    /// The peer's certificates keep their objects alive until `last_expiry`, which is zero if they are void.
     pub(super) fn end(&mut self, context: &mut Context, last_expiry: Time) {
+        let max_expiry = context.now() + context.config().certificate_ttl;
+        if Time::ZERO < last_expiry && last_expiry < max_expiry {
+            self.keep_dormant_exports(max_expiry);
+        }
         (self.is_kept_open, self.placeholders, self.awaited_certificates) = Default::default();
         self.ledger.limit_revocations(redemption::compute_max_expiry(context));
         self.abandon_all(context, last_expiry);

@@ -106,6 +106,7 @@ impl Exports {
             self.early_forks.insert((reference, fork.address), request);
             return Ok(());
         }
+        self.restore_export(reference);
         let result = self.update(context, reference, |parent, context| {
             parent.record_redemption();
             if !names_promise && parent.object.as_ref().is_some_and(|own| own.key.0 != object.number) {

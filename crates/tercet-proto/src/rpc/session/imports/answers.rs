@@ -29,7 +29,7 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
                 }
                 _ => return None,
             }
-            imports.unconfirmed_count -= usize::from(std::mem::take(&mut reference.import.is_unconfirmed));
+            imports.unconfirmed_count -= u32::from(std::mem::take(&mut reference.import.is_unconfirmed));
             tables.confirm_reference(id, is_open);
         }
         ImportFrame::Break { reference, error, first_unstarted } => {
@@ -107,7 +107,7 @@ pub(in crate::rpc) fn fail_import(context: &mut Context, id: ReferenceId, error:
     let reference = &mut tables.references[id];
     reference.relies_on_clock |= last_start.is_some() && reference.error().is_none();
     let (credit, import) = (tables.fail_sent_calls(id, &error, evidence), &mut tables.references[id].import);
-    imports.unconfirmed_count -= usize::from(std::mem::take(&mut import.is_unconfirmed));
+    imports.unconfirmed_count -= u32::from(std::mem::take(&mut import.is_unconfirmed));
     imports.credit.release(import, credit);
     imports.credit.cancel_request(import);
     tables.abandon_unlimited_calls(id, &error);
@@ -126,10 +126,15 @@ fn truncate_import(context: &mut Context, id: ReferenceId, position: Position, e
 fn compute_last_start(tables: &Tables, id: ReferenceId, error: &ReferenceError, evidence: Evidence) -> Option<Time> {
     use SessionError::{LocalShutdown, Reset, Shutdown};
     let may_run = |evidence| tables.may_any_run(id, evidence);
+    // The call behind a promise may still run, and with it the calls through the promise's gifts.
+    let reference = &tables.references[id];
+    if evidence == Evidence::None && (reference.is_promise() || reference.import.certificates.count > 0) {
+        return Some(Time::MAX);
+    }
     if matches!(evidence, Evidence::FirstUnstarted(_)) || !may_run(evidence) {
         return None;
     }
-    let last_start = match tables.references[id].state {
+    let last_start = match reference.state {
         State::Unconfirmed { last_start } if last_start < Time::MAX => last_start,
         _ => return Some(Time::MAX),
     };

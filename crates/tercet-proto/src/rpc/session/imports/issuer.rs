@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::host_clock::ClockWait;
+use super::wormhole::seal_wormhole;
 use crate::lazy_box::LazyBox;
 use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
@@ -53,7 +54,7 @@ impl CertificateIssuer {
 /// Returns `None` for a promise whose recipient should rather wait for its resolution.
 pub(in crate::rpc) fn issue_certificate(
     context: &mut Context,
-    FencedGift { gift, fence, made_at }: &FencedGift,
+    fenced @ FencedGift { gift, fence, made_at }: &FencedGift,
     recipient: NodeId,
     has_wormhole: bool,
 ) -> Option<Certificate> {
@@ -85,8 +86,8 @@ pub(in crate::rpc) fn issue_certificate(
     issuer.host_idle_at = now + claims.expected_delay + if gift.is_lazy { Duration::ZERO } else { DELAY_PER_GIFT };
     reference.import.certificates.record(claims.expiry());
     let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());
-    let wormhole_end = if has_wormhole { reference.import.sent_offset } else { 0 };
-    let wormhole = context.link.seal_wormhole(claims.serial.0, wormhole_end).unwrap_or_default();
+    let wormhole_end = if has_wormhole { context.tables.find_wormhole_end(fenced) } else { Default::default() };
+    let wormhole = seal_wormhole(context, claims.serial, wormhole_end);
     bind_revokers(context, &gift.revokers, Some(&claims));
     context.link.counters().certificates_issued += 1;
     if context.imports.is_draining {

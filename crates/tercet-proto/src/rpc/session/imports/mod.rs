@@ -6,6 +6,7 @@ mod host_clock;
 mod issuer;
 mod presentation;
 mod sending;
+mod wormhole;
 
 use std::collections::BTreeMap;
 
@@ -31,7 +32,8 @@ use crate::*;
 pub(in crate::rpc) struct Imports {
     entries: SmallMap<ReferenceNumber, ReferenceId>,
     last_number: ReferenceNumber,
-    unconfirmed_count: usize,
+    unconfirmed_count: u32,
+    call_bytes: wormhole::CallBytes,
     /// References that wait for the end of the handshake before they choose a session.
     waiters: LazyBox<Vec<ReferenceId>>,
     pub(super) credit: SessionCredit,
@@ -92,7 +94,7 @@ impl Imports {
 
     pub(super) fn is_awaiting_peer(&self) -> bool {
         let revocation_count = self.issuer.as_ref().map_or(0, |issuer| issuer.pending_revocations.len());
-        self.credit.used_bytes() + self.unconfirmed_count + revocation_count > 0 || self.awaits_resolve
+        self.credit.used_bytes() + revocation_count > 0 || self.unconfirmed_count > 0 || self.awaits_resolve
     }
 
     pub(super) fn next_backoff_deadline(&self) -> Option<Time> {
@@ -238,7 +240,7 @@ pub(super) fn audit(context: &Context) -> Result<(), String> {
     let credit = references().flat_map(|held| held.calls.sent()).map(|id| context.tables.calls[id].credit()).sum();
     compare_counts("credit in use", context.imports.credit.used_bytes(), credit)?;
     let unconfirmed_count = references().filter(|held| held.import.is_unconfirmed).count();
-    compare_counts("unconfirmed imports", context.imports.unconfirmed_count, unconfirmed_count)
+    compare_counts("unconfirmed imports", context.imports.unconfirmed_count as usize, unconfirmed_count)
 }
 
 fn list_imports(context: &Context) -> Vec<ReferenceId> {
@@ -260,7 +262,7 @@ fn insert_import(context: &mut Context, id: ReferenceId, number: ReferenceNumber
     (reference.peer, reference.route) = (session, Some(Route { session, number }));
     reference.import.is_unconfirmed = !reference.is_confirmed();
     reference.import.is_session_reused = context.peer.info().is_some();
-    context.imports.unconfirmed_count += usize::from(reference.import.is_unconfirmed);
+    context.imports.unconfirmed_count += u32::from(reference.import.is_unconfirmed);
     context.imports.entries.insert(number, id);
     context.tables.outbox.schedule_reference(id);
 }
@@ -268,7 +270,7 @@ fn insert_import(context: &mut Context, id: ReferenceId, number: ReferenceNumber
 /// Releases an import whose calls were answered or recalled.
 fn remove_import(context: &mut Context, number: ReferenceNumber, mut import: Import) {
     context.imports.entries.remove(&number);
-    context.imports.unconfirmed_count -= usize::from(import.is_unconfirmed);
+    context.imports.unconfirmed_count -= u32::from(import.is_unconfirmed);
     context.imports.credit.release_all(&mut import);
     issuer::announce_revokers(context);
     context.send(&ExportFrame::Release { reference: number, certificates: import.certificates });

@@ -1,11 +1,13 @@
 //! Sends the calls of one import.
 
+use super::wormhole::mark_wormhole_end;
 use super::{Context, clear_target, find_number, insert_import};
 use crate::rpc::frame::{CallFlags, CallFrame, CallUpdate, ExportFrame};
 use crate::rpc::holder::{Call, Content, FencedGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
+use crate::rpc::session::silent_giver::interrupt_callback;
 use crate::stream::{ChannelKind, PayloadKind};
 use crate::{CallId, ReferenceId};
 
@@ -14,6 +16,9 @@ use crate::{CallId, ReferenceId};
 /// Stops at a call with gifts and returns those. The caller must pass their descriptors to [`send_next_call`] at once.
 #[inline]
 pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<FencedGift>> {
+    if context.now() < context.tables.references[id].interrupted_until {
+        interrupt_callback(context, id);
+    }
     while let Some(call) = match &mut context.imports.backoff {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
@@ -54,17 +59,19 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let (name, credit) = (CallName { reference: number, position }, charge + count_descriptor_bytes(&gifts));
     context.imports.credit.acquire(&mut reference.import, credit);
     context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_send(context.tables.now));
-    let content = context.tables.transmit_call(call, credit, is_replayable);
     skip_to(context, id, name);
+    let content = context.tables.transmit_call(call, credit, is_replayable);
 
     let counts_progress = context.tables.calls[call].counts_progress();
     flags.set(CallFlags::ACCEPTS, is_confirmed);
+    flags.set(CallFlags::HAS_DEFAULT_TIMEOUT, !context.tables.calls[call].has_own_timeout);
     flags.set(CallFlags::COUNTS_PROGRESS, counts_progress);
     let promise = promise.filter(|&promise| context.tables.references[promise].is_promise());
     let promise_number = promise.map(|_| context.imports.allocate_number());
     let payload = Payload::new(&content.payload, |length| is_inline_only || context.link.admit_message(length));
     let has_payload_channel = matches!(payload, Payload::Channel { .. });
-    let sent_offset = context.send(&ExportFrame::Call(CallFrame {
+    let call_start = context.link.get_unacknowledged_messages().end;
+    context.send(&ExportFrame::Call(CallFrame {
         reference: number,
         method: &content.method,
         flags,
@@ -74,8 +81,9 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
         metadata: &content.metadata,
         message: Message { references: gifts, stream_count: content.streams.len(), payload },
     }));
+    let wormhole_end = mark_wormhole_end(context, Some(call_start));
     let import = &mut context.tables.references[id].import;
-    (import.next_position, import.sent_offset) = (position.next(), sent_offset);
+    (import.next_position, import.wormhole_end) = (position.next(), wormhole_end);
     if let Some(update) = waiver.map(CallUpdate::Waive) {
         context.send(&ExportFrame::UpdateCall { call: name, update });
     }
@@ -84,7 +92,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     }
     if let Some((promise, number)) = promise.zip(promise_number) {
         insert_import(context, promise, number);
-        context.tables.references[promise].import.sent_offset = sent_offset;
+        context.tables.references[promise].import.wormhole_end = wormhole_end;
     }
     Some(())
 }
@@ -111,7 +119,7 @@ fn request_credit(context: &mut Context, id: ReferenceId, call: CallId) -> bool 
 fn skip_to(context: &mut Context, id: ReferenceId, call: CallName) {
     if context.tables.references[id].import.next_position < call.position {
         context.tables.references[id].import.next_position = call.position;
-        context.tables.references[id].import.sent_offset = context.send(&ExportFrame::Skip(call));
+        send_before_gifts(context, id, &ExportFrame::Skip(call));
     }
 }
 
@@ -124,8 +132,14 @@ fn announce_truncation(context: &mut Context, id: ReferenceId, reference: Refere
         && !std::mem::replace(&mut truncation.is_announced, true)
     {
         let frame = ExportFrame::Truncate(CallName { reference, position: truncation.position });
-        context.tables.references[id].import.sent_offset = context.send(&frame);
+        send_before_gifts(context, id, &frame);
     }
+}
+
+/// Sends a frame that the later gifts of reference `id` depend on.
+fn send_before_gifts(context: &mut Context, id: ReferenceId, frame: &ExportFrame) {
+    context.send(frame);
+    context.tables.references[id].import.wormhole_end = mark_wormhole_end(context, None);
 }
 
 fn open_channels(context: &mut Context, number: ReferenceNumber, id: CallId, content: Content, has_payload: bool) {

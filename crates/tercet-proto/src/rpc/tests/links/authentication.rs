@@ -75,7 +75,7 @@ fn reject_packets_forged_after_relaying_another_nodes_first_message() {
 fn deliver_a_wormhole_only_with_its_serial_and_without_renewing_the_lease() {
     let mut network = Network::create_pair(0);
     let (end, last_arrival) = (network.send_message(CLIENT, HOST, 4), network.link(HOST, CLIENT).last_arrival());
-    let wormhole = network.link(CLIENT, HOST).seal_wormhole(5, end).unwrap();
+    let wormhole = network.link(CLIENT, HOST).seal_wormhole(5, end, 1024).unwrap();
     network.nodes[CLIENT].is_paused = true;
     for (serial, expected_bytes) in [(6, 0), (5, 4)] {
         network.link(HOST, CLIENT).receive_wormhole(serial, wormhole.clone());

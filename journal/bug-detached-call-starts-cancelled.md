@@ -1,0 +1,11 @@
+# A detached call started with a cancelled `Context`
+
+A lead of the model that tested ordering. A detached call that had waited for `call_timeout` behind a long job was kept, but its handler
+was cancelled from the start. Its nested calls were not executed, so it was skipped in effect, and later calls went ahead.
+
+**Cause.** The default timeout counted from the call's creation, although nobody waits for a detached call.
+
+**Fix.** A flag tells the host that the timeout is the default one. For a detached call without streams it then starts with the handler, and
+the holder no longer cancels the call. A timeout that the program has set stays a fixed deadline.
+
+**Test.** `start_the_default_timeout_of_a_detached_call_with_its_handler`

@@ -1,0 +1,16 @@
+# Later calls and other frames removed a gift's wormhole
+
+Found by the models that tested the core and recorded histories. With the giver's link cut, a gift behind a call of one byte timed
+out if a call of 2 KB directly followed the gift, or if 500 releases preceded the call.
+
+**Cause.** The wormhole ended at the reference's last sent call, not at the fence. And every frame counted against `max_wormhole_bytes`.
+
+**Fix.** Each sent call records where the frames before it end. A session keeps an upper bound on the unacknowledged bytes of its calls,
+and only those count. Other frames travel with them, up to 64 KiB in all.
+
+The calls on other references of that host still count. The host reads the channel in order, so the wormhole must hold them, and a burst
+of gifts would otherwise take quadratic space. Only 64 gifts of a message have a wormhole, which keeps its frame within its limit.
+
+**Cost.** A certificate behind unacknowledged releases or replies is larger by those.
+
+**Test.** `rpc/tests/wormholes.rs`
