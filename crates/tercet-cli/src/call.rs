@@ -1,6 +1,7 @@
 //! `tercet call`.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
 use tercet::{NodeId, Reference, Value};
@@ -68,7 +69,8 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
-                call_pipelined(&target, (&options.method, arguments), (next_method, next_arguments), client).await
+                let (first, second) = ((options.method.as_str(), arguments), (next_method.as_str(), next_arguments));
+                call_pipelined(&target, first, second, client, options.unchecked).await
             }
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
@@ -94,15 +96,27 @@ async fn call_pipelined(
     first: (&str, Value),
     second: (&str, Value),
     client: &Client,
+    is_unchecked: bool,
 ) -> Result<Value> {
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let second_call = client.apply_call_options(&reference).call_dynamic(second.0, second.1).cancel_on_drop();
-    let first_result = first_call.cancel_on_drop().await?;
+    let (mut first_call, reference) = (first_call.cancel_on_drop(), client.apply_call_options(&reference));
+    let mut second_call = pin!(async {
+        if !is_unchecked {
+            check_argument_names(&reference, second.0, &second.1).await?;
+        }
+        anyhow::Ok(reference.call_dynamic(second.0, second.1).cancel_on_drop().await?)
+    });
+    let (first_result, second_result) = tokio::select! {
+        biased;
+        result = &mut second_call => (first_call.await?, Some(result)),
+        result = &mut first_call => (result?, None),
+    };
     if is_application_error(&first_result) {
         return Ok(first_result);
     }
+    let second_result = if let Some(result) = second_result { result } else { second_call.await };
     // The first method has run, which the statuses of the second call's own errors would hide.
-    second_call.await.context("--then").context(Failure::IncompleteResult)
+    second_result.context("--then").context(Failure::IncompleteResult)
 }
 
 fn print_result(result: &Value, format: Format, uses_standard_error: bool) -> Result<()> {

@@ -52,6 +52,9 @@ fn call_a_returned_reference() {
     fork_then(r#"{"total": 40}"#, "subtract").expect_failure(5, "no method \"subtract\"");
     let command = ["fork", r#"{"total": 40}"#, "--then", "block", "--timeout", "2s"];
     fixture.call_service(&command).expect_failure(5, "--then");
+    let misspelled = ["fork", r#"{"total": 40}"#, "--then", "add", r#"{"amount": 2, "limit": 1}"#, "--unchecked"];
+    fixture.call_service(&misspelled[..5]).expect_failure(5, "add has no parameter \"limit\"");
+    assert_eq!(fixture.call_service(&misspelled).expect_json(), 42);
 }
 
 #[test]
