@@ -76,12 +76,17 @@ def test_children_exit_through_with_statements_while_the_parent_is_busy() -> Non
 def test_child_exits_through_an_async_with_statement() -> None:
     lines = list_output_lines("""
         async def main():
-            async with tercet.Node() as client:
-                echo = client.host(Echo())
-                await echo.echo(value=1)
-                if os.fork() == 0:
-                    sys.exit(7)
-                print(os.waitstatus_to_exitcode(os.wait()[1]), await (await client.connect(uri)).echo(value=2))
+            try:
+                async with tercet.Node() as client:
+                    echo = client.host(Echo())
+                    await echo.echo(value=1)
+                    if os.fork() == 0:
+                        sys.exit(7)
+                    print(os.waitstatus_to_exitcode(os.wait()[1]), await (await client.connect(uri)).echo(value=2))
+            except SystemExit as error:
+                if sys.version_info >= (3, 14):  # A forked child cannot leave `asyncio.run`, even without this package.
+                    os._exit(error.code)
+                raise
         asyncio.run(main())
     """)
     assert lines == ["7 2"]
