@@ -6,9 +6,7 @@
   copied at once.
 - **Fix:** A result refers to its `bytes` and `str` objects of 1 KiB or more, and they are copied when the node takes it.
   Containers, small elements and `bytearray`s can change, so they are still copied when the handler returns, like the value that a
-  Rust handler clones. They count as the handler's memory, which is not limited.
+  Rust handler clones. bug-copied-containers.md covers their memory.
 - **Rejected:** Converting the whole result later, which would send the changes of later calls. Suspending the handlers, which may
   hold locks that other callers need.
 - **Test:** `crates/tercet-python/tests/test_handlers.py`: `test_results_that_wait_for_their_caller_are_not_copied`.
-- **Open:** `test_containers_that_wait_for_their_caller_are_not_copied` is expected to fail. It counts the conversions, since a
-  first version that measured the peak memory passed once on a busy machine.

@@ -21,6 +21,7 @@ use crate::operation::Operation;
 use crate::pending_result::SharedData;
 use crate::reference::Reference;
 use crate::request::{MeanDuration, Request, Target};
+use crate::result_memory::ResultMemory;
 
 /// Bounds the time for which the dispatcher blocks an event loop.
 const MAX_EVENTS_PER_BATCH: usize = 256;
@@ -32,6 +33,7 @@ pub struct RequestQueue(ProcessLocal<EventChannel>);
 struct EventChannel {
     node: tercet::Node,
     node_stopped: CancellationToken,
+    result_memory: Arc<ResultMemory>,
     sender: mpsc::UnboundedSender<Event>,
     receiver: Arc<Mutex<mpsc::UnboundedReceiver<Event>>>,
 }
@@ -51,8 +53,9 @@ impl RequestQueue {
     #[new]
     fn new(node: &NativeNode) -> Result<Self, Error> {
         let (sender, receiver) = mpsc::unbounded_channel();
+        let (result_memory, receiver) = (node.result_memory.clone(), Arc::new(receiver.into()));
         let (node, node_stopped) = (node.inner.get()?.clone(), node.stopped.get()?.clone());
-        Ok(Self(ProcessLocal::new(EventChannel { node, node_stopped, sender, receiver: Arc::new(receiver.into()) })))
+        Ok(Self(ProcessLocal::new(EventChannel { node, node_stopped, result_memory, sender, receiver })))
     }
 
     /// The object's `async def` methods and its release go to `loop_queue`.
@@ -62,10 +65,15 @@ impl RequestQueue {
         description: &Description,
         loop_queue: Option<&Self>,
     ) -> Result<Reference, Error> {
-        let EventChannel { node, sender, .. } = self.0.get()?;
+        let EventChannel { node, sender, result_memory, .. } = self.0.get()?;
         let loop_events = loop_queue.unwrap_or(self).0.get()?.sender.clone();
-        let object =
-            ObjectProxy { object_key, description: description.clone(), thread_events: sender.clone(), loop_events };
+        let object = ObjectProxy {
+            object_key,
+            description: description.clone(),
+            result_memory: result_memory.clone(),
+            thread_events: sender.clone(),
+            loop_events,
+        };
         Ok(tercet::Reference::new_dynamic(node, object).into())
     }
 
@@ -139,6 +147,7 @@ impl BuiltinExecutor for BuiltinProxy {
 struct ObjectProxy {
     object_key: u64,
     description: Description,
+    result_memory: Arc<ResultMemory>,
     thread_events: mpsc::UnboundedSender<Event>,
     loop_events: mpsc::UnboundedSender<Event>,
 }
@@ -152,8 +161,8 @@ impl DynamicObject for ObjectProxy {
 
     async fn call(&self, context: tercet::Context, method: &str, arguments: Value) -> Result<Value, RequestError> {
         let (is_async, mean_duration) = self.description.methods.get(method).ok_or(RequestError::UnknownMethod)?;
-        let (request, reply) =
-            Request::new(Target::Object(self.object_key), method, context, arguments, mean_duration.clone());
+        let target = Target::Object { key: self.object_key, result_memory: self.result_memory.clone() };
+        let (request, reply) = Request::new(target, method, context, arguments, mean_duration.clone());
         // If the queue is closed, this drops the request, which refuses it.
         _ = if *is_async { &self.loop_events } else { &self.thread_events }.send(Event::Request(request));
         let mut result = reply.await?;

@@ -20,6 +20,7 @@ mod received_value;
 mod reconnecting;
 mod reference;
 mod request;
+mod result_memory;
 mod runtime;
 mod save;
 mod stall;

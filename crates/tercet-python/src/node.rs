@@ -19,6 +19,7 @@ use crate::operation::{NONE, Operation};
 use crate::received_value::ReceivedValue;
 use crate::reconnecting::Reconnecting;
 use crate::reference::Reference;
+use crate::result_memory::ResultMemory;
 use crate::runtime::ensure_runtime;
 use crate::value::to_value;
 
@@ -30,6 +31,7 @@ pub struct NativeNode {
     #[pyo3(get)]
     addresses: Vec<String>,
     pub inner: ProcessLocal<Node>,
+    pub result_memory: Arc<ResultMemory>,
     pub stopped: ProcessLocal<CancellationToken>,
     /// The peer filter runs on Rust threads, so it consults a set instead of a Python function.
     allowed_peers: Option<Arc<RwLock<HashSet<NodeId>>>>,
@@ -73,6 +75,7 @@ impl NativeNode {
         Ok(Self {
             id: node.id().to_string(),
             addresses: node.addresses().iter().map(Address::to_string).collect(),
+            result_memory: Arc::new(ResultMemory::new(node.config())),
             inner: ProcessLocal::new(node),
             stopped: ProcessLocal::new(CancellationToken::new()),
             allowed_peers,

@@ -7,6 +7,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use tercet::Value;
 
+use crate::result_memory::Charge;
+
 /// The node lets smaller results pass anyway.
 pub const MIN_SHARED_BYTES: usize = 1024;
 
@@ -21,6 +23,8 @@ pub struct PendingResult {
     pub value: Value,
     /// Each replaces the `Value::Null` that has this many others before it, in depth-first order.
     pub shared_data: Vec<(usize, SharedData)>,
+    /// The memory of `value`, without `shared_data`.
+    pub charge: Option<Charge>,
 }
 
 impl PendingResult {
@@ -28,6 +32,18 @@ impl PendingResult {
     pub fn copy_shared_data(&mut self) {
         replace_placeholders(&mut self.value, &mut 0, &mut &self.shared_data[..]);
     }
+}
+
+/// Returns the approximate memory of `value`.
+pub fn measure_value(value: &Value) -> usize {
+    size_of::<Value>()
+        + match value {
+            Value::String(text) => text.len(),
+            Value::Bytes(data) => data.len(),
+            Value::Array(elements) => elements.iter().map(measure_value).sum(),
+            Value::Map(entries) => entries.iter().map(|(key, value)| measure_value(key) + measure_value(value)).sum(),
+            _ => 0,
+        }
 }
 
 fn replace_placeholders(value: &mut Value, null_count: &mut usize, remaining: &mut &[(usize, SharedData)]) {

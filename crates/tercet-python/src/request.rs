@@ -13,8 +13,9 @@ use tokio::sync::oneshot;
 use crate::error::{Error, NotExecutedError};
 use crate::fork::ProcessLocal;
 use crate::operation::{NONE, Operation};
-use crate::pending_result::PendingResult;
+use crate::pending_result::{PendingResult, measure_value};
 use crate::received_value::ReceivedValue;
+use crate::result_memory::ResultMemory;
 use crate::value::to_pending_result;
 
 /// The time that a call needs besides its method's duration, for its result to reach the caller.
@@ -26,7 +27,7 @@ pub type MeanDuration = Arc<Mutex<Duration>>;
 type Outcome = Result<PendingResult, RequestError>;
 
 pub enum Target {
-    Object(u64),
+    Object { key: u64, result_memory: Arc<ResultMemory> },
     Builtin { interface: String, job: BuiltinJob },
 }
 
@@ -47,6 +48,7 @@ pub struct Request {
     queued_at: Instant,
     started_at: OnceLock<Instant>,
     mean_duration: MeanDuration,
+    result_memory: Option<Arc<ResultMemory>>,
     context: ProcessLocal<tercet::Context>,
     arguments: ProcessLocal<Mutex<Value>>,
     outcome: ProcessLocal<Mutex<Option<Outcome>>>,
@@ -63,9 +65,9 @@ impl Request {
         mean_duration: MeanDuration,
     ) -> (Self, impl Future<Output = Outcome> + use<>) {
         let (sender, receiver) = oneshot::channel();
-        let (object_key, builtin_interface, builtin_job) = match target {
-            Target::Object(key) => (Some(key), None, None),
-            Target::Builtin { interface, job } => (None, Some(interface), Some(job)),
+        let (object_key, result_memory, builtin_interface, builtin_job) = match target {
+            Target::Object { key, result_memory } => (Some(key), Some(result_memory), None, None),
+            Target::Builtin { interface, job } => (None, None, Some(interface), Some(job)),
         };
         let request = Self {
             object_key,
@@ -75,6 +77,7 @@ impl Request {
             queued_at: Instant::now(),
             started_at: OnceLock::new(),
             mean_duration,
+            result_memory,
             context: ProcessLocal::new(context),
             arguments: ProcessLocal::new(arguments.into()),
             outcome: ProcessLocal::new(None.into()),
@@ -165,13 +168,27 @@ impl Request {
         }
     }
 
+    /// Returns an operation if the handler must not proceed yet, because too many results wait for its caller.
+    fn wait_for_result_memory(&self) -> Option<Operation> {
+        let caller = self.context.get().ok()?.caller();
+        let resumption = self.result_memory.as_ref()?.find_resumption(caller)?;
+        Some(Operation::new(async move {
+            resumption.cancelled().await;
+            Ok(NONE)
+        }))
+    }
+
     fn take_arguments(&self) -> Result<ReceivedValue, Error> {
         Ok(ReceivedValue(std::mem::take(&mut self.arguments.get()?.lock())))
     }
 
     fn record_result(&self, result: &Bound<'_, PyAny>) -> PyResult<()> {
         let record_error = |error: &PyErr| self.record_outcome(Err(RequestError::InvalidResult(error.to_string())));
-        self.record_outcome(Ok(to_pending_result(result).inspect_err(record_error)?));
+        let mut result = to_pending_result(result).inspect_err(record_error)?;
+        if let (Some(memory), Ok(context)) = (&self.result_memory, self.context.get()) {
+            result.charge = memory.charge_result(context.caller(), measure_value(&result.value));
+        }
+        self.record_outcome(Ok(result));
         Ok(())
     }
 

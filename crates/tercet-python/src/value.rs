@@ -37,7 +37,7 @@ fn convert_object(object: &Bound<'_, PyAny>, min_shared_bytes: usize) -> PyResul
             converter = Converter { min_shared_bytes, takes_streams: true, ..Converter::default() };
             value = converter.convert(object, 0)?;
         }
-        Ok(PendingResult { value, shared_data: converter.shared_data })
+        Ok(PendingResult { value, shared_data: converter.shared_data, charge: None })
     })
 }
 

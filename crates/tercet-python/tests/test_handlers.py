@@ -355,31 +355,6 @@ async def test_interceptors_see_the_calls_that_the_library_answers(
     assert names == ["Shard.$describe", "Administration.evict", "Shard.$describe", "Administration.health"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a container is converted when its method returns")
-async def test_containers_that_wait_for_their_caller_are_not_copied(host: tercet.Node, client: tercet.Node) -> None:
-    call_count, copy_count, copy_counts_at_return = 100, 0, []
-    barrier = asyncio.Barrier(call_count)
-
-    class Table(dict):
-        def items(self) -> Any:
-            nonlocal copy_count
-            copy_count += 1
-            return super().items()
-
-    table = Table(rows=[b"x" * 1000] * 1000)
-
-    class Store:
-        @tercet.method(concurrent=True)
-        async def get(self) -> dict:
-            await barrier.wait()
-            copy_counts_at_return.append(copy_count)
-            return table
-
-    store = await client.connect(host.publish("store", host.host(Store())))
-    await asyncio.gather(*[store.get() for _ in range(call_count)], return_exceptions=True)
-    assert max(copy_counts_at_return) < call_count / 2, "a session's 32 MiB hold a third of the results"
-
-
 @pytest.mark.parametrize("blob", ["b'x' * 2**21", "{'Ok': 'x' * 2**21}"])
 def test_results_that_wait_for_their_caller_are_not_copied(blob: str) -> None:
     process = run_script(f"""

@@ -39,12 +39,15 @@ class HostedObject:
         self._variables = _object_variables.get(contextvars.copy_context() if self.loop else contextvars.Context())
 
     def run_blocking_method(self, request: Request) -> None:
+        while operation := request.wait_for_result_memory():
+            operation.wait()
         contextvars.Context().run(_call_blocking_method, request, self._enter_interceptors, self._start_method)
 
-    def run_async_method(self, request: Request) -> Coroutine[Any, Any, None]:
+    async def run_async_method(self, request: Request) -> None:
         """The task that runs the coroutine must have no context variables."""
-        is_concurrent = self.interface.methods[request.method].is_concurrent
-        return self._call_concurrent_method(request) if is_concurrent else self._call_async_method(request)
+        await _run_steps(
+            self._call_async_method(request), request, self.interface.methods[request.method].is_concurrent
+        )
 
     async def _call_async_method(self, request: Request) -> None:
         try:
@@ -59,9 +62,6 @@ class HostedObject:
                 raise
         finally:
             request.send_reply()
-
-    async def _call_concurrent_method(self, request: Request) -> None:
-        await _run_with_callback(self._call_async_method(request), request.unblock_queue)
 
     def _enter_interceptors(self, request: Request) -> AbstractContextManager[object]:
         for variable, value in self._variables.items():
@@ -106,23 +106,32 @@ def _call_blocking_method(
 
 
 @types.coroutine
-def _run_with_callback(coroutine: Coroutine[Any, Any, None], callback: Callable[[], None]) -> Generator[Any, Any, None]:
-    """Awaits `coroutine`, and calls `callback` after its first step."""
-    try:
+def _run_steps(
+    coroutine: Coroutine[Any, Any, None], request: Request, is_concurrent: bool
+) -> Generator[Any, Any, None]:
+    """Awaits `coroutine`, and delays each step while there is no memory for its result.
+
+    With `is_concurrent`, later calls can start after the first step.
+    """
+    future, is_first_step = None, True
+    while True:
         try:
-            future = coroutine.send(None)
-        finally:
-            callback()
-        while True:
-            try:
+            if not is_first_step:
                 yield future
-                break
-            except BaseException as error:
-                resume = partial(coroutine.throw, error)
+            while operation := request.wait_for_result_memory():
+                yield from operation.__await__()
+            resume = partial(coroutine.send, None)
+        except BaseException as error:
+            resume = partial(coroutine.throw, error)
+        try:
             future = resume()
-    except StopIteration:
-        return
-    yield from coroutine
+        except StopIteration:
+            return
+        finally:
+            del resume  # Its exception would form a reference cycle with this frame.
+            if is_first_step and is_concurrent:
+                request.unblock_queue()
+            is_first_step = False
 
 
 def _is_from_signal(error: BaseException) -> bool:

@@ -1,0 +1,51 @@
+"""Results that are copied when their methods return, and wait for their caller."""
+
+import asyncio
+import threading
+
+import pytest
+
+import tercet
+from objects import wait_until
+
+CALL_COUNT = 100
+CONFIG = {"max_buffered_bytes": 16 << 20, "max_buffered_bytes_per_peer": 4 << 20}
+RESULTS = {"rows": [b"x" * 1000] * 1000, "buffer": bytearray(1 << 20)}
+
+
+class Store:
+    """Records how many earlier results wait for the node whenever a method returns one of 1 MiB."""
+
+    def __init__(self, node: tercet.Node) -> None:
+        self.node = node
+        self.waiting_counts: list[int] = []
+        self.barrier, self.may_return = asyncio.Barrier(CALL_COUNT), threading.Event()
+
+    def take_result(self, name: str) -> object:
+        unfinished_count = CALL_COUNT - len(self.waiting_counts)
+        self.waiting_counts.append(self.node.get_statistics()["incoming_call_count"] - unfinished_count)
+        return RESULTS[name]
+
+    @tercet.method(concurrent=True)
+    async def get_async(self, name: str) -> object:
+        await self.barrier.wait()
+        return self.take_result(name)
+
+    @tercet.method
+    def get_blocking(self, name: str) -> object:
+        self.may_return.wait()
+        return self.take_result(name)
+
+
+@pytest.mark.parametrize("name", RESULTS)
+@pytest.mark.parametrize("method", ["get_async", "get_blocking"])
+async def test_containers_that_wait_for_their_caller_are_limited(client: tercet.Node, method: str, name: str) -> None:
+    async with tercet.Node("127.0.0.1:0", config=CONFIG, max_handler_threads=1) as host:
+        store = Store(host)
+        uri = host.publish("store", host.host(store))
+        calls = [(await client.connect(uri))[method](name=name) for _ in range(CALL_COUNT)]
+        await wait_until(lambda: store.waiting_counts or host.get_statistics()["incoming_call_count"] == CALL_COUNT)
+        store.may_return.set()
+        for result in await asyncio.gather(*calls):
+            assert result == RESULTS[name]
+    assert max(store.waiting_counts) <= 16, "the results must fit `max_buffered_bytes`"
