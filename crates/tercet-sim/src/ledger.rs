@@ -75,8 +75,6 @@ pub struct Ledger {
     pub published_objects: FxHashMap<tercet_proto::ObjectId, ObjectId>,
     /// For each reference that is a gift, the reference that was given.
     pub gift_sources: FxHashMap<ReferenceId, ReferenceId>,
-    /// For each gift in the arguments of a call, the caller.
-    pub gift_callers: FxHashMap<ReferenceId, usize>,
     /// The calls that a host refused because of a limit, an overload or a shutdown.
     pub refused_calls: FxHashSet<CallId>,
     /// The nodes of which a host has refused a call as `Overloaded`. Only they may throttle calls.
@@ -86,8 +84,6 @@ pub struct Ledger {
     /// The lengths of the large payloads that had not arrived when a host refused their calls. Nothing else names those.
     pub refused_lengths: FxHashSet<usize>,
     pub payload_lengths: FxHashMap<CallId, usize>,
-    /// The references whose call or lease timed out while their holder could not reach their host.
-    pub unreachable_references: Vec<ReferenceId>,
     /// The references that were `Failed`. No call starts through them, whatever the clocks do.
     pub failed_references: FxHashSet<ReferenceId>,
     pub terminated_nodes: Vec<usize>,

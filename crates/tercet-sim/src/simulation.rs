@@ -6,7 +6,7 @@ use tercet_check::{Options, Verdict, ViolationKind};
 use tercet_proto::Address;
 
 use crate::application::Application;
-use crate::ledger::{Ledger, to_gift_id};
+use crate::ledger::Ledger;
 use crate::lying_giver::CHECKS_DESPITE_LIES;
 use crate::network::{Network, PORT};
 use crate::process::Process;
@@ -38,14 +38,6 @@ impl World {
             false => self.network.interfaces[node].address.to_string(),
         };
         settings.is_dialable.then(|| text.parse().expect("the address is well-formed")).into_iter().collect()
-    }
-
-    /// Whether `caller` can reach `node` only with datagrams, which were blocked within the last `duration`. A responder
-    /// never dials the unconfirmed source of a first message.
-    pub fn was_unreachable(&self, caller: usize, node: usize, duration: Duration) -> bool {
-        let links = [&self.network.links[caller][node], &self.network.links[node][caller]];
-        !self.scenario.nodes[node].is_dialable
-            && links.iter().any(|link| self.timeline.now.saturating_sub(duration) < link.udp_blocked_until)
     }
 
     pub fn record_progress(&mut self, call: tercet_check::CallId) {
@@ -185,14 +177,7 @@ impl Simulation {
             true => CHECKS_DESPITE_LIES.contains(&kind),
             false => kind != ViolationKind::RunAfterFailedHandoff || scenario.has_similar_clock_rates(),
         };
-        let has_no_path = |violation: &tercet_check::Violation| {
-            self.world.ledger.unreachable_references.iter().any(|&reference| match violation.kind {
-                ViolationKind::StalledGift => violation.message.contains(&format!(" {} ", to_gift_id(reference))),
-                ViolationKind::DropWhileHeld => violation.message.ends_with(&format!(" {reference}")),
-                _ => false,
-            })
-        };
-        match report.violations.iter().find(|violation| is_applicable(violation.kind) && !has_no_path(violation)) {
+        match report.violations.iter().find(|violation| is_applicable(violation.kind)) {
             Some(violation) => Err(format!("history violation {:?}: {}", violation.kind, violation.message)),
             None if is_complete && report.verdict == Verdict::Inconclusive => {
                 Err(format!("inconclusive history: {report}"))

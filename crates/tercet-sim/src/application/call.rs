@@ -62,12 +62,6 @@ impl Application {
     pub(super) fn end_call(&mut self, world: &mut World, id: CallId, result: Result<IncomingMessage, CallError>) {
         let call = self.calls.remove(&id).expect("a call ends once");
         let detached_deadline = self.detached_calls.remove(&call);
-        if let Err(CallError::OutcomeUnknown(tercet_proto::UnknownReason::Timeout { timeout })) = result
-            && let Some(target) = self.references.iter().find(|held| held.name == call.reference)
-            && self.find_host(world, target.id).is_some_and(|host| world.was_unreachable(self.node, host, timeout / 2))
-        {
-            world.ledger.unreachable_references.push(call.reference);
-        }
         assert_bounded_stall(world, self.node, call, detached_deadline.is_some());
         if let Err(CallError::NotExecuted(RejectReason::Throttled { .. })) = result {
             let was_refused = world.ledger.overloading_callers.contains(&self.node);

@@ -79,7 +79,6 @@ impl Application {
         let stream_count = if awaits_streams { request.message.streams.len() } else { 0 };
         let pending_step_count = 1 + usize::from(is_slow) + stream_count;
         let caller = caller.expect("the caller is a simulated node");
-        world.ledger.gift_callers.extend(description.references.iter().map(|&name| (name, caller)));
         self.handlers.insert(request.id, Handler { call, caller, reply, pending_step_count });
         if is_slow {
             self.schedule_task(world, program.max_handler_duration, Task::ResumeHandler(request.id));

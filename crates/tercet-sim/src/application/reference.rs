@@ -132,13 +132,6 @@ impl Application {
         world.scenario.find_node(self.endpoint.reference(id).object_id()?.host())
     }
 
-    /// Whether the gift `name` timed out waiting for a caller that could not reach this node.
-    fn has_lost_only_path(&self, world: &World, name: tercet_check::ReferenceId, error: &ReferenceError) -> bool {
-        let ReferenceError::HandoffTimeout { timeout, peer, .. } = error else { return false };
-        let Some(&caller) = world.ledger.gift_callers.get(&name) else { return false };
-        world.scenario.find_node(peer.node_id) == Some(caller) && world.was_unreachable(caller, self.node, *timeout / 2)
-    }
-
     /// Records the confirmation or the failure of the reference `id`.
     pub(super) fn update_reference(&mut self, world: &mut World, id: ReferenceId) {
         let Some(reference) = self.references.iter_mut().find(|reference| reference.id == id) else { return };
@@ -166,21 +159,11 @@ impl Application {
                         self.endpoint.reference(id).object_id().expect("a confirmed reference has an object ID");
                     bind_uri_reference(world, name, world.ledger.published_objects[&object_id]);
                 }
-                if result.as_ref().is_err_and(|error| self.has_lost_only_path(world, name, error)) {
-                    world.ledger.permit_failure(Operation::Handoff(name));
-                }
                 self.record_outcome(world, Operation::Handoff(name), result);
             }
             (State::Confirmed, State::Broken) => {
                 if self.find_host(world, id).is_some_and(|host| world.ledger.terminated_nodes.contains(&host)) {
                     world.ledger.permit_failure(Operation::Hold(name));
-                }
-                if let Err(ReferenceError::Session(SessionError::LeaseExpired { lease_duration, .. })) = result
-                    && self
-                        .find_host(world, id)
-                        .is_some_and(|host| world.was_unreachable(self.node, host, lease_duration / 2))
-                {
-                    world.ledger.unreachable_references.push(name);
                 }
                 self.record_outcome(world, Operation::Hold(name), result);
             }
