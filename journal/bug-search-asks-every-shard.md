@@ -60,9 +60,14 @@ the candidates, and a different one to 16 shards and to each that has a copy. Th
 | A mark on a second candidate, so that two answers decide a miss | A shard that was restored from a copy would deny blobs that it had marked. A build that needs an old blob still stops. |
 | Let `FindMissingBlobs` list what a shard that is down can hold, as 0.2.0 did | It reports confirmed blobs as missing. |
 
+Calls that all shards handled for each of 804 Bazel actions, in one run each:
+
+| Shards | 3 | 40 | 400 |
+|---|---|---|---|
+| Asking every shard | 22 | 135 | not finished |
+| This design | 22.2 | 26.4 | 27.8 |
+
 **Cost.** A shard that is down still fails the searches for absent keys of which it is a candidate, 3 in N, and a large build has such a
 key. An upload fails if all three candidates are full or down. Each change of the list makes each shard scan its directory for each gateway.
-
-A shard that returned to the list also skipped the 2 s in which a new one confirms nothing. It no longer does.
 
 **Tests.** `tests/cluster/placement.rs`.

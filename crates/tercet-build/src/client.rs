@@ -54,6 +54,14 @@ pub struct Client {
     contents: Mutex<LruCache<Digest, Bytes>>,
 }
 
+/// The answers that one search has had in all its attempts, so that shards which restart in turn do not fail it.
+#[derive(Default)]
+struct Search {
+    blobs: HashMap<Digest, Blob>,
+    /// Each shard that has answered for a digest.
+    answers: HashSet<(NodeId, Digest)>,
+}
+
 impl Client {
     /// Connects to a cluster. It waits for each shard's first connection attempt, so that its blobs are found.
     pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
@@ -91,14 +99,14 @@ impl Client {
 
     /// Asks the shards for `digests`, and returns the blobs that exist.
     pub async fn find_blobs(&self, digests: &[Digest]) -> Result<HashMap<Digest, Blob>> {
-        let (mut blobs, mut backoff) = (HashMap::new(), Backoff::default());
-        while let Err(error) = self.search_cluster(digests, &mut blobs).await {
+        let (mut search, mut backoff) = (Search::default(), Backoff::default());
+        while let Err(error) = self.search_cluster(digests, &mut search).await {
             backoff.wait_after(error).await.inspect_err(|_| {
                 // A shard that has not joined by now is no part of the cluster.
                 self.locations.lock().retain(|_, id| self.shards.members.get_handle(*id).is_some())
             })?;
         }
-        Ok(blobs)
+        Ok(search.blobs)
     }
 
     /// Returns the last known location of each of `digests`, or [`BuildError::Missing`].
@@ -162,60 +170,69 @@ impl Client {
         self.download_bytes(digest).await
     }
 
-    /// Adds those of `digests` that exist to `blobs`. It fails if a shard that could have another has not answered.
-    async fn search_cluster(&self, digests: &[Digest], blobs: &mut HashMap<Digest, Blob>) -> Result<()> {
+    /// Adds those of `digests` that exist to `search`. It fails if a shard that can hold another has not answered.
+    async fn search_cluster(&self, digests: &[Digest], search: &mut Search) -> Result<()> {
         let (shard_ids, mut expected_digests) = (self.shards.members.list_ids(), HashMap::<_, Vec<_>>::new());
-        for &digest in digests.iter().filter(|digest| !blobs.contains_key(digest)).collect::<HashSet<_>>() {
+        let mut expected_ids = HashMap::new();
+        for digest in
+            HashSet::<_>::from_iter(digests.iter().copied().filter(|digest| !search.blobs.contains_key(digest)))
+        {
             match self
                 .find_cached_blob(digest)
                 .map_or_else(|| Key::Blob(digest).find_home(&shard_ids), |blob| blob.shard)
             {
-                Some(shard_id) => expected_digests.entry(shard_id).or_default().push(digest),
+                Some(shard_id) => {
+                    expected_digests.entry(shard_id).or_default().push(digest);
+                    expected_ids.insert(digest, shard_id);
+                }
                 None if shard_ids.is_empty() => return Err(BuildError::Unavailable("the cluster has no shard".into())),
-                None => _ = blobs.insert(digest, Blob { digest, shard: None }),
+                None => _ = search.blobs.insert(digest, Blob { digest, shard: None }),
             }
         }
-        let first_failures = self.search_shards(expected_digests.clone(), blobs).await;
-        let mut first_ids = HashMap::new();
-        for (id, digests) in expected_digests {
-            first_ids
-                .extend(digests.into_iter().filter(|digest| !blobs.contains_key(digest)).map(|digest| (digest, id)));
+        let mut failures = self.search_shards(expected_digests, search).await;
+        expected_ids.retain(|digest, _| !search.blobs.contains_key(digest));
+        if !expected_ids.is_empty() {
+            let mut other_digests = self.inventories.group_by_holder(&Vec::from_iter(expected_ids.keys().copied()));
+            other_digests.iter_mut().for_each(|(id, digests)| digests.retain(|digest| expected_ids[digest] != *id));
+            failures.extend(self.search_shards(other_digests, search).await);
         }
-        if first_ids.is_empty() {
-            return Ok(());
-        }
-        let mut other_digests = self.inventories.group_by_holder(&Vec::from_iter(first_ids.keys().copied()));
-        other_digests.iter_mut().for_each(|(id, digests)| digests.retain(|digest| first_ids[digest] != *id));
-        let second_failures = self.search_shards(other_digests, blobs).await;
         // A shard's failure does not matter if others have all that it was asked for.
-        let mut failures = first_failures.into_iter().chain(second_failures);
-        let failure = failures.find(|(digests, _)| digests.iter().any(|digest| !blobs.contains_key(digest)));
-        failure.map_or(Ok(()), |(_, error)| Err(error))
+        failures.retain(|(digests, _)| digests.iter().any(|digest| !search.blobs.contains_key(digest)));
+        failures.pop().map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    /// Adds what each shard stores of its digests to `blobs`, and returns the digests and error of each that fails.
+    /// Adds each shard's answer for its digests to `search`, and returns the digests and error of each that fails.
     async fn search_shards(
         &self,
-        searches: HashMap<NodeId, Vec<Digest>>,
-        blobs: &mut HashMap<Digest, Blob>,
+        requests: HashMap<NodeId, Vec<Digest>>,
+        search: &mut Search,
     ) -> Vec<(Vec<Digest>, BuildError)> {
-        let searches = Vec::from_iter(searches);
-        let search_shard = async |index: usize| {
-            let (id, ref digests) = searches[index];
-            let mut found_blobs = Vec::new();
-            for digests in digests.chunks(MAX_DIGESTS_PER_CALL) {
-                let shard = get_member(&self.shards.members, id)?;
-                let found_digests = abandon_if_suspect(&shard, shard.find(digests.to_vec())).await?;
-                found_blobs.extend(found_digests.into_iter().map(|digest| Blob { digest, shard: Some(id) }));
-            }
-            Ok(found_blobs)
-        };
-        let results: Vec<Result<_>> = join_all((0..searches.len()).map(&search_shard)).await;
-        for &blob in results.iter().flatten().flatten() {
-            self.cache_location(blob);
-            blobs.insert(blob.digest, blob);
+        let mut requests = Vec::from_iter(requests);
+        for (id, digests) in &mut requests {
+            digests.retain(|&digest| !search.answers.contains(&(*id, digest)));
         }
-        searches.into_iter().zip(results).filter_map(|((_, digests), result)| Some((digests, result.err()?))).collect()
+        let search_shard = async |index: usize| {
+            let ((id, digests), mut found_digests) = (&requests[index], Vec::new());
+            for digests in digests.chunks(MAX_DIGESTS_PER_CALL) {
+                let shard = get_member(&self.shards.members, *id)?;
+                found_digests.extend(abandon_if_suspect(&shard, shard.find(digests.to_vec())).await?);
+            }
+            Ok(found_digests)
+        };
+        let (results, mut failures) = (join_all((0..requests.len()).map(&search_shard)).await, Vec::new());
+        for ((id, digests), result) in requests.into_iter().zip(results) {
+            match result {
+                Ok(found_digests) => {
+                    search.answers.extend(digests.into_iter().map(|digest| (id, digest)));
+                    for blob in found_digests.into_iter().map(|digest| Blob { digest, shard: Some(id) }) {
+                        self.cache_location(blob);
+                        search.blobs.insert(blob.digest, blob);
+                    }
+                }
+                Err(error) => failures.push((digests, error)),
+            }
+        }
+        failures
     }
 
     /// Runs `read` on a location of the blob `digest`, and after each failure searches for the blob again.

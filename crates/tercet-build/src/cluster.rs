@@ -17,7 +17,7 @@ use tokio::{
     process::{Child, Command},
 };
 
-use crate::{command::read_pid, role::URI_FILE};
+use crate::{command::read_pid, print_line, role::URI_FILE};
 
 /// The file in a node's directory that holds the ID of its process.
 const PID_FILE: &str = "node.pid";
@@ -114,7 +114,7 @@ impl Process {
     async fn keep_running(&mut self) -> Infallible {
         loop {
             if let Ok(status) = self.child.wait().await {
-                println!("restarting {:?} after {status}", self.directory);
+                print_line(format_args!("restarting {:?} after {status}", self.directory));
             }
             while let Err(error) = self.restart().await {
                 tracing::warn!("{error:#}");

@@ -5,12 +5,12 @@ use std::{
     fs::OpenOptions,
     io::{self, Write},
     path::Path,
-    process::Stdio,
+    process::{Output, Stdio},
     sync::Arc,
 };
 
-use parking_lot::RwLock;
-use rustix::process::Pid;
+use parking_lot::{Mutex, RwLock};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper, waitpid};
 use tokio::{
     io::AsyncWriteExt,
     process::{Child, Command},
@@ -20,7 +20,7 @@ use crate::{
     BuildError, Job, Result,
     job_directory::JobDirectory,
     run_blocking,
-    supervisor::{CommandOutcome, CommandRequest},
+    supervisor::{CommandOutcome, CommandRequest, list_children},
 };
 
 /// Starting a process takes it exclusively, and [`write_input`] shares it.
@@ -28,6 +28,15 @@ use crate::{
 /// A new process holds a copy of every descriptor until its `exec`, and Linux refuses to run a file that any process
 /// has open for writing.
 static SPAWN_LOCK: RwLock<()> = RwLock::new(());
+
+/// The supervisors, and the children that this process had at its start. Any other child is a command's orphan.
+static KNOWN_CHILD_IDS: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
+
+/// Makes this process the parent of the processes that a killed supervisor leaves.
+pub fn adopt_orphans() -> io::Result<()> {
+    KNOWN_CHILD_IDS.lock().extend(list_children());
+    Ok(set_child_subreaper(Some(getpid()))?)
+}
 
 /// Opens the input file `path` with `options`, writes `content` and closes it, all while no process starts.
 pub fn write_input(path: &Path, options: &OpenOptions, content: &[u8]) -> io::Result<()> {
@@ -52,7 +61,7 @@ pub async fn run_command(job: &Job, directory: &Arc<JobDirectory>) -> CommandOut
     let (mut supervisor, directory) = (run_blocking(spawn_supervisor).await?, directory.clone());
     let mut input = supervisor.stdin.take().expect("standard input is a pipe");
     // Also after a cancellation, the directory is removed only once no process can write to it.
-    let exit = tokio::spawn(async move { (supervisor.wait_with_output().await, directory).0 });
+    let exit = tokio::spawn(async move { (wait_for_supervisor(supervisor).await, directory).0 });
     input.write_all(line.as_bytes()).await?;
     let output = exit.await.map_err(io::Error::from)??;
     serde_json::from_slice(&output.stdout)
@@ -68,7 +77,29 @@ fn spawn_supervisor() -> Result<Child> {
     // In a group of its own, it survives a signal to the worker's group.
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
     let _guard = SPAWN_LOCK.write();
-    Ok(command.spawn()?)
+    let mut known_ids = KNOWN_CHILD_IDS.lock();
+    Ok(command.spawn().inspect(|child| known_ids.extend(read_pid(child)))?)
+}
+
+/// Returns the output of `supervisor`, once neither it nor any process of its command is left.
+async fn wait_for_supervisor(supervisor: Child) -> Result<Output> {
+    let (id, output) = (read_pid(&supervisor), supervisor.wait_with_output().await?);
+    run_blocking(move || {
+        KNOWN_CHILD_IDS.lock().retain(|known_id| Some(*known_id) != id);
+        while !output.status.success() && kill_orphans() {}
+        Ok(output)
+    })
+    .await
+}
+
+/// Kills and reaps the unknown children, whose own children then take their place. Returns whether there was one.
+fn kill_orphans() -> bool {
+    let known_ids = KNOWN_CHILD_IDS.lock();
+    let orphan_ids = list_children().filter(|id| !known_ids.contains(id));
+    let killed_ids = Vec::from_iter(orphan_ids.filter(|&id| kill_process(id, Signal::KILL).is_ok()));
+    drop(known_ids);
+    killed_ids.iter().for_each(|&id| _ = waitpid(Some(id), WaitOptions::empty()));
+    !killed_ids.is_empty()
 }
 
 /// Returns the ID of `child`, unless it has been reaped.

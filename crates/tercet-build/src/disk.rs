@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Write},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     pin::pin,
     time::Duration,
@@ -13,6 +14,9 @@ use crate::{BuildError, Result, run_blocking};
 /// A disk that takes longer for a probe counts as stalled.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A worker keeps a quarter of its disk free, within these bounds. A command cannot write that much between two samples.
+const RESERVE_BYTES: RangeInclusive<u64> = (16 << 20)..=(256 << 20);
 
 /// What the latest probe of a disk has shown.
 #[derive(Debug)]
@@ -26,6 +30,18 @@ pub enum DiskState {
 pub async fn check_disk(directory: PathBuf, required_bytes: u64) -> Result<()> {
     let probe = run_blocking(move || write_probe(&directory, required_bytes).map(drop));
     tokio::time::timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(describe_stall()))
+}
+
+/// Fails unless the file system of a worker's `directory` has `required_bytes` free beyond its reserve.
+pub async fn check_reserve(directory: PathBuf, required_bytes: u64) -> Result<()> {
+    run_blocking(move || {
+        let usage = rustix::fs::statvfs(&directory).map_err(io::Error::from)?;
+        let reserve_bytes =
+            (usage.f_blocks.saturating_mul(usage.f_frsize) / 4).clamp(*RESERVE_BYTES.start(), *RESERVE_BYTES.end());
+        check_free_bytes(&usage, required_bytes.saturating_add(reserve_bytes))
+            .map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
+    })
+    .await
 }
 
 /// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
@@ -51,15 +67,19 @@ async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: imp
 
 fn write_probe(directory: &Path, required_bytes: u64) -> Result<File> {
     let write_file = || {
-        let usage = rustix::fs::statvfs(directory)?;
-        // A file system without a size limit reports no blocks.
-        if usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < required_bytes {
-            return Err(io::Error::other(format!("fewer than {required_bytes} bytes are free")));
-        }
+        check_free_bytes(&rustix::fs::statvfs(directory)?, required_bytes)?;
         let mut file = tempfile::tempfile_in(directory)?;
         file.write_all(&[1; 4096]).map(|()| file)
     };
     write_file().map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
+}
+
+fn check_free_bytes(usage: &rustix::fs::StatVfs, required_bytes: u64) -> io::Result<()> {
+    // A file system without a size limit reports no blocks.
+    match usage.f_blocks > 0 && usage.f_bavail.saturating_mul(usage.f_frsize) < required_bytes {
+        true => Err(io::Error::other(format!("fewer than {required_bytes} bytes are free"))),
+        false => Ok(()),
+    }
 }
 
 /// Returns the error of a disk that does not complete writes.

@@ -46,8 +46,16 @@ pub enum BuildError {
     #[error("{0}")]
     BufferFull(String),
     /// A worker's resources failed after the command had started. The command can be the cause.
-    #[error("the worker failed while the command ran: {0}")]
-    Interrupted(String),
+    #[error("the worker failed while the command ran: {cause}")]
+    Interrupted {
+        /// The worker's error.
+        cause: String,
+        /// The disk space that the job's files took by then.
+        used_bytes: u64,
+    },
+    /// A worker has less free space than the job's files took when they filled another's disk.
+    #[error("the job needs more space than a worker has: {0}")]
+    InsufficientSpace(String),
     /// The command produced an output of another type than the action declares.
     #[error("{0}")]
     OutputType(String),

@@ -46,6 +46,9 @@ pub struct JobResult {
     /// Whether the command was killed at its timeout. `outputs` is then empty.
     #[serde(default)]
     pub has_timed_out: bool,
+    /// Whether the machine may have lacked space, memory or processes for the command. Such a result is not cached.
+    #[serde(default)]
+    pub has_resource_failure: bool,
     /// Everything at and below the job's output paths, each directory before its content.
     pub outputs: Vec<Entry>,
     /// For each output path that is a link with an existing target, whether that target is a directory.

@@ -5,7 +5,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt, symlink},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -15,7 +15,8 @@ use tercet::ByteStream;
 use tokio::io::AsyncReadExt;
 
 use crate::{
-    Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, command::write_input, run_blocking,
+    Blob, BuildError, Digest, Entry, EntryKind, Job, JobPath, JobResult, Result, command::write_input,
+    resources::has_resource_error, run_blocking,
 };
 
 const SIGKILL_EXIT_CODE: i32 = 128 + 9;
@@ -83,11 +84,31 @@ impl JobDirectory {
             Ok(JobResult {
                 exit_code: exit_code.unwrap_or(SIGKILL_EXIT_CODE),
                 has_timed_out,
+                has_resource_failure: has_resource_error(&directory.stderr_path())?,
                 outputs,
                 is_directory_link,
                 stdout,
                 stderr,
             })
+        })
+        .await
+    }
+
+    /// Returns the disk space of the files that can be listed now.
+    pub async fn measure_size(self: &Arc<Self>) -> Result<u64> {
+        let mut directories = vec![self.path.clone()];
+        run_blocking(move || {
+            let mut size = 0;
+            while let Some(directory) = directories.pop() {
+                for entry in directory.read_dir().into_iter().flatten().flatten() {
+                    match entry.metadata() {
+                        Ok(metadata) if metadata.is_dir() => directories.push(entry.path()),
+                        Ok(metadata) => size += 512 * metadata.blocks() / metadata.nlink().max(1),
+                        Err(_) => {}
+                    }
+                }
+            }
+            Ok(size)
         })
         .await
     }

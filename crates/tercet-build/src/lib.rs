@@ -27,6 +27,7 @@ mod job_directory;
 mod member;
 mod placement;
 mod record;
+mod resources;
 pub mod role;
 pub mod scheduler;
 pub mod shard;
@@ -34,6 +35,8 @@ mod store;
 mod supervisor;
 mod uri_files;
 pub mod worker;
+
+use std::io::Write;
 
 use futures_util::stream::{self, Buffered, StreamExt, TryCollect, TryStreamExt};
 
@@ -53,6 +56,11 @@ fn run_transfers<T, E, F: Future<Output = Result<T, E>>>(
     transfers: impl IntoIterator<Item = F>,
 ) -> TryCollect<Buffered<stream::Iter<std::vec::IntoIter<F>>>, Vec<T>> {
     stream::iter(Vec::from_iter(transfers)).buffered(CONCURRENT_TRANSFERS).try_collect()
+}
+
+/// Prints `line`. Unlike `println!`, it does not panic if standard output is closed or on a full disk.
+pub fn print_line(line: std::fmt::Arguments<'_>) {
+    _ = writeln!(std::io::stdout(), "{line}");
 }
 
 /// Runs file system calls on tokio's blocking pool.

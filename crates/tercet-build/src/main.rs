@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 use tercet_build::{
     cluster::{Cluster, ClusterSize},
+    print_line,
     role::Role,
 };
 use tokio::runtime::Builder;
@@ -56,7 +57,7 @@ async fn run_cluster(options: ClusterOptions) -> Result<()> {
         command
     };
     let mut cluster = Cluster::start(&options.directory, options.size, create_command).await?;
-    println!("started the nodes in {:?}", options.directory);
+    print_line(format_args!("started the nodes in {:?}", options.directory));
 
     #[cfg(feature = "gateway")]
     let service = {

@@ -54,6 +54,11 @@ impl RecordCopy {
         }
     }
 
+    /// Returns whether this copy can be ordered among others.
+    pub(crate) fn has_version(&self) -> bool {
+        self.as_record().is_some_and(|record| record.version > 0)
+    }
+
     /// Returns the record of an intact copy.
     pub(crate) fn as_record(&self) -> Option<&Record> {
         match self {

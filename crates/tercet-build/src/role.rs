@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use crate::uri_files::{load_uris, watch_members};
 use crate::{
     history::{record_shard, start_history},
+    print_line,
     scheduler::{LeastLoadScheduler, SchedulerRef},
     shard::{DiskShard, ShardRef},
     supervisor::supervise_command,
@@ -86,7 +87,7 @@ pub enum Role {
 pub struct NodeOptions {
     /// The directory for the node's key, URIs and data
     directory: PathBuf,
-    /// The address for UDP and TCP. Port 0 is that of the previous start, or else a free one
+    /// The address for UDP and TCP. Port 0 is that of --advertise, or else of the previous start, or else a free one
     #[arg(long, default_value_t = (Ipv4Addr::LOCALHOST, 0).into())]
     listen: SocketAddr,
     /// A name or address, with a port, at which other nodes reach this one
@@ -135,7 +136,7 @@ impl Role {
                 let listener =
                     tokio::net::TcpListener::bind(listen).await.with_context(|| format!("cannot bind to {listen}"))?;
                 let termination = watch_termination()?;
-                println!("serving grpc://{}", listener.local_addr()?);
+                print_line(format_args!("serving grpc://{}", listener.local_addr()?));
                 tokio::select! {
                     result = crate::gateway::serve_gateway(listener, client) => result?,
                     () = termination => {}
@@ -157,7 +158,7 @@ impl NodeOptions {
         let (termination, node) = (watch_termination()?, self.start_node().await?);
         update_uri_file(&node.publish("build", &host_object(&node)?)?, &directory.join(URI_FILE))?;
         update_uri_file(&node.publish_administration("administration")?, &directory.join(ADMINISTRATION_URI_FILE))?;
-        println!("serving {:?}", directory.join(URI_FILE));
+        print_line(format_args!("serving {:?}", directory.join(URI_FILE)));
         termination.await;
         // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
         _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
@@ -194,21 +195,22 @@ impl NodeOptions {
         anyhow::bail!("cannot find a free port in {DEFAULT_PORTS:?}; set one with --listen")
     }
 
-    /// Returns the port of `--listen`, or else that of the previous start.
+    /// Returns the port of `--listen`, or else of `--advertise`, or else of the previous start.
     fn find_port(&self) -> Option<u16> {
-        if self.listen.port() != 0 {
-            return Some(self.listen.port());
-        }
-        load_port(&self.directory)
+        let mut ports = [self.listen.port()].into_iter().chain(self.advertise.iter().map(get_port));
+        ports.find(|&port| port != 0).or_else(|| load_port(&self.directory))
     }
 }
 
 /// Returns the port in the URI file of the node in `directory`.
 fn load_port(directory: &Path) -> Option<u16> {
-    match Uri::load(directory.join(URI_FILE)).ok()?.addresses() {
-        [Address::Ip(address), ..] => Some(address.port()),
-        [Address::Name { port, .. }, ..] => Some(*port),
-        _ => None,
+    Uri::load(directory.join(URI_FILE)).ok()?.addresses().first().map(get_port)
+}
+
+fn get_port(address: &Address) -> u16 {
+    match address {
+        Address::Ip(address) => address.port(),
+        Address::Name { port, .. } => *port,
     }
 }
 

@@ -69,12 +69,18 @@ impl LeastLoadScheduler {
         }
     }
 
-    async fn assign_job(&self, context: &Context, job_id: JobId, job: &Job) -> Result<JobResult> {
+    async fn assign_job(
+        &self,
+        context: &Context,
+        job_id: JobId,
+        job: &Job,
+        constraints: &mut Constraints,
+    ) -> Result<JobResult> {
         if context.is_cancelled() {
             return Err(BuildError::Cancelled);
         }
         let input_shard_ids = list_input_shards(job);
-        let replica = self.workers.choose_by_load(&[]).await?;
+        let replica = self.workers.choose_by_load(&constraints.avoided_ids).await?;
         let (worker_id, worker) = (replica.id, replica.reference.clone());
         tracing::debug!(job_id, %worker_id, inputs = job.inputs.len(), input_shards = input_shard_ids.len());
 
@@ -93,6 +99,7 @@ impl LeastLoadScheduler {
             inputs: attempt.input_shard_ids.iter().copied().zip(inputs).collect(),
             output: attempt.give_output().await?,
             giver: GiverRef::new(context.node(), attempt.clone()),
+            required_bytes: constraints.required_bytes,
         };
         // Passing the references in a call is the handoff.
         let result = abandon_if_suspect(&worker, worker.with_context(context).run(assignment).cancel_on_drop()).await;
@@ -100,10 +107,19 @@ impl LeastLoadScheduler {
             // The worker may still be running. It stops when it learns of the revocation.
             attempt.revoke_gifts();
         }
-        if let Err(BuildError::Io(cause) | BuildError::Interrupted(cause)) = &result {
+        if let Err(BuildError::Io(cause) | BuildError::Interrupted { cause, .. }) = &result {
             // A worker that fails at once has the least load, and would attract every job.
             tracing::warn!(%worker_id, cause, "avoiding a worker");
             self.workers.record_failure(worker_id);
+        }
+        match &result {
+            Ok(JobResult { has_resource_failure: true, .. }) | Err(BuildError::InsufficientSpace(_)) => {
+                constraints.avoided_ids.push(worker_id)
+            }
+            Err(BuildError::Interrupted { used_bytes, .. }) => {
+                constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
+            }
+            _ => {}
         }
         if context.is_cancelled() { Err(BuildError::Cancelled) } else { result }
     }
@@ -112,17 +128,34 @@ impl LeastLoadScheduler {
 impl Scheduler for LeastLoadScheduler {
     async fn execute(&self, context: Context, job_id: JobId, job: Job) -> Result<Execution> {
         let (mut attempt_count, mut interruption_count, mut backoff) = (0, 0, Backoff::default());
+        let (mut constraints, mut has_resource_failure) = (Constraints::default(), false);
         loop {
             attempt_count += 1;
-            match self.assign_job(&context, job_id, &job).await {
+            match self.assign_job(&context, job_id, &job, &mut constraints).await {
+                // The second such result is probably the command's own.
+                Ok(result) if result.has_resource_failure && !result.has_timed_out && !has_resource_failure => {
+                    has_resource_failure = true
+                }
                 Ok(result) => return Ok(Execution { result, attempt_count: Some(attempt_count) }),
-                Err(BuildError::Interrupted(_)) if interruption_count + 1 < MAX_INTERRUPTIONS => {
-                    interruption_count += 1
+                Err(BuildError::Interrupted { .. }) if interruption_count + 1 < MAX_INTERRUPTIONS => {
+                    (interruption_count, backoff) = (interruption_count + 1, Backoff::default())
+                }
+                // Another worker can have more space, now or when its jobs have ended.
+                Err(BuildError::InsufficientSpace(cause)) => {
+                    let wait = backoff.wait_after(BuildError::Io(cause.clone()));
+                    wait.await.map_err(|_| BuildError::InsufficientSpace(cause))?
                 }
                 Err(error) => backoff.wait_after(error).await?,
             }
         }
     }
+}
+
+/// What the earlier attempts of a job have shown about the worker that it needs.
+#[derive(Default)]
+struct Constraints {
+    avoided_ids: Vec<NodeId>,
+    required_bytes: u64,
 }
 
 /// One job on one worker.

@@ -44,6 +44,8 @@ pub trait Shard {
     async fn read_record(&self, key: Digest) -> Result<RecordCopy, BuildError>;
     /// Stores `record` durably, unless this shard has a later version.
     async fn write_record(&self, key: Digest, record: Record) -> Result<(), BuildError>;
+    /// Discards a copy that this shard could not replace, once another has confirmed `version`.
+    async fn discard_record(&self, key: Digest, version: u64) -> Result<(), BuildError>;
     /// Subscribes to the files for which this shard is no candidate among `shard_ids`.
     async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef;
     /// Returns this shard's copy of the inventory of the shard `shard_id`.
@@ -150,6 +152,10 @@ impl Shard for DiskShard {
         self.store.write_record(RecordKey::Digest(key), record).await?;
         self.subscribers.announce_file(&key.hash).await;
         Ok(())
+    }
+
+    async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
+        self.store.discard_record(RecordKey::Digest(key), version).await
     }
 
     async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef {

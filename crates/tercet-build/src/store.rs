@@ -6,13 +6,13 @@ use std::{
     io::{self, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tercet::{ByteStream, Node, NodeId};
-use tokio::sync::watch;
+use tokio::{runtime::Runtime, sync::watch};
 
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
@@ -27,6 +27,9 @@ const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 const INVENTORY_EXTENSION: &str = "inventory";
+
+/// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
+static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
 
 /// Names a file with a [`Record`].
 #[derive(Clone, Copy)]
@@ -55,7 +58,7 @@ pub struct Store {
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
     /// Orders renames with removals. No search takes it, because a stalled disk blocks its holder.
     rename_lock: Arc<Mutex<()>>,
-    /// The blob files that could not be read, or are corrupt and could not be removed. An upload replaces them.
+    /// The files that are unreadable, corrupt or out of date, and were not removed. They count as absent until a write.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
@@ -64,6 +67,7 @@ pub struct Store {
 impl Store {
     /// Opens or creates the store in `directory`, and removes the uploads that a crash interrupted.
     pub fn open(directory: &Path) -> io::Result<Self> {
+        LazyLock::force(&WRITE_RUNTIME);
         fs::create_dir_all(directory)?;
         for entry in fs::read_dir(directory)? {
             let entry = entry?;
@@ -176,32 +180,37 @@ impl Store {
 
     /// Returns the record of `key`.
     pub async fn read_record(&self, key: RecordKey) -> Result<RecordCopy> {
-        let path = self.locate_record(key);
-        run_blocking(move || Ok(load_record(key, &path)?)).await
+        let (store, path) = (self.clone(), self.locate_record(key));
+        run_blocking(move || match load_record(key, &path)? {
+            copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
+            copy => Ok(copy),
+        })
+        .await
     }
 
     /// Stores `record` under `key`, unless a later version is there.
     pub async fn write_record(&self, key: RecordKey, record: Record) -> Result<()> {
-        self.abandon_if_stalled(self.clone().replace_record(key, record)).await
+        let (store, path, data) = (self.clone(), self.locate_record(key), record.encode_file(key.as_bytes()).into());
+        let is_replaceable = move |path: &Path| {
+            Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= record.version))
+        };
+        self.abandon_if_stalled(async move { store.write_file(path, data, is_replaceable).await }).await
     }
 
-    async fn replace_record(self, key: RecordKey, record: Record) -> Result<()> {
-        let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
-        let is_replaceable =
-            move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
-        let result = self.write_file(path.clone(), record.encode_file(key.as_bytes()).into(), is_replaceable).await;
-        if result.is_err() {
-            // A full disk can still remove the copy that is now out of date.
-            let remove_old_copy = move || {
-                let _lock = store.rename_lock.lock();
-                if load_record(key, &path)?.as_record().is_none_or(|stored| stored.version < version) {
-                    fs::remove_file(path)?;
-                }
-                Ok(())
-            };
-            _ = run_blocking(remove_old_copy).await;
-        }
-        result
+    /// Stops reporting the record of `key`, unless it has at least `version`. A full disk can still remove it.
+    pub async fn discard_record(&self, key: RecordKey, version: u64) -> Result<()> {
+        let (store, path) = (self.clone(), self.locate_record(key));
+        let discard_copy = move || {
+            let (_lock, copy) = (store.rename_lock.lock(), load_record(key, &path)?);
+            let is_obsolete =
+                copy != RecordCopy::Absent && copy.as_record().is_none_or(|stored| stored.version < version);
+            // A copy with a version hides no later one.
+            if is_obsolete && fs::remove_file(&path).is_err() && !copy.has_version() {
+                store.damaged_paths.lock().insert(path);
+            }
+            Ok(())
+        };
+        self.abandon_if_stalled(run_blocking(discard_copy)).await
     }
 
     /// Makes `data` the durable content of `path`, unless `is_replaceable` is false for the file that is there.
@@ -262,7 +271,7 @@ impl Store {
         tokio::select! {
             biased;
             _ = is_stalled.wait_for(|&is_stalled| is_stalled) => Err(describe_stall()),
-            result = async { tokio::spawn(write).await } => result.map_err(io::Error::from)?,
+            result = async { WRITE_RUNTIME.spawn(write).await } => result.map_err(io::Error::from)?,
         }
     }
 
@@ -335,6 +344,21 @@ mod tests {
             tokio::time::timeout(std::time::Duration::from_secs(30), store.find_blobs(vec![digest])).await
         });
         assert_eq!(search.unwrap().unwrap(), [digest]);
+    }
+
+    #[test]
+    fn blocked_writes_leave_threads_for_searches() {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build().unwrap();
+        let (directory, digest) = (tempfile::tempdir().unwrap(), Digest::hash_bytes(HashFunction::Sha256, b"a"));
+        let store = Store::open(directory.path()).unwrap();
+        let _lock = store.rename_lock.lock();
+        runtime.block_on(async {
+            let writes = (0..8).map(|_| store.write_blob(digest, tercet::Bytes::from("a").into()));
+            let duration = std::time::Duration::from_secs(2);
+            tokio::time::timeout(duration, futures_util::future::join_all(writes)).await.unwrap_err();
+            assert_eq!(tokio::time::timeout(15 * duration, store.find_blobs(vec![digest])).await.unwrap().unwrap(), []);
+        });
     }
 
     #[tokio::test]

@@ -188,7 +188,7 @@ impl Drop for ProcessTree {
 }
 
 /// Lists the children of this process, whose IDs cannot be reused until it reaps them.
-fn list_children() -> impl Iterator<Item = Pid> {
+pub fn list_children() -> impl Iterator<Item = Pid> {
     let parse_id = |text: &str| Pid::from_raw(text.parse().ok()?);
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
         let id = parse_id(entry.file_name().to_str()?)?;

@@ -5,10 +5,7 @@ use std::{
     fs, io,
     num::NonZeroU16,
     path::{Path, PathBuf},
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -20,12 +17,13 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
-    command::run_command,
-    disk::check_disk,
+    command::{adopt_orphans, run_command},
+    disk::{check_disk, check_reserve},
     error::Backoff,
     input_list::unpack_inputs,
     job_directory::{JobDirectory, remove_tree},
     member::abandon_if_suspect,
+    resources::count_memory_kills,
     run_transfers,
     scheduler::GiverRef,
     shard::{OutputRef, ShardRef, open_blob},
@@ -35,9 +33,10 @@ use crate::{
 const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A job ends after this long without a scheduler or a waiting client. That lets a client notice the failure.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
-/// A disk with less free space counts as full.
-const MIN_FREE_BYTES: u64 = 1 << 20;
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Limits the measurement of a job's files, which blocks on a stalled disk.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs jobs.
 #[tercet::interface(concurrent)]
@@ -57,6 +56,9 @@ pub struct Assignment {
     pub output: Gift<OutputRef>,
     /// Gives the outputs' home shards, and replaces references that have broken.
     pub giver: GiverRef,
+    /// The disk space that the job's files took in an attempt that was interrupted. A worker with less refuses the job.
+    #[serde(default)]
+    pub required_bytes: u64,
 }
 
 /// A worker that runs each command in a directory of its own, without a sandbox.
@@ -73,6 +75,7 @@ impl CommandWorker {
         // This fails if a command of a killed predecessor is still writing. The next start removes the rest.
         _ = remove_tree(directory);
         fs::create_dir_all(directory)?;
+        adopt_orphans()?;
         Ok(Self { directory: directory.canonicalize()?, slots: Semaphore::new(slot_count.get().into()) })
     }
 
@@ -81,45 +84,66 @@ impl CommandWorker {
         job: Job,
         inputs: Vec<(NodeId, ShardRef)>,
         giver: &GiverRef,
+        required_bytes: u64,
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
         let _slot = self.slots.acquire().await;
-        let check_space = || check_disk(self.directory.clone(), MIN_FREE_BYTES);
-        let has_started = AtomicBool::new(false);
+        self.check_disk().await?;
+        if required_bytes > 0 {
+            let check = check_reserve(self.directory.clone(), required_bytes).await;
+            check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
+        }
+        let started_directory = OnceLock::new();
         let run_job = async {
-            check_space().await?;
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone()).await?;
             try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
-            has_started.store(true, Ordering::Relaxed);
+            started_directory.get_or_init(|| directory.clone());
+            let memory_kill_count = count_memory_kills();
             let exit_code = run_command(&job, &directory).await?;
-            check_space().await?;
-            Ok((directory.describe_result(exit_code).await?, directory))
+            let has_memory_kill = count_memory_kills() != memory_kill_count;
+            self.check_disk().await?;
+            let mut result = directory.describe_result(exit_code).await?;
+            result.has_resource_failure |= has_memory_kill;
+            Ok((result, directory))
         };
         // What a command does on a full or stalled disk is not the job's result, even if its exit code is 0.
-        let monitor_space = async {
-            loop {
-                tokio::time::sleep(DISK_CHECK_INTERVAL).await;
-                check_space().await?;
-            }
-        };
-        let outputs: Result<_> = tokio::select! {
+        let outputs = tokio::select! {
             outputs = run_job => outputs,
-            failure = monitor_space => failure,
+            error = repeat_check(DISK_CHECK_INTERVAL, || check_disk(self.directory.clone(), 0)) => Err(error),
+            error = repeat_check(SPACE_SAMPLE_INTERVAL, || check_reserve(self.directory.clone(), 0)) => Err(error),
         };
-        outputs.map_err(|error| match error.is_transient() && has_started.load(Ordering::Relaxed) {
-            true => BuildError::Interrupted(error.to_string()),
-            false => error,
-        })
+        match (outputs, started_directory.get()) {
+            (Err(error), Some(directory)) if error.is_transient() => {
+                let size = tokio::time::timeout(MEASUREMENT_TIMEOUT, directory.measure_size()).await;
+                Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: size.unwrap_or(Ok(0))? })
+            }
+            (outputs, _) => outputs,
+        }
+    }
+
+    async fn check_disk(&self) -> Result<()> {
+        check_disk(self.directory.clone(), 0).await?;
+        check_reserve(self.directory.clone(), 0).await
+    }
+}
+
+/// Runs `check` after each `interval`, and returns its first error.
+async fn repeat_check<F: Future<Output = Result<()>>>(interval: Duration, check: impl Fn() -> F) -> BuildError {
+    loop {
+        tokio::time::sleep(interval).await;
+        if let Err(error) = check().await {
+            return error;
+        }
     }
 }
 
 impl Worker for CommandWorker {
-    async fn run(&self, Assignment { job, inputs, output, giver }: Assignment) -> Result<JobResult> {
+    async fn run(&self, Assignment { job, inputs, output, giver, required_bytes }: Assignment) -> Result<JobResult> {
         let inputs = Vec::from_iter(inputs.into_iter().map(|(shard_id, gift)| (shard_id, gift.accept())));
         let first_output = output.accept();
         let output = Mutex::new(first_output.clone());
         let run_job = async {
-            let (mut result, directory) = self.produce_outputs(job, inputs, &giver).await?;
+            let (mut result, directory) = self.produce_outputs(job, inputs, &giver, required_bytes).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
                 backoff.wait_after(error).await?;
@@ -148,10 +172,15 @@ async fn wait_for_abandonment(giver: &GiverRef, output: &Mutex<OutputRef>) -> Bu
             Err(_) if giver.state() == ReferenceState::Healthy => true,
             Err(_) => {
                 let elapsed = unconfirmed_since.get_or_insert_with(Instant::now).elapsed();
-                let Some(timeout) = ABANDONMENT_TIMEOUT.checked_sub(elapsed) else { break };
                 // A suspect shard is awaited, since no other node can answer.
+                let timeout = ABANDONMENT_TIMEOUT.saturating_sub(elapsed).max(JOB_CHECK_INTERVAL);
                 let call = output.lock().with_timeout(timeout).has_waiter();
-                matches!(call.await, Ok(Ok(true)))
+                match call.await {
+                    Ok(Ok(true)) => true,
+                    // The shard is asked once after the timeout, during which this process may have been paused.
+                    _ if elapsed > ABANDONMENT_TIMEOUT => break,
+                    _ => false,
+                }
             }
         };
         unconfirmed_since = unconfirmed_since.filter(|_| !is_needed);

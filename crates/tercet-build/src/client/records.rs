@@ -99,21 +99,23 @@ impl Client {
         };
         let is_different = !lookup.holder_ids.is_empty() && lookup.content.as_ref() != Some(&record.content);
         let copy_count = if is_different { REPLACEMENT_COPY_COUNT } else { CANDIDATE_COUNT };
-        let ranked_ids =
-            Vec::from_iter(rank_shards(&lookup.key.hash, &self.shards.members.list_ids()).take(copy_count));
-        let other_ids = lookup.holder_ids.iter().filter(|id| !ranked_ids.contains(id));
-        let results =
-            join_all(Vec::from_iter(ranked_ids.iter().chain(other_ids).copied()).into_iter().map(&write_copy)).await;
+        let mut ids = Vec::from_iter(rank_shards(&lookup.key.hash, &self.shards.members.list_ids()).take(copy_count));
+        let candidate_count = ids.len().min(CANDIDATE_COUNT);
+        ids.extend(Vec::from_iter(lookup.holder_ids.iter().filter(|id| !ids.contains(id))));
+        let results = join_all(ids.iter().copied().map(&write_copy)).await;
         // One candidate is enough to confirm the record, since a lookup asks them all.
-        let mut last_error = BuildError::Unavailable(format!("no shard can store the record of {} yet", lookup.key));
-        for (&id, result) in ranked_ids.iter().zip(results).take(CANDIDATE_COUNT) {
-            match result {
-                Ok(()) if self.shards.has_joined(id) => return Ok(()),
-                Ok(()) => {}
-                Err(error) => last_error = error,
-            }
+        if !(0..candidate_count).any(|index| results[index].is_ok() && self.shards.has_joined(ids[index])) {
+            let message = format!("no shard can store the record of {} yet", lookup.key);
+            return Err(results.into_iter().find_map(Result::err).unwrap_or(BuildError::Unavailable(message)));
         }
-        Err(last_error)
+        let discard_copy = async |id| {
+            let shard = get_member(&self.shards.members, id)?;
+            abandon_if_suspect(&shard, shard.discard_record(lookup.key, record.version)).await
+        };
+        let failed_ids = ids.into_iter().zip(results).filter(|(_, result)| result.is_err()).map(|(id, _)| id);
+        join_all(Vec::from_iter(failed_ids.filter(|id| lookup.holder_ids.contains(id))).into_iter().map(&discard_copy))
+            .await;
+        Ok(())
     }
 
     /// Returns whether a shard that can hold `key` has already outlasted the retries of a lookup, and is still down.

@@ -65,9 +65,9 @@ async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: b
         message: format!("the command exceeded its timeout of {:?}", job.timeout),
         details: Vec::new(),
     });
+    let is_cacheable = result.exit_code == 0 && !result.has_resource_failure && !action.do_not_cache;
     let result = convert_result(client, &command, &job, result).await?;
-    if result.exit_code == 0
-        && !action.do_not_cache
+    if is_cacheable
         && let Some(lookup) = lookup
         && let Err(error) = client.replace_record(&lookup, result.encode_to_vec().into()).await
     {

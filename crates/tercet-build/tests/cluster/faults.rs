@@ -128,3 +128,23 @@ async fn long_job_outlives_the_resubmissions_of_its_client() {
         run_without_scheduler(Signal::KILL, true)
     );
 }
+
+#[tokio::test]
+async fn job_without_a_scheduler_outlives_a_pause_of_its_worker() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let inject_faults = async |directory: &str| {
+        let (worker, shard) = (&cluster.workers[usize::from(directory.contains("worker-1"))], &cluster.shards[0]);
+        // The shard's pause keeps the worker from learning of the waiting client before its own.
+        for (process, signal, delay_s) in [
+            (shard, Signal::STOP, 0),
+            (&cluster.schedulers[0], Signal::KILL, 7),
+            (worker, Signal::STOP, 17),
+            (shard, Signal::CONT, 2),
+            (worker, Signal::CONT, 6),
+        ] {
+            process.send_signal(signal).unwrap();
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        }
+    };
+    assert_eq!(run_with_fault(client, inject_faults).await, (None, 1));
+}

@@ -326,3 +326,12 @@ async fn operation_continues_between_streams_that_reach_their_deadlines() {
     let response = read_response(operations).await;
     assert_eq!((response.cached_result, get_code(response), blocked.list_starts().len()), (false, Code::Ok, 1));
 }
+
+#[tokio::test]
+async fn result_that_reports_a_lack_of_resources_on_every_worker_is_not_cached() {
+    let gateway = GatewayFixture::start().await;
+    let command = create_shell_command("echo 'sort: write failed: No space left on device' >&2");
+    let action = gateway.upload_action(command, Default::default()).await;
+    assert_eq!(get_code(read_response(gateway.start_action(action.clone(), false).await).await), Code::Ok);
+    assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
+}

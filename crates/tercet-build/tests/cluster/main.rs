@@ -10,4 +10,5 @@ mod outages;
 mod placement;
 mod processes;
 mod records;
+mod resources;
 mod storage;

@@ -184,13 +184,13 @@ async fn cluster_stops_after_one_of_its_processes_has_ended() {
     cluster.stop().await.unwrap();
 }
 
-/// Runs a command after which its worker cannot read the job's files, as after it has filled the disk.
+/// Runs a command after which its worker cannot read the job's files.
 async fn count_starts_of_destructive_command() -> usize {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     let log = directory.path().join("starts");
     let error =
         client.execute_job(&create_job(&format!("echo >> {log:?}; rm ../stdout"), Vec::new(), &[])).await.unwrap_err();
-    assert!(matches!(error, BuildError::Interrupted(_)), "{error:?}");
+    assert!(matches!(error, BuildError::Interrupted { .. }), "{error:?}");
     fs::read(log).unwrap().len()
 }
 
@@ -203,4 +203,38 @@ async fn command_that_makes_every_worker_fail_starts_five_times() {
 #[should_panic(expected = "the command's own failure was taken for its worker's")]
 async fn command_that_makes_its_worker_fail_starts_once() {
     assert_eq!(count_starts_of_destructive_command().await, 1, "the command's own failure was taken for its worker's");
+}
+
+#[tokio::test]
+async fn search_keeps_each_answer_while_shards_restart_in_turn() {
+    let Fixture { client, cluster, .. } = &mut Fixture::start_shards(2).await;
+    let digests = [hash_text("absent")];
+    cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    let (blobs, ()) = tokio::join!(client.find_blobs(&digests), async {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        cluster.shards[1].send_signal(Signal::STOP).unwrap();
+        cluster.shards[0].send_signal(Signal::CONT).unwrap();
+    });
+    assert!(blobs.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn cluster_and_shard_run_with_their_output_on_a_full_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let spawn_role = |role, arguments: &[&str]| {
+        let open_full_device = || fs::File::options().write(true).open("/dev/full").unwrap();
+        let mut command = create_command(role);
+        command.arg(directory.path().join(role)).args(arguments).env("RUST_LOG", "debug");
+        command.stdout(open_full_device()).stderr(open_full_device()).kill_on_drop(true).spawn().unwrap()
+    };
+    let arguments = ["--shards=1", "--workers=1", "--schedulers=1", "--listen=127.0.0.1:0"];
+    let mut processes =
+        [spawn_role("shard", &[]), spawn_role("cluster", &arguments[..3 + usize::from(cfg!(feature = "gateway"))])];
+    let read_pid =
+        || fs::read_to_string(directory.path().join("cluster/scheduler-0/node.pid")).ok()?.trim().parse().ok();
+    wait_until(|| read_pid().is_some() && directory.path().join("shard/administration.uri").exists()).await;
+    let pid = read_pid().unwrap();
+    kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    wait_until(|| read_pid().is_some_and(|new_pid| new_pid != pid)).await;
+    assert!(processes.iter_mut().all(|process| process.try_wait().unwrap().is_none()));
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tercet_build::Job;
 
 use crate::fixture::*;
@@ -81,4 +81,47 @@ async fn command_that_a_service_manager_terminates_runs_again() {
     let script = format!("mkdir {:?} || exit 0; kill -s TERM $PPID $$", directory.path().join("first"));
     let execution = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap();
     assert_eq!((execution.result.exit_code, execution.attempt_count), (0, Some(2)));
+}
+
+#[tokio::test]
+async fn daemon_ends_when_its_supervisor_is_killed() {
+    let (Fixture { client, directory, .. }, neighbor) = (&Fixture::start().await, BlockedJob::new());
+    let pid_path = directory.path().join("pid");
+    let mut job = create_daemon_job(&pid_path, "kill -s KILL $PPID; sleep 90");
+    job.arguments[2].insert_str(0, &format!("[ ! -e {pid_path:?} ] || exit 0; "));
+    // Each worker also runs another job, whose processes must survive.
+    let (neighbors, ()) =
+        tokio::join!(futures_util::future::join_all([0; 2].map(|_| client.execute_job(&neighbor.job))), async {
+            wait_until(|| neighbor.list_starts().len() == 2).await;
+            let execution = client.execute_job(&job).await.unwrap();
+            assert_eq!((execution.attempt_count, is_running(&pid_path)), (Some(2), false));
+            neighbor.unblock();
+        });
+    assert!(neighbors.into_iter().all(|execution| execution.unwrap().attempt_count == Some(1)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "standard output is not a regular file")]
+async fn command_can_synchronize_its_standard_output() {
+    let Fixture { client, .. } = &Fixture::start().await;
+    let result = client.execute_job(&create_job("echo a | dd conv=fsync", Vec::new(), &[])).await.unwrap().result;
+    assert_eq!(result.exit_code, 0, "standard output is not a regular file");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the daemon has outlived its job")]
+async fn daemon_ends_when_its_supervisor_and_worker_are_killed() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    let pid_path = directory.path().join("pid");
+    // The stop keeps either from acting on the other's end.
+    let script = "ids=\"$PPID $(cat ../../../node.pid)\"; kill -s STOP $ids; kill -s KILL $ids";
+    let mut job = create_daemon_job(&pid_path, script);
+    job.arguments[2].insert_str(0, &format!("[ ! -e {pid_path:?} ] || exit 0; "));
+    client.execute_job(&job).await.unwrap();
+    let has_survived = is_running(&pid_path);
+    if has_survived {
+        let pid = fs::read_to_string(&pid_path).unwrap().trim().parse().unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
+    }
+    assert!(!has_survived, "the daemon has outlived its job");
 }

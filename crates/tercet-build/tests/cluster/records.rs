@@ -72,3 +72,24 @@ async fn conflicting_records_without_versions_are_a_miss() {
     fs::write(locate_record(&fixture, 0, key), "after a downgrade").unwrap();
     assert_eq!(fixture.client.read_record(key).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn damaged_copy_that_cannot_be_replaced_does_not_hide_a_later_record() {
+    let (fixture, key) = (Fixture::start_shards(2).await, hash_text("key"));
+    // A directory cannot be read, replaced or unlinked, also by root.
+    fs::create_dir_all(locate_record(&fixture, 0, key).join("entry")).unwrap();
+    fixture.client.write_record(key, "record".into()).await.unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap().as_deref(), Some(&b"record"[..]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced record has returned")]
+async fn replaced_record_does_not_return_when_every_shard_is_restored() {
+    let (fixture, key) = (Fixture::start().await, hash_text("key"));
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    let copy = fs::read(locate_record(&fixture, 0, key)).unwrap();
+    fixture.client.write_record(key, "new".into()).await.unwrap();
+    fs::write(locate_record(&fixture, 0, key), copy).unwrap();
+    let record = connect_client(&fixture.cluster).await.read_record(key).await.unwrap();
+    assert!(record.is_none_or(|record| record == "new"), "the replaced record has returned");
+}

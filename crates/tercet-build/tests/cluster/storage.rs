@@ -125,3 +125,17 @@ async fn new_node_leaves_its_stopped_neighbors_their_ports() {
         assert!(matches!(uri.addresses(), [Address::Ip(address)] if address.port() >= 32_000), "{uri:?}");
     }
 }
+
+#[tokio::test]
+async fn node_without_a_port_listens_on_the_advertised_one() {
+    let (directory, node) = (tempfile::tempdir().unwrap(), tercet::Node::bind("127.0.0.1:0").await.unwrap());
+    // The port stays reserved on the first address, and the shard uses it on another.
+    let [Address::Ip(address)] = node.publish_administration("administration").unwrap().addresses()[..] else {
+        panic!()
+    };
+    let mut command = create_command("shard");
+    command.arg(directory.path()).args(["--listen=127.0.0.2:0", &format!("--advertise=127.0.0.2:{}", address.port())]);
+    let _shard = command.stdout(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    wait_until(|| directory.path().join("node.uri").exists()).await;
+    node.connect::<Reference>(&load_uris(&[directory.path().into()]).unwrap()[0]).await.unwrap();
+}

@@ -1,0 +1,71 @@
+//! What a command does when its machine lacks a resource is not its result.
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tercet::{Node, ReplicaSet, Uri};
+use tercet_build::{
+    BuildError, JobResult,
+    cluster::list_uri_files,
+    role::{load_uris, watch_members},
+    scheduler::{LeastLoadScheduler, SchedulerRef},
+    worker::{Assignment, Worker, WorkerRef},
+};
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn command_that_reports_a_lack_of_resources_runs_on_another_worker() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    for (index, message) in ["sort: No space left on device", "fork: Cannot allocate memory"].iter().enumerate() {
+        let marker = directory.path().join(format!("first-{index}"));
+        let script = format!(
+            "if [ -e {marker:?} ]; then [ $(cat {marker:?}) != ${{PWD%/*/*}} ]; printf correct; \
+             else echo ${{PWD%/*/*}} > {marker:?}; echo '{message}' >&2; fi"
+        );
+        let execution = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap();
+        assert_eq!((execution.result.stdout.digest, execution.attempt_count), (hash_text("correct"), Some(2)));
+    }
+}
+
+/// Reports that its first job has filled an enormous disk, and leaves `members` to `other_uris`.
+struct FilledWorker {
+    members: ReplicaSet<WorkerRef>,
+    other_uris: Vec<Uri>,
+}
+
+impl Worker for FilledWorker {
+    async fn run(&self, _: Assignment) -> Result<JobResult, BuildError> {
+        self.members.follow_uris(futures_util::stream::iter([self.other_uris.clone()]));
+        wait_until(|| self.members.list_ids().len() == self.other_uris.len()).await;
+        Err(BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 1 << 60 })
+    }
+}
+
+#[tokio::test]
+async fn job_that_has_filled_a_disk_does_not_start_on_a_smaller_one() {
+    let (Fixture { cluster, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    let (worker_node, node) = (Node::bind("127.0.0.1:0").await.unwrap(), Node::bind("127.0.0.1:0").await.unwrap());
+    let (members, other_uris) = (ReplicaSet::new(&node, []), load_uris(&list_uri_files(&cluster.workers)).unwrap());
+    let worker = WorkerRef::new(&worker_node, FilledWorker { members: members.clone(), other_uris });
+    members.follow_uris(futures_util::stream::iter([vec![worker_node.publish("worker", &worker).unwrap()]]));
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, members));
+    blocked.unblock();
+    let result = scheduler.execute(0, blocked.job.clone()).timeout(blocked.job.timeout).await.unwrap();
+    assert!(matches!(result, Err(BuildError::InsufficientSpace(_))), "{result:?}");
+    assert_eq!(blocked.list_starts(), []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the machine's failure became the result")]
+async fn command_that_hides_a_lack_of_memory_has_no_result() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    for name in ["worker-0", "worker-1"] {
+        let pid = std::fs::read_to_string(directory.path().join(name).join("node.pid")).unwrap();
+        let limit = Rlimit { current: Some(1 << 30), maximum: Some(1 << 30) };
+        prlimit(Pid::from_raw(pid.trim().parse().unwrap()), Resource::Data, limit).unwrap();
+    }
+    let job = create_job("dd if=/dev/zero bs=1500M count=1 2>/dev/null | wc -c", Vec::new(), &[]);
+    let is_wrong =
+        client.execute_job(&job).await.is_ok_and(|execution| execution.result.stdout.digest == hash_text("0\n"));
+    assert!(!is_wrong, "the machine's failure became the result");
+}
