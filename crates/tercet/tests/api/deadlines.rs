@@ -129,7 +129,10 @@ trait Relay {
         let (pipelined, call) = (call.pipeline(), keeps_call.then_some(call));
         pipelined.closed().await;
         drop(call);
+        // This gift is usually made before the host reports the drop, so it needs the call's waiver.
+        let certificate = target.issue_certificate(context.node().id()).await.unwrap();
         barrier.append_after_permit(0).await?;
+        context.node().redeem::<ServiceRef>(certificate).append(3).await?;
         Ok(ServiceRef::new(context.node(), Server::default()).append_to(target, 2).await?.unwrap())
     }
 
@@ -319,7 +322,7 @@ async fn pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_referenc
         wait_until(|| host.node.statistics().counters.calls_expired == 1).await;
         barrier.permits.add_permits(1);
         host.server.permits.add_permits(1);
-        assert_eq!(call.await?, Ok(2));
+        assert_eq!(call.await?, Ok(3));
         assert!(host.server.stored.lock().unwrap().is_some(), "keeps_call = {keeps_call}");
     }
     Ok(())
