@@ -10,6 +10,7 @@ use pyo3::import_exception;
 use pyo3::prelude::*;
 use pyo3::types::{PyTuple, PyType};
 use tercet::{CallError, ReferenceError};
+use tercet_proto::redact_secrets;
 
 import_exception!(tercet, ApplicationError);
 import_exception!(tercet, BrokenReferenceError);
@@ -39,6 +40,11 @@ impl Error {
 
     pub fn from_file(path: &Path, error: io::Error) -> Self {
         Self::File(error.kind(), format!("{path:?}: {error}"))
+    }
+
+    /// For the path of a key or URI, in place of which a program may pass the secret itself.
+    pub fn from_secret_file(path: &Path, error: io::Error) -> Self {
+        Self::File(error.kind(), redact_secrets(&format!("{path:?}: {error}")))
     }
 }
 

@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use tercet::{Address, Config, ConfigError, Node, NodeId, StartError, Uri};
+use tercet_proto::redact_secrets;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, to_value_error};
@@ -57,8 +58,9 @@ impl NativeNode {
             builder = builder.peer_filter(move |id| ids.read().contains(&id));
         }
         if let Some(listen) = listen {
-            let address =
-                listen.parse().map_err(|_| to_value_error(format!("listen must be IP:PORT, got {listen:?}")))?;
+            let address = listen
+                .parse()
+                .map_err(|_| to_value_error(format!("listen must be IP:PORT, got {:?}", redact_secrets(listen))))?;
             builder = builder.listen(address);
         }
         for address in advertise {
@@ -161,13 +163,17 @@ fn parse_node_ids(texts: &Bound<'_, PyAny>) -> PyResult<HashSet<NodeId>> {
 /// Atomically writes a URI to a file with mode 0600. It replaces a file at `path`.
 #[pyfunction]
 pub fn save_uri(uri: &str, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> PyResult<()> {
-    Ok(uri.parse::<Uri>().map_err(to_value_error)?.save(&path).map_err(|error| Error::from_file(&path, error))?)
+    Ok(uri
+        .parse::<Uri>()
+        .map_err(to_value_error)?
+        .save(&path)
+        .map_err(|error| Error::from_secret_file(&path, error))?)
 }
 
 /// Reads a URI from a file.
 #[pyfunction]
 pub fn load_uri(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<String, Error> {
-    Ok(Uri::load(&path).map_err(|error| Error::from_file(&path, error))?.expose())
+    Ok(Uri::load(&path).map_err(|error| Error::from_secret_file(&path, error))?.expose())
 }
 
 /// Reads a configuration from a dictionary or from the path of a TOML file.
@@ -210,18 +216,18 @@ impl NodeKey {
     /// Reads a key file.
     #[staticmethod]
     fn load(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
-        tercet::NodeKey::load(&path).map(Self).map_err(|error| Error::from_file(&path, error))
+        tercet::NodeKey::load(&path).map(Self).map_err(|error| Error::from_secret_file(&path, error))
     }
 
     /// Reads a key file, after creating it with a new key if it does not exist.
     #[staticmethod]
     fn load_or_generate(#[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
-        tercet::NodeKey::load_or_generate(&path).map(Self).map_err(|error| Error::from_file(&path, error))
+        tercet::NodeKey::load_or_generate(&path).map(Self).map_err(|error| Error::from_secret_file(&path, error))
     }
 
     /// Creates a key file with mode 0600. Raises `FileExistsError` if `path` exists.
     fn save(&self, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<(), Error> {
-        self.0.save(&path).map_err(|error| Error::from_file(&path, error))
+        self.0.save(&path).map_err(|error| Error::from_secret_file(&path, error))
     }
 
     /// The node ID, which is the public key.

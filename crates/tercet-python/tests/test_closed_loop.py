@@ -1,6 +1,7 @@
 """Objects whose event loop is closed without a cancellation of its tasks."""
 
 import asyncio
+from collections.abc import AsyncIterator
 
 import pytest
 
@@ -43,3 +44,21 @@ def test_call_on_a_closed_loop_ends_and_lets_later_ones_start(call_state: str) -
             call.wait()
         assert error.type is (tercet.OutcomeUnknownError if call_state == "running" else tercet.NotExecutedError)
         assert reference.list_events().wait() == (["started", "ended"] if call_state == "running" else [])
+
+
+@pytest.mark.timeout(20)
+def test_message_stream_of_a_closed_loop_fails() -> None:
+    async def generate_messages() -> AsyncIterator[int]:
+        yield 1
+        await asyncio.sleep(60)
+
+    async def open_stream() -> tercet.MessageStream[int]:
+        stream = tercet.MessageStream(generate_messages())
+        assert await anext(stream) == 1
+        return stream
+
+    loop = asyncio.new_event_loop()
+    stream = loop.run_until_complete(open_stream())
+    loop.close()
+    with pytest.raises(tercet.StreamError, match="interrupted"):
+        next(stream)

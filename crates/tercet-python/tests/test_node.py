@@ -1,14 +1,18 @@
 """Keys, configuration, interface definitions and the example."""
 
 import hashlib
+import logging
+import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 import tercet
 from objects import Service
+from tercet._logging import _forward_events
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 
@@ -90,3 +94,28 @@ async def test_handle_follows_a_host_that_drains_and_restarts(tmp_path: Path, cl
     async with tercet.Node(first.addresses[0], key=tercet.NodeKey.load_or_generate(key_path)) as second:
         second.publish("service", second.host(Service()))
         assert await (await handle.ready()).append(entry="new") == ["new"]
+
+
+@pytest.mark.parametrize("function", [tercet.Node, tercet.NodeKey.load, tercet.load_uri, tercet.unwrap_result])
+async def test_error_repeats_no_misplaced_secret(
+    host: tercet.Node, tmp_path: Path, function: Callable[[str], object]
+) -> None:
+    tercet.NodeKey.generate().save(tmp_path / "key")
+    for text in [(tmp_path / "key").read_text().strip(), host.publish("service", host.host(Service()))]:
+        with pytest.raises((OSError, TypeError, ValueError)) as error:
+            function(text)
+        assert text[-40:-20] not in str(error.value)
+
+
+def test_exception_in_a_log_filter_loses_only_its_line(caplog: pytest.LogCaptureFixture) -> None:
+    def check_record(record: logging.LogRecord) -> bool:
+        if record.getMessage() == "first":
+            raise RuntimeError("the filter has failed")
+        return record.getMessage() == "second"
+
+    receiver, sender = socket.socketpair(type=socket.SOCK_DGRAM)
+    with receiver, sender, caplog.filtering(check_record):
+        for line in [b"WARN first", b"WARN second", b""]:
+            sender.send(line)
+        _forward_events(receiver)
+    assert caplog.messages == ["second"]

@@ -46,7 +46,7 @@ def unwrap_result(result: Any) -> Any:
             return value
         case {"Err": value} if len(result) == 1:
             raise ApplicationError(value)
-    raise TypeError(f"result must be {{'Ok': value}} or {{'Err': value}}, got {result!r:.100}")
+    raise TypeError(f"result must be {{'Ok': value}} or {{'Err': value}}, got a value of type {type(result).__name__}")
 
 
 def format_exception(error: BaseException) -> str:

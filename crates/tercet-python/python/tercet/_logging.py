@@ -3,6 +3,7 @@
 import logging
 import socket
 import threading
+from contextlib import suppress
 from functools import cache
 
 from tercet._native import open_log_socket
@@ -23,4 +24,5 @@ def _forward_events(receiver: socket.socket) -> None:
     logger = logging.getLogger("tercet")
     while line := receiver.recv(_MAX_LINE_BYTES):
         level, _, message = line.decode(errors="replace").partition(" ")
-        logger.log(_LEVELS[level], "%s", message)
+        with suppress(Exception):  # From a filter or handler. Later lines must still arrive.
+            logger.log(_LEVELS[level], "%s", message)

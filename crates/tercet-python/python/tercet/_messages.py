@@ -5,9 +5,11 @@ import inspect
 import logging
 import threading
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from tercet._errors import ApplicationError, format_exception
+from tercet._errors import ApplicationError, ForkedProcessError, format_exception
+from tercet._event_loop import get_driver
 from tercet._native import MessageReader, MessageWriter, Operation
 
 T = TypeVar("T")
@@ -19,7 +21,7 @@ _CLOSE_DELAY_SECONDS = 0.5
 _INTERRUPTED_MESSAGE = "the source of the MessageStream was interrupted"
 
 _logger = logging.getLogger("tercet")
-_tasks: set[asyncio.Task[None]] = set()
+_source_tasks: set["_SourceTask"] = set()
 
 
 class MessageStream(MessageReader, Generic[T]):
@@ -38,9 +40,7 @@ class MessageStream(MessageReader, Generic[T]):
         writer, frames = MessageWriter.pipe()
         self._set_frames(frames)
         if isinstance(source, AsyncIterable):
-            task = asyncio.get_running_loop().create_task(_send_until_closed(aiter(source), writer))
-            _tasks.add(task)
-            task.add_done_callback(_tasks.discard)
+            _SourceTask(aiter(source), writer)
         else:
             _BlockingSource(iter(source), writer).start_threads()
 
@@ -102,6 +102,20 @@ class _BlockingSource:
     def _close_source(self) -> None:
         if hasattr(self._source, "close") and self._close_permit.acquire(blocking=False):
             self._source.close()
+
+
+class _SourceTask:
+    """Keeps the task of an asynchronous source, and fails its stream if the event loop is closed first."""
+
+    def __init__(self, source: AsyncIterator[object], writer: MessageWriter) -> None:
+        get_driver().close_listeners.add(self)
+        self._writer, self._task = writer, asyncio.create_task(_send_until_closed(source, writer))
+        _source_tasks.add(self)
+        self._task.add_done_callback(lambda _: _source_tasks.discard(self))
+
+    def handle_loop_close(self) -> None:
+        with suppress(ForkedProcessError):
+            self._writer.abort(_INTERRUPTED_MESSAGE)
 
 
 async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> None:
