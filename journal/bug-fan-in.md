@@ -6,8 +6,7 @@ Found by the model that tested authority. Of 200 gifts of one host from 200 give
 none was complete. Nothing bounded their number. Lookups did the same every 250 ms while a host was silent.
 
 **Fix.** A partition has at most four handshakes under way with one address of a host, and all partitions together at most half of
-`max_sessions_per_peer`. Further capabilities wait for whichever ends first, which costs their first calls a round trip. A lookup
-through a DNS name still starts its own, because the name may lead elsewhere by then.
+`max_sessions_per_peer`. Further capabilities wait for whichever ends first, which costs their first calls a round trip.
 
 **Test.** `stay_within_the_hosts_session_limit_with_the_gifts_of_many_givers` and
 `stay_within_the_hosts_session_limit_with_lookups_during_its_silence`

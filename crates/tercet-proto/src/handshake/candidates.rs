@@ -135,12 +135,23 @@ impl Candidates {
             self.started_count += 1;
             match address.clone() {
                 Address::Ip(address) => self.add_candidate(context, address),
-                Address::Name { host, port } => {
-                    self.unresolved_count += 1;
-                    context.shared.resolutions.push_back(IoEvent::Resolve { session: self.id, host, port });
-                }
+                Address::Name { host, port } => self.start_resolution(context, host, port),
             }
         }
+    }
+
+    /// Adds the addresses that the names have gained. Does nothing while a resolution is under way.
+    pub fn resolve_names_again(&mut self, context: &mut Context) {
+        for index in 0..if self.unresolved_count == 0 { self.started_count } else { 0 } {
+            if let Address::Name { host, port } = self.addresses[index].clone() {
+                self.start_resolution(context, host, port);
+            }
+        }
+    }
+
+    fn start_resolution(&mut self, context: &mut Context, host: String, port: u16) {
+        self.unresolved_count += 1;
+        context.shared.resolutions.push_back(IoEvent::Resolve { session: self.id, host, port });
     }
 
     pub fn handle_resolved(&mut self, context: &mut Context, addresses: &[SocketAddr]) {

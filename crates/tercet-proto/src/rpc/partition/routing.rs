@@ -11,11 +11,9 @@ use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::Origin;
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
 use crate::timers::{PROBE_INTERVAL, scale};
-use crate::{
-    Address, Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited,
-};
+use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
 
-/// A lookup does not wait for an older handshake, since its name may lead to another address by now.
+/// The name of an older handshake may lead to another address by now. A lookup starts its own, or has it resolved again.
 const MAX_JOINABLE_AGE: Duration = scale(PROBE_INTERVAL, 1, 4);
 
 /// The handshakes that a partition has under way with one address of a host. Each can become a session, which lives as
@@ -34,8 +32,9 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
     let key = match select_session(partition, id) {
         Some(Selection::Use(key)) => key,
         Some(Selection::WaitFor(keys)) => {
-            keys.into_iter()
-                .for_each(|key| _ = partition.update_context(key, |context| context.imports.add_waiter(id)));
+            for key in keys {
+                partition.update_context(key, |context| wait_for_handshake(context, id));
+            }
             return;
         }
         None => match start_session(partition, id) {
@@ -44,6 +43,13 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
         },
     };
     partition.update_context(key, |context| imports::present_capability(context, id));
+}
+
+fn wait_for_handshake(context: &mut Context, id: ReferenceId) {
+    context.imports.add_waiter(id);
+    if context.peer.dial.as_ref().is_some_and(|dial| dial.started_at + MAX_JOINABLE_AGE < context.tables.now) {
+        context.link.update_initiator(|initiator, context| initiator.candidates.resolve_names_again(context));
+    }
 }
 
 /// Adds a session that a peer has started. Its first message may be a replay, so it closes no other session of that peer.
@@ -184,9 +190,7 @@ fn select_session(partition: &Partition, id: ReferenceId) -> Option<Selection> {
     }
     // All partitions together stay within half of the host's limit, if that equals this node's.
     let share = tables.config.max_sessions_per_peer / 2 / usize::from(tables.outbox.partition_count);
-    let resolves_name = matches!(origin, Origin::Publication(_))
-        && capability.addresses().iter().any(|address| matches!(address, Address::Name { .. }));
-    must_wait |= !resolves_name && handshakes.len() >= share.clamp(1, MAX_PARALLEL_HANDSHAKES);
+    must_wait |= handshakes.len() >= share.clamp(1, MAX_PARALLEL_HANDSHAKES);
     selection.or(must_wait.then_some(Selection::WaitFor(handshakes)))
 }
 

@@ -304,6 +304,43 @@ fn stay_within_the_hosts_session_limit_with_lookups_during_its_silence() {
     assert_eq!(states, [const { Poll::Ready(Ok(())) }; 12]);
 }
 
+/// Looks a URI up every 300 ms while its name leads to a silent address, and once more after it leads to `HOST`.
+fn look_up_name_during_silence(silent_index: usize) -> (Network, [ReferenceId; 12]) {
+    let mut network = Network::new(&Config { max_sessions_per_peer: 8, ..Config::default() });
+    network.publish_object(HOST);
+    let uri = Uri::new(&NodeKey::from_bytes([HOST as u8; 32]), "object", ["host.test:1".parse().unwrap()]);
+    network.isolated = Some(silent_index);
+    let references = std::array::from_fn(|index| {
+        network.run_for(Duration::from_millis(300));
+        network.isolated = network.isolated.filter(|_| index < 11);
+        let (address, caller) = (create_address(network.isolated.unwrap_or(HOST)), &mut network.endpoints[CALLER]);
+        let reference = caller.connect(&uri);
+        caller.handle_timeout();
+        while let Some(event) = caller.poll_io_event() {
+            if let IoEvent::Resolve { session, .. } = event {
+                caller.handle_resolved(session, vec![address]);
+            }
+        }
+        reference
+    });
+    (network, references)
+}
+
+#[test]
+fn stay_within_the_hosts_session_limit_with_lookups_through_a_name() {
+    let (mut network, references) = look_up_name_during_silence(HOST);
+    network.run_for(Duration::from_secs(5));
+    let states = references.map(|id| network.endpoints[CALLER].reference(id).poll_ready());
+    assert_eq!(states, [const { Poll::Ready(Ok(())) }; 12]);
+}
+
+#[test]
+fn resolve_a_name_again_for_a_lookup_that_waits_for_other_handshakes() {
+    let (mut network, [.., reference]) = look_up_name_during_silence(HOST + 1);
+    network.run_for(Duration::from_millis(50));
+    assert_eq!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Ok(())));
+}
+
 #[test]
 fn refuse_all_waiting_certificates_that_one_refusal_shows_to_be_stale() {
     for is_restarted in [true, false] {
