@@ -14,7 +14,7 @@ pub enum Health {
     /// The node accepts sessions and calls.
     #[display("serving")]
     Serving,
-    /// The node has used at least 90% of a node-wide limit.
+    /// The node has used at least 90% of a node-wide limit, or 80% of `max_references`.
     #[display("overloaded: {used} of {limit} = {maximum}")]
     Overloaded {
         /// The name of the setting in [`Config`](crate::Config).
@@ -112,13 +112,14 @@ impl Node {
         }
         let (statistics, config) = (self.statistics(), self.config());
         let usage = [
-            ("max_sessions", statistics.session_count, config.max_sessions),
-            ("max_references", statistics.hosted_reference_count, config.max_references),
-            ("max_buffered_bytes", statistics.buffered_bytes, config.max_buffered_bytes),
-            ("max_queued_handshakes", statistics.queued_handshake_count, config.max_queued_handshakes),
+            ("max_sessions", statistics.session_count, config.max_sessions, 10),
+            // This is 90% of the 8/9 that the holders of one URI can take.
+            ("max_references", statistics.hosted_reference_count, config.max_references, 5),
+            ("max_buffered_bytes", statistics.buffered_bytes, config.max_buffered_bytes, 10),
+            ("max_queued_handshakes", statistics.queued_handshake_count, config.max_queued_handshakes, 10),
         ];
-        match usage.into_iter().find(|&(_, used, maximum)| used >= maximum - maximum / 10) {
-            Some((limit, used, maximum)) => Health::Overloaded { limit: limit.into(), used, maximum },
+        match usage.into_iter().find(|&(_, used, maximum, margin_divisor)| used >= maximum - maximum / margin_divisor) {
+            Some((limit, used, maximum, _)) => Health::Overloaded { limit: limit.into(), used, maximum },
             None => Health::Serving,
         }
     }

@@ -85,3 +85,17 @@ async fn handler_in_any_partition_sets_the_health_of_its_node() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn health_is_overloaded_before_the_holders_of_one_uri_are_refused() -> Result<()> {
+    let host = start_node_with(Config { max_references: 400, ..Config::default() }).await;
+    let (uri, mut children) = (publish_server(&host), Vec::new());
+    let service: ServiceRef = start_node().await.connect(&uri).await?;
+    while host.check_health() == Health::Serving {
+        children.push(service.create_child().await?);
+        children[children.len() - 1].ready().await?;
+    }
+    assert!(children.len() > 300, "{}", children.len());
+    assert_contains(host.check_health(), "max_references = 400");
+    Ok(())
+}
