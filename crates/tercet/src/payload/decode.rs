@@ -231,9 +231,9 @@ impl<'a> Decoder<'a> {
             Token::Array(count) => remaining_bytes.min(*count),
             Token::Map(count) => remaining_bytes.min(count.saturating_mul(2)),
             // Bytes count only where a peer can make many handlers keep them. A byte has no allocation of its own, which
-            // doubles the memory of a short string.
+            // doubles the memory of a short string. The limit leaves room for the values around 8 MiB.
             Token::Extension(BYTE_SEQUENCE_TYPE, range) if self.is_arguments && !fills_serde_buffer::<V>() => {
-                range.len().div_ceil(2)
+                (range.len() - range.len() / 64).div_ceil(2)
             }
             Token::Extension(REFERENCE_TYPE | STREAM_TYPE, _) => MARKER_VALUE_COUNT,
             Token::Extension(SOME_NIL_TYPE, _) => 1,

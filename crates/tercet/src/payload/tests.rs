@@ -271,10 +271,10 @@ fn only_untyped_values_are_limited_in_number() {
     let nils = |count: u32| [&[0xdd], &count.to_be_bytes()[..], &vec![0xc0; count as usize]].concat();
     assert!(decode::<Value>(&nils(limit)).is_ok());
     assert!(decode::<Vec<()>>(&nils(limit + 1)).is_ok());
-    assert!(decode_arguments::<Value>(encode(&vec![7_u8; 5_000_000])).is_ok());
+    assert!(decode_arguments::<Value>(encode(&(1, Ok::<_, ()>(vec![7_u8; 8 << 20])))).is_ok());
     assert!(decode::<Value>(&nils(limit + 1)).is_err());
     let halves = [vec![0x92], nils(limit / 2), nils(limit / 2)].concat();
-    for payload in [nils(limit + 1), halves, encode(&vec![7_u8; 2 * limit as usize + 1])] {
+    for payload in [nils(limit + 1), halves, encode(&vec![7_u8; 33 << 18])] {
         assert!(decode_arguments::<Value>(payload).err().unwrap().contains("more than 4194304 values"));
     }
     let Ok(Value::Array(elements)) = decode(&encode(&[()])) else { panic!("expected an array") };
