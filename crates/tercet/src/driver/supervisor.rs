@@ -36,7 +36,8 @@ pub struct ShutdownReport {
     pub outgoing_call_count: usize,
     /// Byte streams and large messages in transfer.
     pub stream_count: usize,
-    /// Sessions whose peer had not acknowledged a reply, a gift or a revocation, and so may not have received it.
+    /// Sessions whose peer had not acknowledged a reply, a gift, a revocation or a detached call, and so may not have
+    /// received it.
     pub unacknowledged_session_count: usize,
 }
 

@@ -431,7 +431,7 @@ impl Endpoint {
     /// [`Endpoint::count_unacknowledged_sessions`] counts, unless the peer's port is closed. False until
     /// [`Endpoint::poll_event`] is drained.
     pub fn is_drained(&self) -> bool {
-        self.0.tables.calls.pending_count == 0 && self.0.sessions.total_load.busy_count == 0 && !self.0.is_pending()
+        self.0.tables.calls.is_drained() && self.0.sessions.total_load.busy_count == 0 && !self.0.is_pending()
     }
 
     /// Releases and breaks every reference, and closes every session.
@@ -445,6 +445,7 @@ impl Endpoint {
         self.0.update_all_sessions(|session| session.stop_serving());
         self.0.run_tasks();
         self.0.update_all_sessions(|session| session.close(SessionError::Shutdown));
+        self.0.tables.close_revokers();
     }
 
     /// Whether, after [`Endpoint::close`], every peer was told or given up on.

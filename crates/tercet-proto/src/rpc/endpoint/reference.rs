@@ -62,7 +62,8 @@ impl<'a> ReferenceHandle<'a> {
 
     /// Pending while a certificate waits for a reading of the host's clock. [`Event::ReferenceChanged`] follows.
     pub fn poll_host_clock(&self) -> Poll<()> {
-        if self.partition.tables.references[self.id].awaits_host_clock { Poll::Pending } else { Poll::Ready(()) }
+        let reference = &self.partition.tables.references[self.id];
+        if reference.awaits_host_clock && reference.error().is_none() { Poll::Pending } else { Poll::Ready(()) }
     }
 
     /// While set, a draining host waits for further calls on the reference, for up to `handoff_timeout`.

@@ -7,9 +7,9 @@ use crate::io::SessionKey;
 use crate::rpc::certificate::Claims;
 use crate::rpc::frame::RevokedSerials;
 use crate::rpc::ids::RevokerId;
-use crate::rpc::partition::{ImportMessage, Tables, Task};
+use crate::rpc::partition::{ImportMessage, Phase, Tables, Task};
 use crate::time::Timer;
-use crate::{Event, ReferenceError, Time};
+use crate::{Event, ReferenceError, SessionError, Time};
 
 #[derive(Default)]
 pub(in crate::rpc) struct Revokers {
@@ -103,8 +103,17 @@ impl Tables {
         self.outbox.emit(Event::Revoked { revoker: id, result: Err(error) });
     }
 
+    /// Ends the waits for a revocation, since no timer runs after the node has closed.
+    pub fn close_revokers(&mut self) {
+        self.revokers.entries.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.report_revocation(id));
+    }
+
     fn report_revocation(&mut self, id: RevokerId) {
         let Some(revoker) = self.revokers.entries.get_mut(&id) else { return };
+        if self.phase == Phase::Closed && !revoker.hosts.is_empty() {
+            revoker.hosts.clear();
+            revoker.result = Err(ReferenceError::Session(SessionError::LocalShutdown));
+        }
         if revoker.hosts.is_empty() && revoker.timer.deadline().is_some() {
             self.holder_timers.disarm(&mut revoker.timer, HolderTimer::Revoker(id));
             self.outbox.emit(Event::Revoked { revoker: id, result: revoker.result.clone() });

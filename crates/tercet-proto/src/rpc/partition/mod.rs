@@ -18,8 +18,8 @@ pub(super) use self::outbox::Outbox;
 use self::sessions::Sessions;
 pub use self::tables::Phase;
 pub(super) use self::tables::{Tables, TimerKey};
-use super::frame::ExportFrame;
-use super::holder::Evidence;
+use super::frame::{CallUpdate, ExportFrame};
+use super::holder::{Evidence, State};
 use super::ids::CallName;
 use super::node::{NodeState, Rights};
 use super::session::{ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports};
@@ -183,7 +183,12 @@ impl Partition {
             Task::UpdateCall(id, position, update) => {
                 let Some(route) = self.tables.references.get(id).and_then(|held| held.route) else { return };
                 let frame = ExportFrame::UpdateCall { call: CallName { reference: route.number, position }, update };
-                self.update_context(route.session, |context| context.send(&frame));
+                self.update_context(route.session, |context| {
+                    context.send(&frame);
+                    if matches!(update, CallUpdate::Detach | CallUpdate::RetractSkip) {
+                        context.peer.require_delivery(&context.link);
+                    }
+                });
             }
             Task::CheckQueuedTransfer(id) => {
                 let Some(channels) = self.tables.list_earlier_channels(id) else { return };
@@ -207,8 +212,12 @@ impl Partition {
         }
         self.tables.refuse_calls_behind_break(id);
         let reference = &self.tables.references[id];
-        if self.tables.phase == Phase::Closed && reference.error().is_none() {
+        // No timer runs after the node has closed, so nothing may be left to one.
+        let is_closed = self.tables.phase == Phase::Closed;
+        if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
             return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
+        } else if is_closed && let State::Failing(error) = &reference.state {
+            return self.tables.fail_reference(id, (**error).clone(), Time::MAX);
         } else if reference.capability().is_some() && (!reference.is_unused() || !reference.calls.is_empty()) {
             routing::present_capability(self, id);
         }

@@ -96,7 +96,7 @@ impl Peer {
 
     /// Makes a drain wait for the acknowledgement of the frames that have been written to `link`.
     #[inline]
-    pub(super) fn require_delivery(&mut self, link: &SessionLink) {
+    pub fn require_delivery(&mut self, link: &SessionLink) {
         self.required_offset = link.get_unacknowledged_messages().end as u32;
     }
 

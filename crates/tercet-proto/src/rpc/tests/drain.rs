@@ -127,3 +127,120 @@ fn drain_until_a_revocation_is_confirmed() {
     network.isolated = None;
     network.run_until(|network| network.endpoints[CALLER].is_drained());
 }
+
+/// Detaches a call, which waits for longer than its timeout behind one of `earlier_bytes` that has none.
+fn detach_behind_job(network: &mut Network, earlier_bytes: usize) -> (CallId, Request) {
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_call(reference, OutgoingCall { timeout: Some(Duration::MAX), ..create_call(vec![0; earlier_bytes]) });
+    let id = network.start_call(reference, OutgoingCall::default());
+    network.endpoints[CALLER].call(id).detach();
+    let job = network.take_request(HOST).unwrap();
+    network.run_for(Config::default().call_timeout + SECOND);
+    (id, job)
+}
+
+#[test]
+fn delay_a_shutdown_until_a_detached_call_has_had_its_timeout_at_the_host() {
+    for (earlier_bytes, is_answered) in [(0, true), (60_000, true), (0, false)] {
+        let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 128 << 10, ..Config::default() });
+        let (_, job) = detach_behind_job(&mut network, earlier_bytes);
+        network.endpoints[CALLER].start_shutdown();
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        let request = network.take_request(HOST).unwrap();
+        assert!(!network.endpoints[CALLER].is_drained(), "earlier_bytes={earlier_bytes}");
+        if is_answered {
+            network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+        }
+        network.run_for(if is_answered { SECOND } else { Config::default().call_timeout });
+        assert!(network.endpoints[CALLER].is_drained(), "earlier_bytes={earlier_bytes}");
+    }
+}
+
+#[test]
+fn delay_a_shutdown_until_a_detached_call_that_has_passed_its_own_deadline_is_delivered() {
+    for (earlier_bytes, is_sent_first) in [(0, true), (0, false), (60_000, false)] {
+        let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 128 << 10, ..Config::default() });
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.isolated = Some(HOST);
+        network.start_call(reference, OutgoingCall { timeout: Some(SECOND), ..create_call(vec![0; earlier_bytes]) });
+        let id = network.start_call(reference, OutgoingCall { timeout: Some(SECOND), ..create_call(vec![1]) });
+        if is_sent_first {
+            network.run_for(SECOND / 10);
+        }
+        network.endpoints[CALLER].call(id).detach();
+        network.run_for(2 * SECOND);
+        network.endpoints[CALLER].start_shutdown();
+        network.run_for(SECOND);
+        assert!(
+            !network.endpoints[CALLER].is_drained(),
+            "earlier_bytes={earlier_bytes}, is_sent_first={is_sent_first}"
+        );
+        network.isolated = None;
+        network.run_until(|network| network.endpoints[CALLER].is_drained());
+        assert_eq!(network.take_request(HOST).unwrap().message.payload, [1]);
+    }
+}
+
+#[test]
+fn cancel_an_abandoned_call_whose_timeout_has_restarted_at_the_host() {
+    let mut network = Network::new(&Config::default());
+    let (id, job) = detach_behind_job(&mut network, 0);
+    network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+    let request = network.take_request(HOST).unwrap();
+    network.endpoints[CALLER].call(id).cancel();
+    let events = network.take_events(HOST);
+    assert!(events.iter().any(|event| matches!(event, Event::RequestCancelled(id) if *id == request.id)));
+    assert!(network.endpoints[CALLER].is_drained());
+}
+
+#[test]
+fn end_a_running_local_call_of_a_revoked_gift_when_its_node_closes() {
+    let mut network = Network::new(&Config::default());
+    let node = &mut network.endpoints[CALLER];
+    let ((_, object), revoker) = (node.create_object(Default::default()), node.create_revoker());
+    let uri = node.publish("object", Gift { revokers: vec![revoker], ..object.into() }).unwrap();
+    let reference = node.connect(&uri);
+    let id = network.start_call(reference, OutgoingCall::default());
+    network.take_request(CALLER).unwrap();
+    network.endpoints[CALLER].revoke(revoker);
+    network.run_for(2 * SECOND);
+    network.endpoints[CALLER].close();
+    network.poll_endpoint(CALLER);
+    let reason = UnknownReason::BrokenReference(ReferenceError::Session(SessionError::LocalShutdown));
+    assert_eq!(network.find_outcome(id), Some(Err(CallError::OutcomeUnknown(reason))));
+}
+
+#[test]
+fn end_a_handoff_that_waits_for_its_start_window_when_its_node_closes() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    network.rejected = Some(HOST);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    network.run_until(|network| network.events[CALLEE].iter().any(|event| matches!(event, Event::CallEnded { .. })));
+    assert!(network.endpoints[CALLEE].reference(gift).poll_ready().is_pending());
+    network.events[CALLEE].clear();
+    network.endpoints[CALLEE].close();
+    network.poll_endpoint(CALLEE);
+    assert!(matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Broken(_)));
+    assert!(network.events[CALLEE].iter().any(|event| matches!(event, Event::ReferenceChanged(id) if *id == gift)));
+}
+
+#[test]
+fn end_a_revocation_that_waits_for_a_local_handler_when_its_node_closes() {
+    for is_revoked_first in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let host = &mut network.endpoints[HOST];
+        let ((_, object), revoker) = (host.create_object(Default::default()), host.create_revoker());
+        let uri = host.publish("object", Gift { revokers: vec![revoker], ..object.into() }).unwrap();
+        let reference = network.endpoints[CALLER].connect(&uri);
+        network.start_call(reference, OutgoingCall::default());
+        network.take_request(HOST).unwrap();
+        is_revoked_first.then(|| network.endpoints[HOST].revoke(revoker));
+        network.endpoints[HOST].close();
+        (!is_revoked_first).then(|| network.endpoints[HOST].revoke(revoker));
+        network.poll_endpoint(HOST);
+        assert!(network.events[HOST].iter().any(|event| matches!(event, Event::Revoked { result: Err(_), .. })));
+    }
+}

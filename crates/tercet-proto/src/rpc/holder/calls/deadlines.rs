@@ -49,6 +49,7 @@ impl Tables {
         // A frame's durations have whole microseconds.
         let timeout =
             Some(self.calls[id].timeout).filter(|own| own.as_micros() == timeout.as_micros()).unwrap_or(timeout);
+        self.calls.set_drain_delay(id, false);
         self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
     }
 
@@ -78,6 +79,9 @@ impl Tables {
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
         let flags = call.flags;
+        if is_unsent || (call.is_pending() && call.is_listed() && call.has_handler_timeout()) {
+            self.calls.set_drain_delay(id, true);
+        }
         self.abandon_call(id, reason, &StreamError::Timeout { timeout });
         match &mut self.calls.entries[id] {
             call if call.has_handler_timeout() => call.flags = flags,

@@ -16,6 +16,10 @@ impl Tables {
     /// Marks the first unsent call of its reference as sent. A recallable call keeps a copy of its content.
     #[inline]
     pub fn transmit_call(&mut self, id: CallId, credit: usize, is_replayable: bool) -> Content {
+        // Its session now waits for the acknowledgement.
+        if !self.calls[id].has_handler_timeout() {
+            self.calls.set_drain_delay(id, false);
+        }
         let call = &mut self.calls.entries[id];
         let reference = &mut self.references[call.reference];
         call.delivery = Delivery::Sent { credit, is_replayable };
@@ -40,6 +44,7 @@ impl Tables {
     /// Removes a call from its reference's order and its peer's budget. Returns its credit; [`Self::end_call`] must follow.
     #[inline]
     pub fn unlist_call(&mut self, id: CallId) -> usize {
+        self.calls.set_drain_delay(id, false);
         let call = &mut self.calls.entries[id];
         self.references[call.reference].calls.remove(&mut self.calls.spare_lists, call);
         self.budgets.update(call.peer, |usage| *usage -= call.usage());

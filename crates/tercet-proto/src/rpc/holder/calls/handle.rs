@@ -106,9 +106,11 @@ impl CallHandle<'_> {
     pub fn cancel(&mut self) {
         let was_ignored =
             self.tables.calls.entries.get_mut(self.id).is_some_and(|call| std::mem::take(&mut call.is_ignored));
-        if self.tables.calls.find_pending(self.id).is_some() {
+        if self.tables.calls.entries.get(self.id).is_some_and(|call| call.is_pending() || call.delays_drain) {
             let error = StreamError::Aborted("its call was cancelled".into());
             self.tables.abandon_call(self.id, UnknownReason::Cancelled, &error);
+            self.tables.calls.set_drain_delay(self.id, false);
+            self.tables.calls.entries[self.id].flags.set(CallFlags::CANCELLED, true);
             self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);
         }
         self.mark_error_read();

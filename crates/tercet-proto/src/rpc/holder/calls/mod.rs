@@ -32,7 +32,9 @@ pub(in crate::rpc) struct Calls {
     channels: BTreeMap<(CallId, u64), Channel>,
     /// New calls. Their timers are armed after their packets are sent, if they are still waiting.
     unarmed: Vec<CallId>,
-    pub pending_count: usize,
+    pending_count: usize,
+    /// The calls with `delays_drain`.
+    retained_count: usize,
     pub counters: Counters,
     unread_errors: BTreeMap<CallId, UnreadError>,
 }
@@ -55,6 +57,17 @@ struct UnreadError {
 impl Calls {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Call> {
         self.entries.values()
+    }
+
+    /// Whether no call lacks an outcome or must still run.
+    pub fn is_drained(&self) -> bool {
+        self.pending_count + self.retained_count == 0
+    }
+
+    #[inline]
+    fn set_drain_delay(&mut self, id: CallId, is_enabled: bool) {
+        let was_enabled = std::mem::replace(&mut self.entries[id].delays_drain, is_enabled);
+        self.retained_count = self.retained_count + usize::from(is_enabled) - usize::from(was_enabled);
     }
 
     pub fn is_unanswered(&self, id: CallId) -> bool {
@@ -177,6 +190,8 @@ impl Tables {
         for &peer in peers {
             compare_counts("calls to a peer", self.budgets.usage(peer), usages.remove(&peer).unwrap_or_default())?;
         }
+        let retained_count = self.calls.iter().filter(|call| call.delays_drain && call.is_listed()).count();
+        compare_counts("retained calls", self.calls.retained_count, retained_count)?;
         let pending_count = self.calls.iter().filter(|call| call.is_pending()).count();
         compare_counts("pending calls", self.calls.pending_count, pending_count)
     }

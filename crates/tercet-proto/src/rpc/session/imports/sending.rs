@@ -60,6 +60,7 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     context.imports.credit.acquire(&mut reference.import, credit);
     context.imports.backoff.iter_mut().for_each(|backoff| backoff.record_send(context.tables.now));
     skip_to(context, id, name);
+    let is_delivery_required = flags.contains(CallFlags::DETACHED) || context.tables.calls[call].delays_drain;
     let content = context.tables.transmit_call(call, credit, is_replayable);
 
     let counts_progress = context.tables.calls[call].counts_progress();
@@ -84,6 +85,9 @@ pub(in crate::rpc) fn send_next_call(context: &mut Context, id: ReferenceId, gif
     let wormhole_end = mark_wormhole_end(context, Some(call_start));
     let import = &mut context.tables.references[id].import;
     (import.next_position, import.wormhole_end) = (position.next(), wormhole_end);
+    if is_delivery_required {
+        context.peer.require_delivery(&context.link);
+    }
     if let Some(update) = waiver.map(CallUpdate::Waive) {
         context.send(&ExportFrame::UpdateCall { call: name, update });
     }
