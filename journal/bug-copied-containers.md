@@ -13,3 +13,5 @@
   a lock or a thread, as it can in Rust. Each step of an `async def` method passes through one more generator.
 - **Test:** `crates/tercet-python/tests/test_result_memory.py`. It replaces an expected failure that counted all conversions before
   the last return, which only copying later could have satisfied.
+- **Open:** The limit is half of `max_buffered_bytes`, not the session's share: 1,000 results of 2 MB for a paused caller have a peak of
+  630 MiB. `test_containers_that_wait_for_their_caller_stay_within_its_share` is expected to fail.

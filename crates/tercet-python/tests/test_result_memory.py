@@ -7,6 +7,7 @@ import pytest
 
 import tercet
 from objects import wait_until
+from scripts import run_script
 
 CALL_COUNT = 100
 CONFIG = {"max_buffered_bytes": 16 << 20, "max_buffered_bytes_per_peer": 4 << 20}
@@ -49,3 +50,36 @@ async def test_containers_that_wait_for_their_caller_are_limited(client: tercet.
         for result in await asyncio.gather(*calls):
             assert result == RESULTS[name]
     assert max(store.waiting_counts) <= 16, "the results must fit `max_buffered_bytes`"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a caller may hold half of `max_buffered_bytes`")
+def test_containers_that_wait_for_their_caller_stay_within_its_share() -> None:
+    process = run_script("""
+        class Store:
+            start_count, result_count, may_return = 0, 0, asyncio.Event()
+
+            @tercet.method(concurrent=True)
+            async def get(self):
+                Store.start_count += 1
+                await self.may_return.wait()
+                Store.result_count += 1
+                return bytearray(2**20)
+
+        async def main():
+            store_uri = host.publish("store", host.host(Store()))
+            if (child_id := os.fork()) == 0:
+                store = tercet.Node().connect(store_uri).wait()
+                calls = [store.get() for _ in range(200)]
+                signal.alarm(30)
+                signal.pause()
+            while Store.start_count < 200:
+                await asyncio.sleep(0.01)
+            os.kill(child_id, signal.SIGSTOP)
+            Store.may_return.set()
+            await asyncio.sleep(0.5)
+            print(Store.result_count)
+            os.kill(child_id, signal.SIGKILL)
+
+        asyncio.run(main())
+    """)
+    assert int(process.stdout) < 100, "the copies and the replies each have a share of 32 MiB"
