@@ -9,3 +9,6 @@ call on a revoked gift never ended, or returned its cancelled handler's result a
 waited for a local handler had the same fault, and now ends as `LocalShutdown`.
 
 **Test.** The three tests `end_a_*_when_its_node_closes` in `rpc/tests/drain.rs`.
+
+**Failed attempt.** The handoff at first kept its own error. Histories take any `Broken` reference for a confirmed one unless its error is
+`LocalShutdown`, so simulator seed 108996 reported a certificate that had worked twice, although its first presentation had been refused.

@@ -216,8 +216,8 @@ impl Partition {
         let is_closed = self.tables.phase == Phase::Closed;
         if is_closed && (reference.error().is_none() || reference.calls.sent().next().is_some()) {
             return self.break_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Evidence::None);
-        } else if is_closed && let State::Failing(error) = &reference.state {
-            return self.tables.fail_reference(id, (**error).clone(), Time::MAX);
+        } else if is_closed && matches!(reference.state, State::Failing(_)) {
+            return self.tables.fail_reference(id, ReferenceError::Session(SessionError::LocalShutdown), Time::MAX);
         } else if reference.capability().is_some() && (!reference.is_unused() || !reference.calls.is_empty()) {
             routing::present_capability(self, id);
         }

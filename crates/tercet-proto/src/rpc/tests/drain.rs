@@ -223,7 +223,8 @@ fn end_a_handoff_that_waits_for_its_start_window_when_its_node_closes() {
     network.events[CALLEE].clear();
     network.endpoints[CALLEE].close();
     network.poll_endpoint(CALLEE);
-    assert!(matches!(network.endpoints[CALLEE].reference(gift).watch_state(), ReferenceState::Broken(_)));
+    let expected = ReferenceState::Broken(ReferenceError::Session(SessionError::LocalShutdown));
+    assert_eq!(network.endpoints[CALLEE].reference(gift).watch_state(), expected);
     assert!(network.events[CALLEE].iter().any(|event| matches!(event, Event::ReferenceChanged(id) if *id == gift)));
 }
 
