@@ -60,6 +60,18 @@ fn keep_a_session_within_its_share_while_another_fills_the_node() {
 }
 
 #[test]
+fn close_a_session_of_a_full_node_only_for_control_frames_beyond_its_guarantee() {
+    let mut network = Network::new(&Config { max_buffered_bytes: 64 * MIB, ..Config::default() });
+    network.obtain_reference(CALLER, HOST);
+    let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
+    other_session.set(crate::memory::Category::Frames, 64 * MIB);
+    request_control_frames(&mut network, CALLER, 100_000);
+    assert!(has_session(&network, CALLER));
+    request_control_frames(&mut network, CALLER, 100_000);
+    assert!(!has_session(&network, CALLER));
+}
+
+#[test]
 fn keep_a_session_that_acknowledges_its_replies_while_another_fills_the_node() {
     let mut network = Network::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
     let mut other_session = crate::memory::MemoryAccount::new(&network.endpoints[HOST].0.tables.node.quota);
