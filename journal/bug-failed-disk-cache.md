@@ -5,7 +5,6 @@ Found by a model that tested the operator's tools. Confirmed results were `NOT_F
 **Cause.** A damaged copy makes a lookup miss, and that shard could neither replace nor remove its copy.
 
 **Fix.** Once a record is confirmed, the client tells each shard that failed to store it to discard its copy. One that cannot remove it
-reports it as absent until its next start. A shard used to remove its copy after any failed write, which could also bring back an older
-result if the write failed everywhere.
+reports it as absent until its next start.
 
 **Test.** `damaged_copy_that_cannot_be_replaced_does_not_hide_a_later_record`.

@@ -7,3 +7,6 @@ Found by a model that tested the build cluster. 180 actions with 20,000 outputs 
 **Fix.** It keeps a result for 60 s, within 32 MiB in all. A client that already waits gets its result regardless.
 
 **Test.** `shard_keeps_a_bounded_size_of_results`.
+
+The test first sent its 48 MB through a real shard, and failed on loaded cores when that took longer than the 60 s of retention. It now runs
+in virtual time.

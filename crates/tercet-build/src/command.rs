@@ -63,9 +63,9 @@ pub async fn run_command(job: &Job, directory: &Arc<JobDirectory>) -> CommandOut
     // Also after a cancellation, the directory is removed only once no process can write to it.
     let exit = tokio::spawn(async move { (wait_for_supervisor(supervisor).await, directory).0 });
     input.write_all(line.as_bytes()).await?;
-    let output = exit.await.map_err(io::Error::from)??;
+    let output = exit.await.map_err(io::Error::from)?.map_err(BuildError::into_remote)?;
     serde_json::from_slice(&output.stdout)
-        .map_err(|_| BuildError::Io(format!("the command's supervisor ended with {}", output.status)))?
+        .map_err(|_| BuildError::Unavailable(format!("the command's supervisor ended with {}", output.status)))?
 }
 
 /// Starts this program again, with the role `supervisor` in place of `worker`.

@@ -9,6 +9,8 @@ use std::{
     time::Duration,
 };
 
+use rustix::io::Errno;
+
 use crate::{BuildError, Result, run_blocking};
 
 /// A disk that takes longer for a probe counts as stalled.
@@ -28,25 +30,32 @@ pub enum DiskState {
 
 /// Fails unless a file can be written in `directory` in time, and its file system has `required_bytes` free.
 pub async fn check_disk(directory: PathBuf, required_bytes: u64) -> Result<()> {
-    let probe = run_blocking(move || write_probe(&directory, required_bytes).map(drop));
-    tokio::time::timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(describe_stall()))
+    limit_probe(run_probe(directory, move |directory| write_probe(directory, required_bytes).map(drop))).await
+}
+
+/// Fails unless a command can write a file in `directory` in time. This process's descriptor limit does not affect it.
+pub async fn check_worker_disk(directory: PathBuf) -> Result<()> {
+    let probe = |directory: &Path| match write_probe(directory, 0) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => Ok(()),
+        result => result.map(drop),
+    };
+    limit_probe(run_probe(directory, probe)).await
 }
 
 /// Fails unless the file system of a worker's `directory` has `required_bytes` free beyond its reserve.
 pub async fn check_reserve(directory: PathBuf, required_bytes: u64) -> Result<()> {
-    run_blocking(move || {
-        let usage = rustix::fs::statvfs(&directory).map_err(io::Error::from)?;
+    run_probe(directory, move |directory| {
+        let usage = rustix::fs::statvfs(directory)?;
         let reserve_bytes =
             (usage.f_blocks.saturating_mul(usage.f_frsize) / 4).clamp(*RESERVE_BYTES.start(), *RESERVE_BYTES.end());
         check_free_bytes(&usage, required_bytes.saturating_add(reserve_bytes))
-            .map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
     })
     .await
 }
 
 /// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
 pub async fn monitor_disk(directory: PathBuf, report_state: impl Fn(DiskState)) {
-    let start_probe = |directory: PathBuf| run_blocking(move || Ok(write_probe(&directory, 0)?.sync_all()?));
+    let start_probe = |directory| run_probe(directory, |directory| write_probe(directory, 0)?.sync_all());
     loop {
         report_probe(start_probe(directory.clone()), &report_state).await;
         tokio::time::sleep(PROBE_INTERVAL).await;
@@ -65,13 +74,19 @@ async fn report_probe(probe: impl Future<Output = Result<()>>, report_state: imp
     report_state(result.map_or_else(DiskState::Failed, |()| DiskState::Working));
 }
 
-fn write_probe(directory: &Path, required_bytes: u64) -> Result<File> {
-    let write_file = || {
-        check_free_bytes(&rustix::fs::statvfs(directory)?, required_bytes)?;
-        let mut file = tempfile::tempfile_in(directory)?;
-        file.write_all(&[1; 4096]).map(|()| file)
-    };
-    write_file().map_err(|error| BuildError::Io(format!("cannot write to {directory:?}: {error}")))
+async fn limit_probe(probe: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::time::timeout(PROBE_TIMEOUT, probe).await.unwrap_or_else(|_| Err(describe_stall()))
+}
+
+async fn run_probe(directory: PathBuf, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
+    let describe_error = |directory, error| BuildError::Io(format!("cannot write to {directory:?}: {error}"));
+    run_blocking(move || probe(&directory).map_err(|error| describe_error(directory, error))).await
+}
+
+fn write_probe(directory: &Path, required_bytes: u64) -> io::Result<File> {
+    check_free_bytes(&rustix::fs::statvfs(directory)?, required_bytes)?;
+    let mut file = tempfile::tempfile_in(directory)?;
+    file.write_all(&[1; 4096]).map(|()| file)
 }
 
 fn check_free_bytes(usage: &rustix::fs::StatVfs, required_bytes: u64) -> io::Result<()> {

@@ -24,6 +24,8 @@ use crate::{
 
 /// A job fails after this many [`BuildError::Interrupted`], since its command may fill the disk of every worker.
 const MAX_INTERRUPTIONS: u32 = 5;
+/// The delay after the first of them. It then doubles.
+const INTERRUPTION_DELAY: Duration = Duration::from_millis(500);
 
 /// Assigns jobs to workers.
 #[tercet::interface(concurrent)]
@@ -138,6 +140,7 @@ impl Scheduler for LeastLoadScheduler {
                 }
                 Ok(result) => return Ok(Execution { result, attempt_count: Some(attempt_count) }),
                 Err(BuildError::Interrupted { .. }) if interruption_count + 1 < MAX_INTERRUPTIONS => {
+                    tokio::time::sleep(INTERRUPTION_DELAY * 2_u32.pow(interruption_count)).await;
                     (interruption_count, backoff) = (interruption_count + 1, Backoff::default())
                 }
                 // Another worker can have more space, now or when its jobs have ended.

@@ -112,6 +112,11 @@ impl DiskShard {
         tokio::spawn(self.store.clone().report_health(node));
     }
 
+    fn create_output(&self, job_id: JobId) -> JobOutput {
+        let (store, subscribers) = (self.store.clone(), self.subscribers.clone());
+        JobOutput { store, subscribers, job: self.open_job(job_id), retention_budget: self.retention_budget.clone() }
+    }
+
     fn open_job(&self, job_id: JobId) -> Arc<JobState> {
         let mut jobs = self.jobs.lock();
         jobs.get(&job_id).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -171,9 +176,7 @@ impl Shard for DiskShard {
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {
-        let (store, subscribers) = (self.store.clone(), self.subscribers.clone());
-        let (job, retention_budget) = (self.open_job(job_id), self.retention_budget.clone());
-        OutputRef::new(context.node(), JobOutput { store, subscribers, job, retention_budget })
+        OutputRef::new(context.node(), self.create_output(job_id))
     }
 
     async fn wait_for_result(&self, context: Context, job_id: JobId) -> Result<JobResult> {
@@ -235,4 +238,34 @@ async fn store_blob(
     store.write_blob(digest, data).await?;
     subscribers.announce_file(&digest.hash).await;
     Ok(Blob { digest, shard: Some(context.node().id()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Entry, EntryKind, HashFunction, JobPath};
+
+    #[tokio::test(start_paused = true)]
+    async fn shard_keeps_a_bounded_size_of_results() {
+        let directory = tempfile::tempdir().unwrap();
+        let shard = DiskShard::open(directory.path()).unwrap();
+        let log = Blob { digest: Digest::hash_bytes(HashFunction::Sha256, &[]), shard: None };
+        let result = JobResult {
+            exit_code: 0,
+            has_timed_out: false,
+            has_resource_failure: false,
+            outputs: vec![Entry { path: JobPath::new("a".repeat(4000)).unwrap(), kind: EntryKind::Directory }; 1000],
+            is_directory_link: HashMap::new(),
+            stdout: log,
+            stderr: log,
+        };
+        for job_id in 0..12 {
+            shard.create_output(job_id).commit(result.clone()).await;
+        }
+        let count_outputs = |job_id| shard.open_job(job_id).result.get().map(|result| result.outputs.len());
+        tokio::time::sleep(RESULT_RETENTION / 2).await;
+        assert_eq!([0, 11].map(count_outputs), [Some(1000), None]);
+        tokio::time::sleep(RESULT_RETENTION).await;
+        assert_eq!(count_outputs(0), None);
+    }
 }

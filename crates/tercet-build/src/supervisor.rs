@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     net::unix::pipe,
-    signal::unix::{SignalKind, signal},
+    signal::unix::{self, SignalKind, signal},
 };
 
 use crate::{BuildError, Result, role::watch_termination};
@@ -44,6 +44,8 @@ pub struct CommandRequest {
 }
 
 /// What a supervisor prints as JSON once no process of the command is left: the exit code, or `None` after a timeout.
+///
+/// The error is [`BuildError::Io`] only if the command has not started.
 pub type CommandOutcome = Result<Option<i32>>;
 
 /// The main function of a supervisor.
@@ -66,12 +68,23 @@ pub async fn supervise_command() -> anyhow::Result<()> {
 }
 
 async fn run_process_tree(request: CommandRequest) -> CommandOutcome {
-    let mut child_signals = signal(SignalKind::child())?;
-    let ((mut stdout_log, stdout), (mut stderr_log, stderr)) =
+    let child_signals = signal(SignalKind::child())?;
+    let ((stdout_log, stdout), (stderr_log, stderr)) =
         (Log::create(&request.stdout_path)?, Log::create(&request.stderr_path)?);
-    let mut tree = ProcessTree::start()?;
+    let tree = ProcessTree::start()?;
     let command_id = tree.spawn_command(&request, stdout, stderr)?;
-    let mut timeout = pin!(tokio::time::sleep(request.timeout));
+    let exit = wait_for_exit(tree, command_id, child_signals, [stdout_log, stderr_log], request.timeout);
+    exit.await.map_err(|error| BuildError::Unavailable(format!("the command's supervisor failed: {error}")))
+}
+
+async fn wait_for_exit(
+    mut tree: ProcessTree,
+    command_id: Pid,
+    mut child_signals: unix::Signal,
+    [mut stdout_log, mut stderr_log]: [Log; 2],
+    timeout: Duration,
+) -> io::Result<Option<i32>> {
+    let mut timeout = pin!(tokio::time::sleep(timeout));
     let mut has_timed_out = false;
     // The exit is checked after the timeout too, because this process may have been paused for both.
     let exit_code = loop {
@@ -82,8 +95,8 @@ async fn run_process_tree(request: CommandRequest) -> CommandOutcome {
         tokio::select! {
             () = &mut timeout => has_timed_out = true,
             _ = child_signals.recv() => {}
-            Err(error) = stdout_log.copy_continuously() => return Err(error.into()),
-            Err(error) = stderr_log.copy_continuously() => return Err(error.into()),
+            Err(error) = stdout_log.copy_continuously() => return Err(error),
+            Err(error) = stderr_log.copy_continuously() => return Err(error),
         }
     };
     drop(tree);

@@ -13,12 +13,15 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet::{ByteStream, NodeId, ReferenceError, ReferenceState, Remote};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 
 use crate::{
     Blob, BuildError, Digest, Entry, EntryKind, Gift, Job, JobResult, Result,
     command::{adopt_orphans, run_command},
-    disk::{check_disk, check_reserve},
+    disk::{check_reserve, check_worker_disk},
     error::Backoff,
     input_list::unpack_inputs,
     job_directory::{JobDirectory, remove_tree},
@@ -67,6 +70,8 @@ pub struct Assignment {
 pub struct CommandWorker {
     directory: PathBuf,
     slots: Semaphore,
+    /// The latest failed check of the disk. It ends every job, since removing one frees space before the others check.
+    disk_failures: watch::Sender<String>,
 }
 
 impl CommandWorker {
@@ -76,7 +81,11 @@ impl CommandWorker {
         _ = remove_tree(directory);
         fs::create_dir_all(directory)?;
         adopt_orphans()?;
-        Ok(Self { directory: directory.canonicalize()?, slots: Semaphore::new(slot_count.get().into()) })
+        Ok(Self {
+            directory: directory.canonicalize()?,
+            slots: Semaphore::new(slot_count.get().into()),
+            disk_failures: watch::Sender::default(),
+        })
     }
 
     async fn produce_outputs(
@@ -86,33 +95,38 @@ impl CommandWorker {
         giver: &GiverRef,
         required_bytes: u64,
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
-        let _slot = self.slots.acquire().await;
-        self.check_disk().await?;
-        if required_bytes > 0 {
-            let check = check_reserve(self.directory.clone(), required_bytes).await;
-            check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
-        }
-        let started_directory = OnceLock::new();
-        let run_job = async {
+        let started_directory = Mutex::new(None);
+        let produce_result = async {
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
             let directory = JobDirectory::create(&self.directory, job.clone()).await?;
             try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
-            started_directory.get_or_init(|| directory.clone());
+            *started_directory.lock() = Some(directory.clone());
             let memory_kill_count = count_memory_kills();
-            let exit_code = run_command(&job, &directory).await?;
+            let exit_code = run_command(&job, &directory).await.inspect_err(|error| {
+                if let BuildError::Io(_) = error {
+                    *started_directory.lock() = None;
+                }
+            })?;
             let has_memory_kill = count_memory_kills() != memory_kill_count;
             self.check_disk().await?;
             let mut result = directory.describe_result(exit_code).await?;
             result.has_resource_failure |= has_memory_kill;
             Ok((result, directory))
         };
-        // What a command does on a full or stalled disk is not the job's result, even if its exit code is 0.
-        let outputs = tokio::select! {
-            outputs = run_job => outputs,
-            error = repeat_check(DISK_CHECK_INTERVAL, || check_disk(self.directory.clone(), 0)) => Err(error),
-            error = repeat_check(SPACE_SAMPLE_INTERVAL, || check_reserve(self.directory.clone(), 0)) => Err(error),
+        let run_job = async {
+            let _slot = self.slots.acquire().await;
+            self.check_disk().await?;
+            if required_bytes > 0 {
+                let check = check_reserve(self.directory.clone(), required_bytes).await;
+                check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
+            }
+            tokio::select! {
+                outputs = produce_result => outputs,
+                error = repeat_check(DISK_CHECK_INTERVAL, || self.check_disk()) => Err(error),
+                error = repeat_check(SPACE_SAMPLE_INTERVAL, || self.check_space()) => Err(error),
+            }
         };
-        match (outputs, started_directory.get()) {
+        match (self.abandon_if_disk_fails(run_job).await, started_directory.into_inner()) {
             (Err(error), Some(directory)) if error.is_transient() => {
                 let size = tokio::time::timeout(MEASUREMENT_TIMEOUT, directory.measure_size()).await;
                 Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: size.unwrap_or(Ok(0))? })
@@ -121,9 +135,27 @@ impl CommandWorker {
         }
     }
 
+    /// What a command does on a full or stalled disk is not the job's result, even if its exit code is 0.
+    async fn abandon_if_disk_fails<T>(&self, job: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut failures = self.disk_failures.subscribe();
+        tokio::select! {
+            biased;
+            _ = failures.changed() => Err(BuildError::Io(self.disk_failures.borrow().clone())),
+            result = job => result,
+        }
+    }
+
     async fn check_disk(&self) -> Result<()> {
-        check_disk(self.directory.clone(), 0).await?;
-        check_reserve(self.directory.clone(), 0).await
+        self.publish_failure(check_worker_disk(self.directory.clone()).await)?;
+        self.check_space().await
+    }
+
+    async fn check_space(&self) -> Result<()> {
+        self.publish_failure(check_reserve(self.directory.clone(), 0).await)
+    }
+
+    fn publish_failure(&self, check: Result<()>) -> Result<()> {
+        check.inspect_err(|error| _ = self.disk_failures.send_replace(error.to_string()))
     }
 }
 
@@ -264,4 +296,19 @@ async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, 
         output.put(blob.digest, open_file().await?).await?.map_err(BuildError::into_remote)?
     };
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_check_of_one_job_ends_the_others() {
+        let (slots, disk_failures) = (Semaphore::new(0), watch::Sender::default());
+        let worker = CommandWorker { directory: "/proc".into(), slots, disk_failures };
+        let other_job = worker.abandon_if_disk_fails(std::future::pending::<Result<()>>());
+        let (result, _) =
+            tokio::join!(biased; tokio::time::timeout(Duration::from_secs(30), other_job), worker.check_disk());
+        assert!(matches!(result, Ok(Err(BuildError::Io(_)))), "{result:?}");
+    }
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
 use tercet::Node;
 use tercet_build::{
@@ -62,6 +62,12 @@ pub async fn connect_to_shards(cluster: &Cluster, indices: Range<usize>) -> Clie
 pub async fn restart_process(process: &mut Process, signal: Signal) {
     process.send_signal(signal).unwrap();
     process.restart().await.unwrap();
+}
+
+/// Limits `resource` for the running node in `directory`, and for the processes that it starts.
+pub fn limit_node(directory: &Path, resource: Resource, limit: u64) {
+    let pid = Pid::from_raw(fs::read_to_string(directory.join("node.pid")).unwrap().trim().parse().unwrap());
+    prlimit(pid, resource, Rlimit { current: Some(limit), maximum: Some(limit) }).unwrap();
 }
 
 pub fn hash_text(text: &str) -> Digest {

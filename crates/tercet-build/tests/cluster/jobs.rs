@@ -6,7 +6,6 @@ use tercet_build::{
     cluster::list_uri_files,
     role::load_uris,
     scheduler::{LeastLoadScheduler, SchedulerRef},
-    shard::ShardRef,
     worker::{Assignment, Worker, WorkerRef},
 };
 use tokio::sync::mpsc;
@@ -131,22 +130,6 @@ async fn output_can_be_behind_an_input_link() {
     );
     let outputs = client.execute_job(&job).await.unwrap().result.outputs;
     assert_eq!(outputs[0].blob().unwrap().digest, hash_text("a"));
-}
-
-#[tokio::test]
-async fn shard_keeps_a_bounded_size_of_results() {
-    let Fixture { client, cluster, .. } = &Fixture::start().await;
-    let mut result = client.execute_job(&create_job("true", Vec::new(), &[])).await.unwrap().result;
-    result.outputs = vec![create_entry(&"a".repeat(4000), EntryKind::Directory); 1000];
-    let node = Node::builder().start().await.unwrap();
-    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
-    for job_id in 0..12 {
-        shard.open_output(job_id).await.unwrap().commit(result.clone()).await.unwrap();
-    }
-    assert_eq!(shard.wait_for_result(0).await.unwrap().unwrap().outputs.len(), 1000);
-    // The release of the last output can still be on its way.
-    let wait_for_release = async { while shard.has_worker(11).await.unwrap().unwrap() {} };
-    tokio::time::timeout(Duration::from_secs(30), wait_for_release).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! What a command does when its machine lacks a resource is not its result.
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::Resource;
 use tercet::{Node, ReplicaSet, Uri};
 use tercet_build::{
     BuildError, JobResult,
@@ -60,12 +60,26 @@ async fn job_that_has_filled_a_disk_does_not_start_on_a_smaller_one() {
 async fn command_that_hides_a_lack_of_memory_has_no_result() {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     for name in ["worker-0", "worker-1"] {
-        let pid = std::fs::read_to_string(directory.path().join(name).join("node.pid")).unwrap();
-        let limit = Rlimit { current: Some(1 << 30), maximum: Some(1 << 30) };
-        prlimit(Pid::from_raw(pid.trim().parse().unwrap()), Resource::Data, limit).unwrap();
+        limit_node(&directory.path().join(name), Resource::Data, 1 << 30);
     }
     let job = create_job("dd if=/dev/zero bs=1500M count=1 2>/dev/null | wc -c", Vec::new(), &[]);
     let is_wrong =
         client.execute_job(&job).await.is_ok_and(|execution| execution.result.stdout.digest == hash_text("0\n"));
     assert!(!is_wrong, "the machine's failure became the result");
+}
+
+#[tokio::test]
+async fn job_waits_while_no_worker_can_start_a_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let (program, Fixture { client, .. }) = (directory.path().join("program"), &Fixture::start().await);
+    // Starting a program that is open for writing fails, like one that exceeds a limit of the machine.
+    std::fs::copy("/bin/sh", &program).unwrap();
+    let writer = std::fs::File::options().append(true).open(&program).unwrap();
+    let mut job = create_job("printf done", Vec::new(), &[]);
+    job.arguments[0] = program.display().to_string();
+    let (execution, ()) = tokio::join!(client.execute_job(&job), async {
+        tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+        drop(writer);
+    });
+    assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
 }
