@@ -137,3 +137,8 @@ from mostly small integers, it ran about 760 a second (these three changes were 
 
 These runs are short. `session` also checks only for panics, hangs and leaks: reading the code found that a hostile callee
 could shift a promise's results by one call, which this target would not have noticed.
+
+## A chain with 17 revokers
+
+Seed 3099675 passed a reference along seven gifts with up to three revokers each, and the host refused the last one, as documented. The
+check did not know that limit. It now excuses a handoff whose chain has more than 16 distinct revokers, and no other.

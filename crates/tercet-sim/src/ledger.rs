@@ -8,6 +8,9 @@ use tercet_proto::Certificate;
 
 use crate::scenario::Profile;
 
+/// The documented limit of a chain of gifts.
+const MAX_CHAIN_REVOKERS: usize = 16;
+
 /// The meaning of a message. A payload holds only an index into [`Ledger::messages`] and random bytes.
 #[derive(Clone)]
 pub struct MessageDescription {
@@ -64,6 +67,8 @@ pub enum Restriction {
     /// Its lifetime ends at this time at the earliest.
     Expiry(Duration),
     Revocation(Duration),
+    /// It can be revoked by the revoker whose first gift this is.
+    Revoker(ReferenceId),
     NoOnwardGifts,
 }
 
@@ -213,7 +218,9 @@ impl Ledger {
         };
         let excludes_call = |methods: u64, call: &CallId| methods & (1 << self.methods[call]) == 0;
         let mut restrictions = self.restrictions.iter().filter(|(gift, _)| causes.contains(&Operation::Handoff(*gift)));
+        let mut revokers = FxHashSet::default();
         restrictions.any(|(gift, restriction)| match (restriction, operation) {
+            (&Restriction::Revoker(id), _) => is_handoff && revokers.insert(id) && revokers.len() > MAX_CHAIN_REVOKERS,
             (&Restriction::Expiry(expiry), _) => expiry <= time,
             (&Restriction::Revocation(revoked_at), _) => revoked_at <= time,
             (&Restriction::Methods(methods), Operation::Call(call) | Operation::Start(call)) => {

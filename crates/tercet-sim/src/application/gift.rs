@@ -228,6 +228,7 @@ impl Application {
             self.schedule_task(world, max_delay, Task::RevokeGifts(id));
             ids.push(id);
         }
+        world.ledger.restrictions.extend(ids.iter().map(|id| (name, Restriction::Revoker(self.revokers[id].gifts[0]))));
         ids
     }
 }
