@@ -56,6 +56,9 @@ pub enum BuildError {
     /// A worker has less free space than the job's files took when they filled another's disk.
     #[error("the job needs more space than a worker has: {0}")]
     InsufficientSpace(String),
+    /// The disk of each shard that a worker tried has refused an output. Running the command again would not help.
+    #[error("no shard can store an output: {0}")]
+    OutputRefused(String),
     /// The command produced an output of another type than the action declares.
     #[error("{0}")]
     OutputType(String),
@@ -131,8 +134,13 @@ impl Backoff {
             tokio::time::sleep(rand::random_range(Duration::ZERO..MAX_BUFFER_DELAY)).await;
             return Ok(());
         }
+        if error.is_transient() { self.wait_after_any(error).await } else { Err(error) }
+    }
+
+    /// Like [`Self::wait_after`], but also for an error after which no caller should repeat the operation.
+    pub async fn wait_after_any(&mut self, error: BuildError) -> Result<()> {
         let elapsed = self.first_failure.get_or_insert_with(Instant::now).elapsed();
-        if !error.is_transient() || (elapsed > RETRY_PERIOD && self.retry_count >= MIN_RETRY_COUNT) {
+        if elapsed > RETRY_PERIOD && self.retry_count >= MIN_RETRY_COUNT {
             return Err(error);
         }
         tracing::debug!(%error, "repeating an operation");

@@ -144,10 +144,7 @@ impl Scheduler for LeastLoadScheduler {
                     (interruption_count, backoff) = (interruption_count + 1, Backoff::default())
                 }
                 // Another worker can have more space, now or when its jobs have ended.
-                Err(BuildError::InsufficientSpace(cause)) => {
-                    let wait = backoff.wait_after(BuildError::Io(cause.clone()));
-                    wait.await.map_err(|_| BuildError::InsufficientSpace(cause))?
-                }
+                Err(error @ BuildError::InsufficientSpace(_)) => backoff.wait_after_any(error).await?,
                 Err(error) => backoff.wait_after(error).await?,
             }
         }

@@ -178,7 +178,10 @@ impl Worker for CommandWorker {
             let (mut result, directory) = self.produce_outputs(job, inputs, &giver, required_bytes).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
-                backoff.wait_after(error).await?;
+                match error {
+                    BuildError::OutputRefused(_) => backoff.wait_after_any(error).await?,
+                    _ => backoff.wait_after(error).await?,
+                }
                 current_output = giver.give_output().await??.accept();
                 *output.lock() = current_output.clone();
             }
@@ -293,7 +296,10 @@ async fn upload_output(home: Option<&ShardRef>, blob: &mut Blob, path: PathBuf, 
     {
         stored_blob
     } else {
-        output.put(blob.digest, open_file().await?).await?.map_err(BuildError::into_remote)?
+        output.put(blob.digest, open_file().await?).await?.map_err(|error| match error {
+            BuildError::Io(cause) => BuildError::OutputRefused(cause),
+            error => error,
+        })?
     };
     Ok(())
 }

@@ -83,3 +83,19 @@ async fn job_waits_while_no_worker_can_start_a_process() {
     });
     assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
 }
+
+#[tokio::test]
+async fn command_whose_output_fits_no_shard_starts_once() {
+    let (Fixture { client, directory, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    std::fs::rename(directory.path().join("shard-0"), directory.path().join("removed")).unwrap();
+    blocked.unblock();
+    let wait_for_second_start = async {
+        while blocked.list_starts().len() < 2 {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        result = client.execute_job(&blocked.job) => assert!(matches!(result, Err(BuildError::OutputRefused(_))), "{result:?}"),
+        () = wait_for_second_start => panic!("the command has started again"),
+    }
+}
