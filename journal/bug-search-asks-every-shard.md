@@ -15,7 +15,7 @@ The rules of both fixes stay. Only the set of shards that can hold a key becomes
    fingerprint of each file for which it is no candidate in that list. The list and the fingerprints are the shard's **inventory**.
    Before it confirms a later such file, the shard sends its fingerprint, and waits up to 5 s for the acknowledgement.
 3. A shard **can hold** a key if it is a candidate, or its inventory has the fingerprint. A shard without an inventory can hold any key,
-   and so can one that answers but has not finished its scan.
+   and so can one that answers but has not finished its scan. One whose disk fails or stalls the scan counts as unreachable.
 4. While a shard is unreachable, its last inventory stays in use. Each new list is intersected with that inventory's list, and the shard
    can also hold the keys for which it is a candidate in the intersection.
 5. The client stores each inventory on three other shards. A client that has never reached a shard reads the latest copy.

@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
 const INVENTORY_EXTENSION: &str = "inventory";
+/// Limits a scan while writes stall. Clients ask a shard for every key until its scan has ended.
+const STALLED_SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
@@ -134,15 +137,22 @@ impl Store {
         &self,
         select_file: impl Fn([u8; 32]) -> Option<u32> + Send + 'static,
     ) -> Result<BTreeSet<u32>> {
-        let directory = self.directory.clone();
-        run_blocking(move || {
+        let (directory, mut is_stalled) = (self.directory.clone(), self.is_stalled.subscribe());
+        let scan = run_blocking(move || {
             let select_entry = |entry: fs::DirEntry| select_file(parse_hash(entry.file_name().to_str()?)?);
             Ok(directory
                 .read_dir()?
                 .filter_map(|entry| entry.map(&select_entry).transpose())
                 .collect::<io::Result<_>>()?)
-        })
-        .await
+        });
+        let wait_for_stall = async {
+            _ = is_stalled.wait_for(|&is_stalled| is_stalled).await;
+            tokio::time::sleep(STALLED_SCAN_TIMEOUT).await
+        };
+        tokio::select! {
+            result = scan => result,
+            () = wait_for_stall => Err(describe_stall()),
+        }
     }
 
     /// Verifies the whole blob `digest`, and returns its content from `offset` on.
@@ -341,7 +351,7 @@ mod tests {
         let (_, search) = tokio::join!(write, async {
             let _end_sender = end_sender;
             start.await.unwrap();
-            tokio::time::timeout(std::time::Duration::from_secs(30), store.find_blobs(vec![digest])).await
+            tokio::time::timeout(Duration::from_secs(30), store.find_blobs(vec![digest])).await
         });
         assert_eq!(search.unwrap().unwrap(), [digest]);
     }
@@ -355,10 +365,20 @@ mod tests {
         let _lock = store.rename_lock.lock();
         runtime.block_on(async {
             let writes = (0..8).map(|_| store.write_blob(digest, tercet::Bytes::from("a").into()));
-            let duration = std::time::Duration::from_secs(2);
+            let duration = Duration::from_secs(2);
             tokio::time::timeout(duration, futures_util::future::join_all(writes)).await.unwrap_err();
             assert_eq!(tokio::time::timeout(15 * duration, store.find_blobs(vec![digest])).await.unwrap().unwrap(), []);
         });
+    }
+
+    #[tokio::test]
+    async fn scan_that_blocks_on_a_stalled_disk_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("0".repeat(64)), "").unwrap();
+        let (store, (_sender, receiver)) = (Store::open(directory.path()).unwrap(), std::sync::mpsc::channel());
+        store.is_stalled.send_replace(true);
+        let scan = tokio::time::timeout(Duration::from_secs(30), store.scan_files(move |_| receiver.recv().ok())).await;
+        assert!(matches!(scan, Ok(Err(BuildError::Io(_)))), "{scan:?}");
     }
 
     #[tokio::test]
