@@ -70,4 +70,4 @@ Calls that all shards handled for each of 804 Bazel actions, in one run each:
 **Cost.** A shard that is down still fails the searches for absent keys of which it is a candidate, 3 in N, and a large build has such a
 key. An upload fails if all three candidates are full or down. Each change of the list makes each shard scan its directory for each gateway.
 
-**Tests.** `tests/cluster/placement.rs`.
+**Tests.** `tests/cluster/placement.rs`, where `new_blob_is_missing_while_one_of_its_candidates_is_down` is expected to fail.

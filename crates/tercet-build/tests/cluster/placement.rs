@@ -292,3 +292,12 @@ async fn uploads_avoid_a_shard_whose_disk_fails() {
         assert_eq!(blob.shard, Some(shards[1].node_id()));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a shard that is down stops a build of new files")]
+async fn new_blob_is_missing_while_one_of_its_candidates_is_down() {
+    let Fixture { client, cluster, .. } = &Fixture::start_shards(3).await;
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let blobs = client.find_blobs(&[hash_text("new")]).await;
+    assert!(blobs.is_ok_and(|blobs| blobs.is_empty()), "a shard that is down stops a build of new files");
+}
