@@ -72,6 +72,10 @@ impl RateLimiter {
         }
         has_token
     }
+
+    pub fn return_token(&mut self, interval: Duration) {
+        self.0 = self.0.saturating_sub(interval);
+    }
 }
 
 pub(crate) const fn scale(base: Duration, numerator: u32, denominator: u32) -> Duration {

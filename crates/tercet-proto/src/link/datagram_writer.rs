@@ -1,5 +1,7 @@
 //! Chooses the frames of outgoing datagrams.
 
+use std::time::Duration;
+
 use super::acks::DATAGRAM_ACK_BYTES;
 use super::cipher::UnsealedPacket;
 use super::fallback::DEFAULT_LINK_COUNT_LOG2;
@@ -15,6 +17,8 @@ use crate::{Time, Transmit};
 pub(super) const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX_FRAME_HEADER_BYTES + 1;
 /// The kernel's limit for one batch of datagrams.
 const MAX_BATCH_BYTES: usize = 65_000;
+
+const MAX_LOSSY_PAYLOAD_DURATION: Duration = Duration::from_millis(100);
 
 impl Link {
     /// Appends up to `max_segments` datagrams to `buffer`.
@@ -59,6 +63,16 @@ impl Link {
             if !self.datagram.mtu.may_try_maximum(transport) {
                 self.recovery.skip_slow_start();
             }
+        }
+    }
+
+    /// Asks for a connection if losses have made datagrams slow for the `remaining_bytes` of a paced payload. Those arrive in
+    /// grants, so they form no backlog.
+    pub fn prepare_payload(&mut self, transport: &Transport, remaining_bytes: usize) {
+        let round_count = remaining_bytes as f64 / self.recovery.window as f64;
+        let is_slow = self.min_round_trip().mul_f64(round_count) > MAX_LOSSY_PAYLOAD_DURATION;
+        if is_slow && self.recovery.has_lost_datagram() && self.is_paced(transport) {
+            self.tokens.clear();
         }
     }
 

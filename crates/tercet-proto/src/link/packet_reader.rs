@@ -108,7 +108,7 @@ impl Link {
         let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
         let is_bulk = packet_length.max(self.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
-        transport.transfers.add_round_trip(peer, &mut self.recovery.path_delays, times, is_bulk);
+        transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, is_bulk);
         transport.round_trip.add_sample(sample);
     }
 

@@ -67,9 +67,13 @@ impl Recovery {
         (self.timeout_count > 0 || self.timeout_at.is_some()).then_some(self.unacknowledged_since)
     }
 
+    pub fn has_lost_datagram(&self) -> bool {
+        self.slow_start_threshold as usize != MAX_WINDOW_BYTES
+    }
+
     /// Does nothing on a path that has lost a datagram.
     pub fn skip_slow_start(&mut self) {
-        if self.timeout_count == 0 && self.slow_start_threshold as usize == MAX_WINDOW_BYTES {
+        if self.timeout_count == 0 && !self.has_lost_datagram() {
             self.window = BURST_WINDOW_BYTES;
         }
     }

@@ -21,6 +21,8 @@ use crate::{Limit, LimitError};
 
 /// Sources are read while the session has fewer unsent bytes.
 const READ_AHEAD_BYTES: usize = 512 * KIB;
+/// A payload keeps its priority with this many unsent bytes, so that a lossy path has enough of them to repair its gaps.
+const PAYLOAD_BACKLOG_BYTES: usize = 64 * KIB;
 /// A source may read this much, however many buffers the session's pending reads hold.
 const MIN_READ_BYTES: usize = 4 * KIB;
 
@@ -202,7 +204,9 @@ impl Senders {
         }
         self.wake_streams(context, held);
         // A payload overtakes the unsent bytes of streams, so those must not lower its priority.
-        backlog.unsent -= if self.writable_payloads.is_empty() { 0 } else { held.unsent };
+        if !self.writable_payloads.is_empty() {
+            backlog.unsent = (backlog.unsent - held.unsent).saturating_sub(PAYLOAD_BACKLOG_BYTES);
+        }
         context.report_usage(Outgoing, self.usage().expected, backlog);
     }
 
@@ -264,6 +268,7 @@ impl Senders {
             && let (start, end) = (offset as usize, limit.map_or(bytes.len(), |limit| limit as usize))
             && let length @ 1.. = context.take_payload_allowance(Outgoing, end - start, bytes.len() - start)
         {
+            _ = context.link.schedule().map(|(link, transport)| link.prepare_payload(transport, bytes.len() - start));
             let bytes = bytes.slice(start..start + length);
             self.channels.update(channel, |payload, _| payload.write(context, channel, bytes));
             if !self.waiters.is_empty() {

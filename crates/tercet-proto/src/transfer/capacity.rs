@@ -2,8 +2,12 @@
 //!
 //! It follows the throughput: upward always, and downward only behind a standing queue. Weights of averages are for one round.
 
+use std::time::Duration;
+
 pub(super) const MIN_RATE: f64 = 250e3;
 const INITIAL_ESTIMATE: f64 = 12.5e6;
+/// The estimate of an unknown path keeps at most this many bytes in flight.
+const INITIAL_WINDOW_BYTES: f64 = 256e3;
 const INITIAL_GROWTH: f64 = 1.0;
 pub(super) const INITIAL_RATE: f64 = INITIAL_ESTIMATE * (1.0 + VELOCITY_PER_GROWTH * INITIAL_GROWTH);
 const RISE_WEIGHT: f64 = 0.15;
@@ -27,6 +31,16 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
+    /// Keeps the bytes in flight from growing with the round trip. A long one would otherwise overflow the link's queue for
+    /// as long as the first feedback takes.
+    pub fn restart(&mut self, previous_round_trip: Duration, round_trip: Duration) {
+        let window = (2.0 * self.estimate * previous_round_trip.as_secs_f64()).max(INITIAL_WINDOW_BYTES);
+        let estimate = (window / round_trip.as_secs_f64()).max(MIN_RATE);
+        if estimate < self.estimate {
+            *self = Self { estimate, past_estimate: estimate / (1.0 + INITIAL_GROWTH) };
+        }
+    }
+
     pub fn compute_growth(&self) -> f64 {
         self.estimate / self.past_estimate - 1.0
     }

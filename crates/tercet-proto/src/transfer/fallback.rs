@@ -17,6 +17,9 @@ const COOLDOWN_INTERVALS: u8 = 20;
 /// Congestion lasts if it covers this share of an interval's time, or if this share of its bytes is late.
 const MIN_CONGESTED_SHARE: f64 = 0.25;
 const MIN_LATE_SHARE: f64 = 0.75;
+/// It also lasts at this loss, whose penalty is about to outweigh any growth. A moving average would carry the loss before a
+/// test into it, and swing with each lost datagram at a low rate.
+const MIN_LOST_SHARE: f64 = 0.02;
 /// The share of time before and in the first test, which still sees the end of the congestion before it.
 const MIN_FOREIGN_SHARE: f64 = 0.6;
 /// One throughput exceeds another from this ratio on.
@@ -30,6 +33,7 @@ pub(super) struct Totals {
     pub admitted_bytes: f64,
     pub delivered_bytes: f64,
     pub late_bytes: f64,
+    pub lost_bytes: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -101,7 +105,7 @@ impl Fallback {
     }
 
     fn finish_interval(&mut self) {
-        let Totals { seconds, congested_seconds, admitted_bytes, delivered_bytes, late_bytes } =
+        let Totals { seconds, congested_seconds, admitted_bytes, delivered_bytes, late_bytes, lost_bytes } =
             std::mem::take(&mut self.interval);
         // Acknowledgements arrive in bursts, so a throughput above the admitted rate must last for two intervals.
         let previous_throughput = std::mem::replace(&mut self.previous_throughput, delivered_bytes / seconds);
@@ -109,8 +113,9 @@ impl Fallback {
         let peak_throughput = self.find_peak_throughput();
         self.is_late = late_bytes > MIN_LATE_SHARE * delivered_bytes;
         let is_first_test = self.phase == Phase::Testing && !self.is_foreign;
-        let is_late = self.is_late;
-        let lasts_for = |share: f64| is_late || (delivered_bytes > 0.0 && congested_seconds > share * seconds);
+        let (is_late, is_lossy) = (self.is_late, lost_bytes > MIN_LOST_SHARE * delivered_bytes);
+        let lasts_for =
+            |share: f64| is_late || (delivered_bytes > 0.0 && (is_lossy || congested_seconds > share * seconds));
         let is_congested = lasts_for(if is_first_test { MIN_FOREIGN_SHARE } else { MIN_CONGESTED_SHARE });
         let is_drained = delivered_bytes <= MIN_EXCESS_RATIO * admitted_bytes;
         let is_own = is_first_test && !is_congested;
@@ -133,6 +138,8 @@ impl Fallback {
             Phase::Inactive | Phase::Waiting => 0.0,
             Phase::Draining | Phase::Testing => 0.7,
             Phase::Cruising(_) => 0.9,
+            // A smaller step would drown in the noise of a lossy link, but late bytes show that there is no room for it.
+            Phase::Probing | Phase::Growing if !is_late => 2.0,
             Phase::Probing => 1.25,
             Phase::Growing => 1.5,
         };

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use super::exemption::{EXEMPTION_AGE, Exemption, MIN_EXEMPT_BYTES};
 use super::lengths::RecentLengths;
+use super::pacer::PacerStatus;
+use super::rate::MAX_QUEUE_DEPTH;
 use crate::Time;
 use crate::time::Timer;
 
@@ -11,6 +14,10 @@ const TRICKLE_BYTES_PER_MILLISECOND: u64 = 64;
 /// A flow that was unused for this long starts anew.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_LONG_BYTES: u64 = 256 << 10;
+const MIN_FLOW_LIMIT_BYTES: usize = 8 << 10;
+/// On a long round trip, a flow with a known remainder keeps its priority until it has this share of the rate. Within the
+/// limit of a short one, all flows would take turns.
+const DISTANT_FLOW_SHARE: f64 = 0.15;
 /// The oldest flow needs several times the limit on bytes in flight to use its share of the link.
 pub(super) const MAX_SATURATION: u8 = 4;
 
@@ -38,6 +45,8 @@ pub(super) struct Flow {
     pub priority: Option<Priority>,
     pub round_trip: Duration,
     pub timer: Timer,
+    /// While it is present, the flow is no part of the node's measurements and limits.
+    pub exemption: Option<Box<Exemption>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +79,25 @@ impl Flow {
         }
     }
 
+    pub fn count_allowance(&self) -> usize {
+        self.allowance.saturating_add(self.exemption.as_ref().map_or(0, |exemption| exemption.allowance))
+    }
+
+    pub fn consume_allowance(&mut self, byte_count: usize) {
+        if let Some(exemption) = &mut self.exemption {
+            exemption.allowance = exemption.allowance.saturating_sub(byte_count.saturating_sub(self.allowance));
+        }
+        self.allowance = self.allowance.saturating_sub(byte_count);
+        self.prepaid_bytes += byte_count;
+        self.set_in_flight(self.in_flight_bytes + byte_count);
+    }
+
+    /// Whether it is new, and waits for more than a few grants.
+    pub fn needs_exemption(&self, now: Time) -> bool {
+        let is_long = |request: Request| request.is_predicted || request.remaining_bytes >= MIN_EXEMPT_BYTES;
+        self.exemption.is_none() && now - self.started_at < EXEMPTION_AGE && self.request.is_some_and(is_long)
+    }
+
     /// Returns how many of `byte_count` bytes were not prepaid.
     pub fn record_transfer(&mut self, byte_count: usize) -> usize {
         let prepaid_bytes = byte_count.min(self.prepaid_bytes);
@@ -90,14 +118,20 @@ impl Flow {
     }
 
     /// In the fallback a backlog is expected, unless it lasts.
-    pub fn compute_priority(&self, max_charged_bytes: usize, is_fallback: bool) -> Option<Priority> {
-        let multiple = if self.is_backlogged && (!is_fallback || self.is_late()) {
+    pub fn compute_priority(&self, status: &PacerStatus) -> Option<Priority> {
+        let Request { remaining_bytes, is_predicted } = self.request?;
+        let mut max_charged_bytes = status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES);
+        if !is_predicted && !status.is_fallback {
+            let seconds = self.round_trip.saturating_sub(MAX_QUEUE_DEPTH).as_secs_f64();
+            max_charged_bytes += (DISTANT_FLOW_SHARE * status.rate * seconds) as usize;
+        }
+        let multiple = if self.is_backlogged && (!status.is_fallback || self.is_late()) {
             usize::MAX
         } else {
             self.charged_bytes / max_charged_bytes
         };
         let saturation = multiple.min(MAX_SATURATION.into()) as u8;
-        Some(Priority { saturation, remaining_bytes: self.request?.remaining_bytes, started_at: self.started_at })
+        Some(Priority { saturation, remaining_bytes, started_at: self.started_at })
     }
 
     /// Whether its transfers are worth a connection.
@@ -112,7 +146,8 @@ impl Flow {
 
     pub fn set_in_flight(&mut self, byte_count: usize) {
         let previous = std::mem::replace(&mut self.in_flight_bytes, byte_count);
-        self.charged_bytes = (self.charged_bytes + byte_count).saturating_sub(previous);
+        self.charged_bytes =
+            if self.exemption.is_some() { 0 } else { (self.charged_bytes + byte_count).saturating_sub(previous) };
         self.recent_bytes = (self.recent_bytes + byte_count.saturating_sub(previous)).min(self.charged_bytes);
     }
 }

@@ -7,6 +7,7 @@
 mod base_delay;
 mod capacity;
 mod contention;
+mod exemption;
 mod fallback;
 mod flow;
 mod foreign_delay;
@@ -80,14 +81,22 @@ impl Transfers {
 
     /// `is_bulk` tells whether the session has transfers. Other sessions may use another interface.
     #[inline]
-    pub fn add_round_trip(&mut self, peer: IpAddr, path: &mut PathDelays, times: [Time; 3], is_bulk: bool) {
+    pub fn add_round_trip(
+        &mut self,
+        key: SessionKey,
+        peer: IpAddr,
+        path: &mut PathDelays,
+        times: [Time; 3],
+        is_bulk: bool,
+    ) {
         let (now, sample, schedulers) = (times[2], times[2] - times[0], &mut self.schedulers);
         let find_queue_delay =
             || schedulers[0].find_queue_delay(now, sample).max(schedulers[1].find_queue_delay(now, sample));
         let delay = path.round_trip.add_sample(now, sample, find_queue_delay);
         let delays = path.one_way.split_delay(times, delay);
-        if is_bulk && !self.own_addresses.contains(&peer) {
-            for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
+        let is_evidence = is_bulk && !self.own_addresses.contains(&peer);
+        for (scheduler, delay) in schedulers.iter_mut().zip(delays) {
+            if !scheduler.update_exemption(now, key, sample) && is_evidence {
                 scheduler.add_delay(now, delay, sample);
             }
         }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use super::base_delay::RecentDelays;
 use super::contention::Contention;
+use super::exemption::{EXEMPTION_AGE, EXEMPTION_INTERVAL, MAX_EXEMPTION_BURST};
 use super::rate::{MAX_QUEUE_DEPTH, Observations, RateController};
 use crate::Time;
 use crate::config::{KIB, MIB};
+use crate::timers::RateLimiter;
 
 /// The link counts as congested for this long after it last had a backlog.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(100);
@@ -51,7 +53,9 @@ pub(super) struct Pacer {
     payload_pause_count: u8,
     pub contention: Contention,
     pub recent_delays: RecentDelays,
+    congested_since: Time,
     congested_until: Time,
+    pub exemptions: RateLimiter,
     /// When a partition last reported.
     running_at: Time,
 }
@@ -67,6 +71,8 @@ pub(super) struct PacerStatus {
     pub max_flow_bytes: usize,
     pub charge_lifetime: Duration,
     pub is_fallback: bool,
+    pub rate: f64,
+    pub queue_depth: Duration,
 }
 
 /// The right to grant `byte_count` bytes from `start` on.
@@ -94,11 +100,22 @@ impl Pacer {
             max_flow_bytes,
             charge_lifetime,
             is_fallback: fallback.is_active(),
+            rate: self.controller.rate,
+            queue_depth: *queue_depth,
         }
     }
 
     pub fn record_backlog(&mut self, now: Time) {
+        if self.congested_until == Time::ZERO || now - self.congested_until > EXEMPTION_AGE {
+            self.congested_since = now;
+        }
         self.congested_until = now + CONGESTION_PERIOD;
+    }
+
+    pub fn admit_exemption(&mut self, now: Time) -> bool {
+        self.congested_until - self.congested_since > EXEMPTION_AGE
+            && now - self.congested_until < EXEMPTION_AGE
+            && self.exemptions.take_token(now, EXEMPTION_INTERVAL, MAX_EXEMPTION_BURST)
     }
 
     /// Excludes from the measurements the part of the period from `start` to `end` in which no partition ran.

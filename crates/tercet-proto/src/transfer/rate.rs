@@ -26,8 +26,6 @@ const EMPTY_SHARE: f64 = 0.4;
 const MAX_QUEUED_VELOCITY: f64 = 0.15;
 /// This loss rate halves the target, the velocity and `MAX_ACK_EXCESS`.
 const REFERENCE_LOSS_RATE: f64 = 0.01;
-/// From this loss rate on, the penalty is about to outweigh any growth.
-const CONGESTED_LOSS_RATE: f64 = 0.015;
 /// As in NADA, the penalty for loss is quadratic, so that a low random loss costs little.
 const LOSS_PENALTY: f64 = 35.0;
 const MAX_LOSS_PENALTY: f64 = 0.3;
@@ -44,6 +42,8 @@ pub(super) const MAX_QUEUE_DEPTH: Duration = Duration::from_millis(8);
 /// The relative changes of `queue_depth` and `peak_round_trip` in each round.
 const DEPTH_GROWTH: f64 = 0.008;
 const ROUND_TRIP_DECAY: f64 = 0.1;
+/// After this time without a sample, transfers may use other paths.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What sessions have observed during a period.
 #[derive(Clone, Copy, Default)]
@@ -111,6 +111,7 @@ pub(super) struct RateController {
     foreign_delay: ForeignDelay,
     pub fallback: Fallback,
     updated_at: Time,
+    sampled_at: Option<Time>,
     pub observations: Observations,
     /// The delay and the round trip of the latest period that had a sample.
     delays: (Duration, Duration),
@@ -136,6 +137,11 @@ impl RateController {
             return;
         }
         let observations = self.observations;
+        if observations.min_delay.is_some()
+            && self.sampled_at.replace(now).is_none_or(|time| now - time > RESTART_TIMEOUT)
+        {
+            self.capacity.restart(self.delays.1.saturating_sub(self.delays.0), round_trip - delay);
+        }
         (self.updated_at, self.delays) = (now, (delay, round_trip));
         let (rounds, round_seconds) =
             (duration.div_duration_f64(round_duration).min(1.0), round_duration.as_secs_f64());
@@ -184,12 +190,13 @@ impl RateController {
         }
         let gain = self.foreign_delay.limit_gain((1.0 + correction + velocity).max(MIN_GAIN));
         // A rate that is hardly used limits nothing. Without any queue, late bytes wait for their sources.
-        let has_signs = own_delay > 3.0 * target + LONG_DELAY_SECONDS || self.loss_rate > CONGESTED_LOSS_RATE;
+        let has_signs = own_delay > 3.0 * target + LONG_DELAY_SECONDS;
         let period = Totals {
             seconds: duration.as_secs_f64(),
             congested_seconds: if has_signs && self.usage > 0.25 { duration.as_secs_f64() } else { 0.0 },
             admitted_bytes: observations.admitted_bytes as f64,
             delivered_bytes: observations.delivered_bytes as f64,
+            lost_bytes: if self.usage > 0.25 { observations.lost_bytes as f64 } else { 0.0 },
             late_bytes: if observations.max_delay >= MIN_QUEUE_DEPTH { observations.late_bytes as f64 } else { 0.0 },
         };
         self.fallback.add_period(period, round_trip, self.peak_round_trip);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::contention::{MESSAGE_PERIOD, TRANSFER_PERIOD};
+use super::exemption::{EXEMPTION_INTERVAL, Exemption};
 use super::flow::{Flow, MAX_SATURATION, Priority};
 use super::lengths::RecentLengths;
 use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
@@ -29,7 +30,6 @@ const PRIORITY_BYTES_PER_OLDEST_BYTE: isize = 7;
 const OLDEST_GRANTS_PER_TURN: u8 = 16;
 const MIN_TURN_WAIT: Duration = Duration::from_secs(1);
 const MIN_NODE_LIMIT_BYTES: usize = 64 * KIB;
-const MIN_FLOW_LIMIT_BYTES: usize = 8 * KIB;
 /// The time between two grants while the CPU is the bottleneck.
 const BUSY_GRANT_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that a single session's observations stay in its partition.
@@ -113,11 +113,22 @@ impl TransferScheduler {
             }
             return usize::MAX;
         }
-        if let Some(allowance @ 1..) = self.flows.get(&key).map(|flow| flow.allowance) {
+        if let Some(allowance @ 1..) = self.flows.get(&key).map(Flow::count_allowance) {
             return allowance;
         }
         self.request_grant(now, key, remaining_bytes);
-        if self.queue.len() == 1 && self.poll_grant(now).is_some() { self.flows[&key].allowance } else { 0 }
+        if self.queue.len() == 1 && self.poll_grant(now).is_some() {
+            return self.flows[&key].allowance;
+        }
+        if self.flows[&key].needs_exemption(now)
+            && !self.is_cpu_busy
+            && self.update_pacer(now, |pacer| pacer.admit_exemption(now))
+        {
+            self.update_flow(now, key, |flow| {
+                (flow.request, flow.exemption) = (None, Some(Box::new(Exemption::new(now))))
+            });
+        }
+        self.flows[&key].count_allowance()
     }
 
     /// In the fallback, adds up to `demand` bytes to the session's allowance without a wait. Gifts wait for payloads, so
@@ -134,11 +145,7 @@ impl TransferScheduler {
     /// Takes `byte_count` bytes that the session is about to write, or grants credit for.
     pub fn consume_allowance(&mut self, now: Time, key: SessionKey, byte_count: usize) {
         if self.is_contended(now) {
-            self.update_flow(now, key, |flow| {
-                flow.allowance = flow.allowance.saturating_sub(byte_count);
-                flow.prepaid_bytes += byte_count;
-                flow.set_in_flight(flow.in_flight_bytes + byte_count);
-            });
+            self.update_flow(now, key, |flow| flow.consume_allowance(byte_count));
         }
         self.open_flow(now, key, byte_count);
     }
@@ -167,8 +174,11 @@ impl TransferScheduler {
                 (flow.allowance, flow.prepaid_bytes) = (0, flow.prepaid_bytes.min(usage.expected_bytes));
                 (flow.is_backlogged, flow.round_trip) = (usage.is_backlogged, usage.round_trip);
                 flow.set_in_flight(usage.expected_bytes + usage.unacknowledged_bytes);
-                unused_bytes
+                let Some(exemption) = &mut flow.exemption else { return Some(unused_bytes) };
+                exemption.allowance = exemption.allowance.saturating_add(unused_bytes);
+                None
             });
+            let Some(unused_bytes) = unused_bytes else { return };
             self.observations.has_backlog |= usage.expected_bytes + usage.unacknowledged_bytes > MIN_NODE_LIMIT_BYTES;
             self.observations.admitted_bytes -= unused_bytes as isize;
         }
@@ -185,10 +195,16 @@ impl TransferScheduler {
     /// Records `byte_count` bytes that were acknowledged or have arrived.
     #[inline]
     pub fn record_delivery(&mut self, now: Time, key: SessionKey, byte_count: usize) {
-        let flow = self.flows.get(&key);
-        if self.is_contended(now) {
+        let (is_contended, mut flow) = (self.is_contended(now), self.flows.get_mut(&key));
+        if let Some(exemption) = flow.as_mut().and_then(|flow| flow.exemption.as_mut()) {
+            if exemption.record_delivery(byte_count) {
+                self.update_pacer(now, |pacer| pacer.exemptions.return_token(EXEMPTION_INTERVAL));
+            }
+            return;
+        }
+        if is_contended {
             self.observations.delivered_bytes += byte_count;
-            self.observations.late_bytes += if flow.is_some_and(Flow::is_late) { byte_count } else { 0 };
+            self.observations.late_bytes += if flow.as_deref().is_some_and(Flow::is_late) { byte_count } else { 0 };
         }
         if byte_count >= MIN_BULK_BYTES && flow.is_some() {
             self.record_activity(now, key, TRANSFER_PERIOD);
@@ -197,7 +213,11 @@ impl TransferScheduler {
 
     /// Records a gap of `byte_count` bytes in the session's datagrams.
     pub fn record_loss(&mut self, now: Time, key: SessionKey, byte_count: u64) {
-        if byte_count > 0 && self.is_contended(now) && self.lossy_session.replace(key).is_some_and(|last| last != key) {
+        if byte_count > 0
+            && self.is_contended(now)
+            && !self.update_exemption(now, key, Duration::MAX)
+            && self.lossy_session.replace(key).is_some_and(|last| last != key)
+        {
             self.observations.lost_bytes += byte_count.min(MIN_NODE_LIMIT_BYTES as u64);
         }
     }
@@ -219,6 +239,17 @@ impl TransferScheduler {
         // The queue of unscheduled transfers matters only to the base delays of new sessions.
         let unscheduled = Observations { min_base: sample.min_base, max_delay: delay, ..Observations::default() };
         self.observations.merge(if self.is_contended(now) { sample } else { unscheduled });
+    }
+
+    /// Returns whether the session is exempt after a `round_trip`.
+    #[inline]
+    pub(super) fn update_exemption(&mut self, now: Time, key: SessionKey, round_trip: Duration) -> bool {
+        let (Some(flow), PacerStatus { rate, queue_depth, .. }) = (self.flows.get_mut(&key), self.status) else {
+            return false;
+        };
+        let has_queue = round_trip > flow.round_trip + queue_depth / 2;
+        flow.exemption.take_if(|exemption| has_queue && !exemption.is_fast(now, rate));
+        flow.exemption.is_some()
     }
 
     pub(super) fn find_queue_delay(&mut self, now: Time, round_trip: Duration) -> Duration {
@@ -395,8 +426,7 @@ impl TransferScheduler {
         let (previous_charge, previous_age) = (flow.charged_bytes, flow.passed_over_at);
         flow.record_activity(now);
         let output = change(flow);
-        let priority =
-            flow.compute_priority(self.status.max_flow_bytes.max(MIN_FLOW_LIMIT_BYTES), self.status.is_fallback);
+        let priority = flow.compute_priority(&self.status);
         if priority != flow.priority {
             if let Some(previous) = std::mem::replace(&mut flow.priority, priority) {
                 self.queue.remove(&(previous, key));

@@ -458,3 +458,16 @@ fn serve_every_long_transfer_beside_a_session_with_endless_short_ones() {
     }
     assert!(grant_counts[1] > 800 && grant_counts[2..].iter().all(|&count| count > 0), "{grant_counts:?}");
 }
+
+#[test]
+fn keep_the_bytes_in_flight_when_transfers_start_on_a_longer_path() {
+    let (mut controller, mut now) = (RateController::default(), Time::ZERO);
+    for (round_trip_ms, expected_bytes) in [(2, 25e3..40e3), (100, 250e3..400e3), (1000, 500e3..800e3)] {
+        let round_trip = round_trip_ms * MILLISECOND;
+        now = now + Duration::from_secs(5);
+        controller.observations = Observations::from_sample(Duration::ZERO, round_trip);
+        controller.update_rate(now);
+        let byte_count = controller.rate * round_trip.as_secs_f64();
+        assert!(expected_bytes.contains(&byte_count), "round_trip={round_trip:?} byte_count={byte_count}");
+    }
+}

@@ -62,6 +62,7 @@ struct Load {
 struct Outcome {
     error_count: usize,
     mbit_per_s: f64,
+    median_gift: Duration,
 }
 
 impl Load {
@@ -115,15 +116,20 @@ impl Load {
             let [store, recipient] = &sessions[random.draw_index(sessions.len()).unwrap()];
             let call = store.append(slice_content(0, random.draw_integer(30_000..=300_000)));
             let assignment = recipient.assign(store.clone());
-            gifts.spawn(async move { matches!(tokio::join!(call, assignment), (Ok(()), Ok(Ok(())))) });
+            let given_at = Instant::now();
+            gifts.spawn(
+                async move { (matches!(tokio::join!(call, assignment), (Ok(()), Ok(Ok(())))), given_at.elapsed()) },
+            );
             sleep(Duration::from_secs(1) / self.calls_per_second).await;
         }
         let mbit_per_s = (byte_count.load(Relaxed) - initial_bytes) as f64 * 8e-6 / start.elapsed().as_secs_f64();
-        let gifts = gifts.join_all().await;
+        let mut gifts = gifts.join_all().await;
+        gifts.sort_by_key(|gift| gift.1);
         let failed_stream_count = std::iter::from_fn(|| streams.try_join_next()).count();
         Outcome {
-            error_count: failed_stream_count + gifts.iter().filter(|&is_success| !is_success).count(),
+            error_count: failed_stream_count + gifts.iter().filter(|(is_success, _)| !is_success).count(),
             mbit_per_s,
+            median_gift: gifts[gifts.len() / 2].1,
         }
     }
 
@@ -213,6 +219,35 @@ fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
     load.update_peers(|_, link| link.latency *= 30).assert_success(14.0);
 }
 
+/// A call of the median size needs 0.8 s at an equal share of the link.
+#[test]
+fn calls_keep_their_priority_on_a_long_path() {
+    let load = Load::new(10, create_link(20, 50, [0, 0])).update_peers(|_, link| link.latency *= 30);
+    let outcomes = load.run_both_directions();
+    let [outgoing, incoming] = &outcomes;
+    // An incoming call also waits for its credit.
+    let is_prompt = outgoing.median_gift < 600 * MILLISECOND && incoming.median_gift < 850 * MILLISECOND;
+    assert!(is_prompt && outgoing.error_count + incoming.error_count == 0, "{outcomes:?}");
+}
+
+/// Other flows that do not back off make the link drop 14% of the datagrams, whatever the node sends.
+#[test]
+fn short_transfers_get_a_share_of_a_link_that_other_flows_overflow() {
+    let shares = [0, 1, 2, 3].map(|seed| {
+        let mut load = Load::new(100, create_link(100, 5, [0, 0]));
+        (load.plan.seed, load.plan.nodes[CENTER].link.loss) = (seed, 0.14);
+        run_simulation(async {
+            let (_nodes, stores, byte_counts) = load.connect_center().await;
+            for store in stores {
+                tokio::spawn(async move { while store.upload(slice_content(0, 50_000).into()).await.is_ok() {} });
+            }
+            sleep(Duration::from_secs(4)).await;
+            byte_counts.iter().map(|count| count.load(Relaxed)).sum::<usize>() as f64 / 50e6
+        })
+    });
+    assert!(shares.iter().all(|&share| share > 0.3), "shares={shares:?}");
+}
+
 #[test]
 fn streams_keep_a_share_beside_payloads_that_fill_the_link() {
     let load = Load::new(8, create_link(20, 5, [12, 50]));
@@ -237,9 +272,7 @@ fn streams_keep_a_share_beside_payloads_that_fill_the_link() {
     );
 }
 
-/// See `journal/bug-slow-peers.md`.
 #[test]
-#[should_panic(expected = "slow peers have delayed a fast one")]
 fn slow_peers_do_not_delay_the_first_transfer_of_a_fast_one() {
     let load = Load::new(16, None).update_peers(|_, link| link.bottleneck = create_link(1, 100, [0, 0]));
     let durations = [0, 16].map(|slow_count| {
