@@ -29,6 +29,9 @@ pub(crate) fn compute_max_backoff(lease_duration: Duration) -> Duration {
     lease_duration / 8
 }
 
+/// A healthy peer may defer an acknowledgement for up to 3 s.
+pub(crate) const MIN_ACKNOWLEDGEMENT_WAIT: Duration = scale(PROBE_INTERVAL, 5, 1);
+
 /// Renewals in one lease.
 pub(crate) const RENEWAL_COUNT: u32 = 6;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Link, Sender, Transport};
+use super::{Link, PeerStatus, Sender, Transport};
 use crate::handshake::Initiator;
 use crate::io::SessionKey;
 use crate::packet::{ChannelId, Segment};
@@ -198,6 +198,11 @@ impl LinkHandle<'_> {
     /// Whether the peer has withdrawn the initial credit of new transfers.
     pub fn is_peer_congested(&self) -> bool {
         self.get().is_some_and(|link| link.is_peer_congested)
+    }
+
+    /// Whether the peer is suspect, or has acknowledged nothing for seconds.
+    pub fn is_unresponsive(&self) -> bool {
+        self.get().is_some_and(|link| link.compute_status(self.now()) != PeerStatus::Responsive)
     }
 
     /// Counts the unacknowledged bytes of the message channel.

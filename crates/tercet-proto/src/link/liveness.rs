@@ -13,12 +13,22 @@ use crate::timers::{
 const MAX_PINGS_PER_INTERVAL: u32 = 128;
 /// A partition as long as the lease can end 1/96 of the lease before the expiry. Pings are due these fractions before it.
 const FINAL_PING_DIVISORS: [u32; 2] = [112, 224];
+/// The unit of `Liveness::round_trip_units`, as a fraction of the lease. The largest value is 1/48 of the lease.
+const ROUND_TRIP_UNIT_DIVISOR: u32 = 48 * u8::MAX as u32;
 /// An awaited peer is suspect after this silence, unless no answer can have arrived yet.
 const MAX_SILENCE: Duration = scale(PROBE_INTERVAL, 5, 2);
 /// On a long round trip, pings to an awaited peer overlap at this interval, so that one loss causes no suspicion.
 const OVERLAPPING_PING_INTERVAL: Duration = scale(PROBE_INTERVAL, 1, 4);
 /// With fewer links, a node's own renewals rarely share a wake-up.
 const MIN_BATCHING_LINK_COUNT: u32 = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PeerStatus {
+    Responsive,
+    /// Its packets arrive, but it acknowledges none of this node's.
+    Unreachable,
+    Suspect,
+}
 
 pub(super) struct Liveness {
     lease_nanos: u64,
@@ -28,6 +38,8 @@ pub(super) struct Liveness {
     keep_alive_interval: Option<Millis>,
     /// The silence after which a link that awaits an answer pings. It is at most `PROBE_INTERVAL`.
     probe_interval_ms: u16,
+    /// A final ping needs a dial and an answer. It is sent three round trips earlier, and so a renewal four.
+    round_trip_units: u8,
     /// The offset of the clock to which renewals are aligned, in nanoseconds modulo 2^32.
     renewal_phase: u32,
     pub last_arrival: Time,
@@ -77,6 +89,7 @@ impl Liveness {
             renewal_interval: transport.rng.add_jitter(interval * 3 / 4).into(),
             keep_alive_interval: None,
             probe_interval_ms: PROBE_INTERVAL.as_millis() as u16,
+            round_trip_units: 0,
             renewal_phase: 0,
             last_arrival: transport.now,
             unacknowledged_since: None,
@@ -137,6 +150,11 @@ impl Liveness {
         self.set_probe_interval(
             MAX_SILENCE.saturating_sub(3 * round_trip).clamp(OVERLAPPING_PING_INTERVAL, PROBE_INTERVAL),
         );
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        let unit_nanos = self.lease_nanos / u64::from(ROUND_TRIP_UNIT_DIVISOR);
+        self.round_trip_units = (round_trip.as_nanos() as u64 / unit_nanos).try_into().unwrap_or(u8::MAX);
     }
 
     /// Aligns renewals to the clock of the node that probably has more links, which then serves them in batches.
@@ -230,7 +248,12 @@ impl Liveness {
     }
 
     fn list_final_ping_times(&self) -> [Time; 2] {
-        FINAL_PING_DIVISORS.map(|divisor| self.lease_expiry().saturating_sub(self.lease_duration() / divisor))
+        let end = self.lease_expiry().saturating_sub(3 * self.get_round_trip());
+        FINAL_PING_DIVISORS.map(|divisor| end.saturating_sub(self.lease_duration() / divisor))
+    }
+
+    fn get_round_trip(&self) -> Duration {
+        Duration::from_nanos(self.lease_nanos / u64::from(ROUND_TRIP_UNIT_DIVISOR) * u64::from(self.round_trip_units))
     }
 
     /// Leaves time for a fallback to TCP.
@@ -245,7 +268,8 @@ impl Liveness {
         if let Some(probe) = &self.probe {
             return probe.next_ping_at;
         }
-        let interval = self.keep_alive_interval.unwrap_or(self.renewal_interval).to_duration()
+        let renewal_interval = self.renewal_interval.to_duration().saturating_sub(4 * self.get_round_trip());
+        let interval = self.keep_alive_interval.map_or(renewal_interval, Millis::to_duration).min(renewal_interval)
             * if self.is_unused { 2 } else { 1 };
         let renewal = align_deadline(self.last_arrival + interval, interval / 32, self.renewal_phase);
         let probe_interval = Duration::from_millis(self.probe_interval_ms.into());

@@ -52,7 +52,7 @@ use self::connection_path::ConnectionPath;
 use self::datagram_path::DatagramPath;
 use self::datagram_writer::DATA_OVERHEAD_BYTES;
 use self::fallback::Silence;
-use self::liveness::Liveness;
+use self::liveness::{Liveness, PeerStatus};
 use self::receiver::Receiver;
 use self::recovery::{Recovery, Retransmission};
 use self::round_trip::RoundTripEstimator;
@@ -62,7 +62,7 @@ use crate::crypto::keys::{KeySchedule, PacketKey};
 use crate::handshake::{Agreement, Role, Ticket};
 use crate::io::SessionKey;
 use crate::packet::{Ack, ChannelId, Frame, PathKind, Segment, Source};
-use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
+use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
 use crate::transfer::{Direction, MIN_BULK_BYTES};
 use crate::wire::Wire;
 use crate::{
@@ -97,7 +97,7 @@ pub(crate) struct Link {
     recent_message_count: u8,
     /// Why the session is closing, and when it stops waiting for acknowledgements.
     closing: Option<Box<(SessionError, Time)>>,
-    is_reported_suspect: bool,
+    reported_status: PeerStatus,
     bytes_sent: u64,
     bytes_received: u64,
 }
@@ -160,7 +160,7 @@ impl Link {
             is_peer_congested: false,
             recent_message_count: 0,
             closing: None,
-            is_reported_suspect: false,
+            reported_status: PeerStatus::Responsive,
             bytes_sent: 0,
             bytes_received: 0,
         };
@@ -228,6 +228,17 @@ impl Link {
     /// Returns since when the peer has acknowledged none of the message channel's bytes, if it lacks any.
     pub fn unacknowledged_since(&self) -> Option<Time> {
         self.liveness.unacknowledged_since
+    }
+
+    fn compute_status(&self, now: Time) -> PeerStatus {
+        match self.liveness.unacknowledged_since {
+            _ if self.liveness.is_suspect() => PeerStatus::Suspect,
+            // On a slow connection, messages wait behind bulk data. One that carries nothing is closed.
+            Some(since) if since + MIN_ACKNOWLEDGEMENT_WAIT <= now && !self.connection.is_validated() => {
+                PeerStatus::Unreachable
+            }
+            _ => PeerStatus::Responsive,
+        }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -341,7 +352,8 @@ impl Link {
                 transport.pool.signal_writable(id);
             }
         }
-        if std::mem::replace(&mut self.is_reported_suspect, self.liveness.is_suspect()) != self.liveness.is_suspect() {
+        let status = self.compute_status(now);
+        if std::mem::replace(&mut self.reported_status, status) != status {
             transport.emit(LinkEvent::StatusChanged);
         }
         if backlog.unacknowledged == 0 {

@@ -40,7 +40,7 @@ pub(crate) enum LinkEvent {
     Segment(Segment),
     /// Bytes were sent or acknowledged.
     BacklogReduced,
-    /// `is_suspect` changed.
+    /// `is_suspect` or `is_unresponsive` changed.
     StatusChanged,
     /// The peer's port has stayed closed. It repeats with each refused dial; the session continues.
     PortClosed(Box<PeerDescription>),

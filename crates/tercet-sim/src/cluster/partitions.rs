@@ -6,7 +6,7 @@ use tercet::{ReferenceState, Remote};
 use tokio::time::{Instant, sleep};
 
 use super::tests::{run_simulation, start_nodes};
-use crate::workload::{Plan, Scale, Scenario};
+use crate::workload::{Firewall, Plan, Scale, Scenario};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -26,6 +26,28 @@ impl Store for Host {
 
 fn create_plan(client_count: usize) -> Plan {
     Plan::generate(Scenario::Stampede, 0, Scale { worker_count: client_count, duration: SECOND, rate_factor: 1 })
+}
+
+#[test]
+fn idle_sessions_on_a_long_round_trip_survive_a_partition_as_long_as_the_lease() {
+    for firewall in [Firewall::Open, Firewall::DropsUdp] {
+        let mut plan = create_plan(100);
+        let link = &mut plan.nodes[0].link;
+        (link.bottleneck, link.latency, link.loss) = (None, 600 * MILLISECOND, 0.0);
+        link.firewall = firewall;
+        run_simulation(async {
+            let (nodes, processes) = start_nodes(&plan, 101).await;
+            let (uri, mut stores) = (nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap(), Vec::new());
+            for node in &nodes[1..] {
+                stores.push(node.connect::<StoreRef>(&uri).await.unwrap());
+            }
+            sleep(30 * SECOND).await;
+            processes[0].network.lock().isolate_machine(0, 60 * SECOND);
+            sleep(75 * SECOND).await;
+            let broken_count = stores.iter().filter(|store| store.state() != ReferenceState::Healthy).count();
+            assert_eq!(broken_count, 0, "firewall={firewall:?}");
+        });
+    }
 }
 
 #[test]

@@ -26,7 +26,7 @@ use crate::workload::{Environment, NodePlan, Observation, find_node};
 pub struct Process {
     node: usize,
     settings: NodePlan,
-    network: Arc<Mutex<Network>>,
+    pub(super) network: Arc<Mutex<Network>>,
     origin: Instant,
     paused_until: Arc<Mutex<Instant>>,
     killed: CancellationToken,

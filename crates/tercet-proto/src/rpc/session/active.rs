@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::exports::compute_last_issue;
-use super::silent_giver::MIN_ACKNOWLEDGEMENT_WAIT;
 use super::{Context, Exports, Load, SessionState, StreamOwner, imports};
 use crate::handshake::SessionInfo;
 use crate::lazy_box::LazyBox;
@@ -19,7 +18,7 @@ use crate::rpc::ids::ReferenceNumber;
 use crate::rpc::partition::{HolderMessage, Phase, Task, TimerKey};
 use crate::stream::StreamEvent;
 use crate::time::Timer;
-use crate::timers::{INITIAL_TIMEOUT, PROBE_INTERVAL};
+use crate::timers::{INITIAL_TIMEOUT, MIN_ACKNOWLEDGEMENT_WAIT, PROBE_INTERVAL};
 use crate::wire::Violation;
 use crate::*;
 

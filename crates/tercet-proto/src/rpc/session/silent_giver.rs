@@ -9,12 +9,11 @@ use std::time::Duration;
 use super::{Context, Exports, StreamOwner};
 use crate::link::Link;
 use crate::rpc::ids::Route;
+use crate::timers::MIN_ACKNOWLEDGEMENT_WAIT;
 use crate::{ReferenceId, StreamError, Time};
 
 /// The search for callbacks visits every reference, so it runs only this many times in a timeout.
 const SCANS_PER_TIMEOUT: u32 = 8;
-/// A healthy peer may defer an acknowledgement for up to 3 s.
-pub(super) const MIN_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(5);
 
 /// Returns the timeout of the waits for a silent peer, and from when this peer counts as one.
 fn compute_silence(context: &Context) -> (Duration, Time) {

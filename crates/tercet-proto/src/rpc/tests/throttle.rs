@@ -95,6 +95,30 @@ fn give_a_free_handler_to_the_calls_before_a_gift_first() {
 }
 
 #[test]
+fn discard_the_excess_results_of_a_caller_that_receives_nothing() {
+    let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    network.start_calls(reference, 20, 0);
+    let requests = network.start_concurrent_handlers(2 * SECOND);
+    assert_eq!(requests.len(), 20);
+    network.unreachable = Some(CALLER);
+    // Half of the results precede the moment at which the host can tell.
+    for requests in requests.chunks(10) {
+        for request in requests {
+            let result = OutgoingMessage { payload: vec![0; 200 * KIB], ..OutgoingMessage::default() };
+            network.endpoints[HOST].request(request.id).finish(Ok(result));
+        }
+        network.run_for(7 * SECOND);
+        let statistics = network.endpoints[HOST].statistics();
+        assert_eq!(statistics.counters.peers_suspected, 0);
+        assert!(statistics.buffered_bytes < MIB / 2, "buffered_bytes = {}", statistics.buffered_bytes);
+    }
+    network.unreachable = None;
+    network.run_for(5 * SECOND);
+    assert_eq!(network.events[CALLER].iter().filter(|event| matches!(event, Event::CallEnded { .. })).count(), 20);
+}
+
+#[test]
 fn limit_the_results_with_attachments_of_a_suspect_caller() {
     for (payload_bytes, reference_count, stream_count) in [(30 * KIB, 1, 0), (30 * KIB, 0, 1), (0, 200, 0)] {
         let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });

@@ -134,7 +134,7 @@ fn admit_large_reply(
         return Ok(());
     }
     let multiple = match call.schedule {
-        _ if context.link.is_suspect() => 1,
+        _ if context.link.is_unresponsive() => 1,
         Schedule::Forced => 2,
         _ => return Ok(()),
     };

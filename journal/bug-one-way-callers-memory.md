@@ -1,0 +1,13 @@
+# Callers that received nothing kept a host's memory full
+
+**Found by** a model that tested the core.
+
+**Symptom.** 700 callers behind a one-way partition each awaited 2 MB. The large calls of healthy callers waited 27 s
+for memory.
+
+**Cause.** Only a suspect caller lost the results beyond its share, and these callers' pings arrived.
+
+**Fix.** A caller that has no connection and has acknowledged no message for 5 s loses them too. With a connection that
+wait proves nothing, since messages can queue behind bulk data; a connection that carries nothing is closed.
+
+**Tests.** `discard_the_excess_results_of_a_caller_that_receives_nothing`.
