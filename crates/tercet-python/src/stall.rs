@@ -22,6 +22,11 @@ pub fn start_stall_detection() {
     REMAINING_DURATION.set(Some(MAX_WAIT_DURATION));
 }
 
+/// A child that a handler has forked must not use its parent's pool, whose lock may be held forever.
+pub fn stop_stall_detection() {
+    REMAINING_DURATION.set(None);
+}
+
 pub fn record_wait(py: Python<'_>, duration: Duration) -> PyResult<()> {
     static RECORD_STALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let Some(remaining_duration) = REMAINING_DURATION.get() else { return Ok(()) };

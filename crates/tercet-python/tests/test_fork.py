@@ -164,3 +164,32 @@ def test_node_can_start_while_another_thread_forks() -> None:
         os.wait()
     """
     subprocess.run([sys.executable, "-W", "ignore", "-c", textwrap.dedent(script)], check=True, timeout=20)
+
+
+def test_child_of_a_handler_thread_can_wait_without_its_parents_pool() -> None:
+    lines = list_output_lines("""
+        import threading
+        has_started, is_locked, has_forked = threading.Event(), threading.Event(), threading.Event()
+
+        class Forker:
+            @tercet.method
+            def run_child(self):
+                has_started.set()
+                is_locked.wait()
+                if os.fork() == 0:
+                    signal.alarm(15)
+                    writer, stream = tercet.ByteStream.pipe()
+                    threading.Timer(1.5, writer.finish).start()
+                    stream.read_all().wait()
+                    os._exit(7)
+                has_forked.set()
+                return os.waitstatus_to_exitcode(os.wait()[1])
+
+        call = host.host(Forker()).run_child()
+        has_started.wait()
+        with host._executor._scheduler._condition:  # The dispatcher holds it while it starts a thread.
+            is_locked.set()
+            has_forked.wait()
+        print(call.wait())
+    """)
+    assert lines == ["7"]
