@@ -142,3 +142,10 @@ could shift a promise's results by one call, which this target would not have no
 
 Seed 3099675 passed a reference along seven gifts with up to three revokers each, and the host refused the last one, as documented. The
 check did not know that limit. It now excuses a handoff whose chain has more than 16 distinct revokers, and no other.
+
+## An early expiry between clocks of 50% and 200%
+
+In one of 300,000 seeds a host dropped a call of 59 ms as expired after 8 ms, and a corrupt connection lost its `Dropped`. The checker saw
+a call that was skipped before its deadline without a refusal. The host's clock ran four times as fast as the caller's, and its last
+sample of that clock was 160 ms old, so its estimate was 240 ms ahead. Real clocks would differ by microseconds there. The call was
+awaited and ended as unknown, so no outcome was false. The check is unchanged.
