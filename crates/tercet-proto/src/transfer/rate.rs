@@ -153,8 +153,9 @@ impl RateController {
             self.foreign_delay = ForeignDelay::default();
         }
         self.foreign_delay.add_sample(delay.as_secs_f64(), rounds, round_seconds);
-        // Other periods show what the program or the CPU allowed.
-        let used_rounds = if self.usage > 0.5 { rounds } else { 0.0 };
+        // Other periods show what the program or the CPU allowed, or that the peers have stopped.
+        let is_answered = self.sampled_at.is_some_and(|time| now - time < 2 * round_duration);
+        let used_rounds = if self.usage > 0.5 && is_answered { rounds } else { 0.0 };
         let loss_factor = REFERENCE_LOSS_RATE / (REFERENCE_LOSS_RATE + self.loss_rate);
 
         let base_target = (self.queue_depth / 9 + (round_trip - delay) / 10).as_secs_f64();

@@ -471,3 +471,17 @@ fn keep_the_bytes_in_flight_when_transfers_start_on_a_longer_path() {
         assert!(expected_bytes.contains(&byte_count), "round_trip={round_trip:?} byte_count={byte_count}");
     }
 }
+
+#[test]
+fn keep_the_rate_while_no_peer_answers() {
+    let (mut controller, mut now) = (RateController::default(), Time::ZERO);
+    for index in 0..1000 {
+        now = now + MILLISECOND;
+        if index == 0 {
+            controller.observations = Observations::from_sample(6 * MILLISECOND, 9 * MILLISECOND);
+        }
+        controller.observations.admitted_bytes += (controller.rate / 1000.0) as isize;
+        controller.update_rate(now);
+    }
+    assert!(controller.rate > 5e6, "rate={}", controller.rate);
+}
