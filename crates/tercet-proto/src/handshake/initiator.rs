@@ -43,6 +43,7 @@ pub(crate) struct Initiator {
     responses: VecDeque<(Source, Vec<u8>, Vec<u8>)>,
     retransmission_timeout: Duration,
     transmission_count: u8,
+    transmitted_at: Time,
     retransmit_at: Time,
     /// The host's clock in the latest `Retry`.
     last_retry: Option<Time>,
@@ -94,6 +95,7 @@ impl Initiator {
             responses: VecDeque::new(),
             retransmission_timeout: initial_timeout + expected_delay.min(timeout) / 32,
             transmission_count: 0,
+            transmitted_at: now,
             retransmit_at: now,
             last_retry: None,
             reported_version: None,
@@ -103,6 +105,13 @@ impl Initiator {
 
     pub fn is_before_first_message(&self) -> bool {
         self.request.payload.is_empty()
+    }
+
+    /// Skips the rest of a backoff, unless the host has asked for a delay.
+    pub fn expire_backoff(&mut self) {
+        if self.transmission_count > 1 {
+            self.retransmit_at = self.retransmit_at.min(self.transmitted_at + self.retransmission_timeout);
+        }
     }
 
     /// Transmits, dials or gives up as the deadlines require. Call it after each change, and at `next_deadline`.
@@ -289,7 +298,7 @@ impl Initiator {
         if is_repetition {
             let (timeout, count) = (self.retransmission_timeout, self.transmission_count);
             self.retransmit_at = context.now + context.rng.compute_backoff(timeout, count, PROBE_INTERVAL);
-            self.transmission_count = count.saturating_add(1);
+            (self.transmission_count, self.transmitted_at) = (count.saturating_add(1), context.now);
         }
         for destination in self.candidates.take_destinations(is_repetition) {
             for packet in [&self.packet].into_iter().chain(continuations) {

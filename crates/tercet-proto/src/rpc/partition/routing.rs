@@ -47,6 +47,8 @@ pub(super) fn present_capability(partition: &mut Partition, id: ReferenceId) {
 
 fn wait_for_handshake(context: &mut Context, id: ReferenceId) {
     context.imports.add_waiter(id);
+    // A handshake of its own would start now, and the host may be reachable again.
+    context.link.update_initiator(|initiator, _| initiator.expire_backoff());
     if context.peer.dial.as_ref().is_some_and(|dial| dial.started_at + MAX_JOINABLE_AGE < context.tables.now) {
         context.link.update_initiator(|initiator, context| initiator.candidates.resolve_names_again(context));
     }

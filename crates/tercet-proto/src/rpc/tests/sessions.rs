@@ -264,13 +264,12 @@ fn distinguish_node_ids_with_a_common_prefix() {
     assert_eq!([NodeId::from_bytes(bytes), host_id].map(|id| network.endpoints[CALLER].evict(id)), [0, 1]);
 }
 
-#[test]
-fn stay_within_the_hosts_session_limit_with_the_gifts_of_many_givers() {
-    let mut network = Network::new(&Config::default());
+/// Returns the gifts of `count` givers, which arrive while their recipient is cut off from their host.
+fn give_during_partition(network: &mut Network, count: u8) -> Vec<ReferenceId> {
     let store_uri = network.publish_object(HOST);
     let inbox_uri = network.publish_object(CALLEE);
     // Each process of the giver has sessions of its own.
-    let gifts = (0..100).map(|index| {
+    let gifts = (0..count).map(|index| {
         let (key, addresses) = (NodeKey::from_bytes([100 + index; 32]), vec![create_address(CALLER).into()]);
         network.endpoints[CALLER] = Endpoint::new(key, addresses, Config::default(), [index; 32], network.now).unwrap();
         network.cut = Some([CALLEE, HOST]);
@@ -282,7 +281,28 @@ fn stay_within_the_hosts_session_limit_with_the_gifts_of_many_givers() {
         network.run_for(Duration::from_millis(1));
         network.requests[CALLEE].pop_front().unwrap().message.references[0]
     });
-    let gifts: Vec<_> = gifts.collect();
+    gifts.collect()
+}
+
+#[test]
+fn repeat_the_handshakes_that_a_new_lookup_waits_for() {
+    for partition_ms in (2000..3000).step_by(250) {
+        let mut network = Network::new(&Config::default());
+        give_during_partition(&mut network, 4);
+        network.run_for(Duration::from_millis(partition_ms));
+        network.cut = None;
+        let uri = network.publish_object(HOST);
+        let reference = network.endpoints[CALLEE].connect(&uri);
+        network.run_for(Duration::from_millis(120));
+        let result = network.endpoints[CALLEE].reference(reference).poll_ready();
+        assert_eq!(result, Poll::Ready(Ok(())), "partition_ms={partition_ms}");
+    }
+}
+
+#[test]
+fn stay_within_the_hosts_session_limit_with_the_gifts_of_many_givers() {
+    let mut network = Network::new(&Config::default());
+    let gifts = give_during_partition(&mut network, 100);
     network.cut = None;
     network.run_for(Duration::from_secs(5));
     let is_ready = |&&gift: &&_| network.endpoints[CALLEE].reference(gift).poll_ready() == Poll::Ready(Ok(()));
