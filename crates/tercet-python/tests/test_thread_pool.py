@@ -237,3 +237,21 @@ async def test_stalled_callers_do_not_exceed_an_explicit_thread_limit(client: te
             await wait_until(lambda: len(store.callers) == 2)
             await asyncio.sleep(2)
             assert len(store.callers) == 2
+
+
+async def test_additional_threads_do_not_keep_a_caller_from_its_second_one(
+    host: tercet.Node, client: tercet.Node
+) -> None:
+    store = Store()
+    uri = host.publish("store", host.host(store))
+    pipes = [tercet.ByteStream.pipe() for _ in range(2)]
+    uploads = [(await client.connect(uri)).put(data=stream) for _, stream in pipes]
+    await wait_until(lambda: len(store.callers) == 2)
+    async with stall_uploads(uri, 70 * [1]):
+        await wait_until(lambda: len(store.callers) == 72)
+        await pipes[0][0].finish()
+        try:
+            await (await client.connect(uri)).append(value=0).timeout(10)
+        finally:
+            await pipes[1][0].finish()
+    assert await asyncio.gather(*uploads) == [0, 0]

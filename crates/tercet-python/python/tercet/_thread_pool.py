@@ -53,7 +53,7 @@ class _Scheduler:
     """Admits the jobs of different callers in turn. The threads refer only to this part of the pool."""
 
     def __init__(self, max_thread_count: int, replaces_stalled_threads: bool) -> None:
-        self.admitted_jobs = queue.SimpleQueue[tuple[str, _Job] | None]()
+        self.admitted_jobs = queue.SimpleQueue[tuple[str, _Job, bool] | None]()
         self._max_thread_count = max_thread_count
         self._replaces_stalled_threads = replaces_stalled_threads
         self._condition = threading.Condition()
@@ -61,6 +61,8 @@ class _Scheduler:
         self._admitted_counts = Counter[str]()
         self._admitted_count = 0
         self._stalled_count = 0
+        # Admitted jobs in place of stalled ones. They leave the turns for the other threads unchanged.
+        self._replacement_count = 0
         self._thread_count = 0
 
     def add_job(self, caller: str, job: _Job) -> None:
@@ -80,23 +82,29 @@ class _Scheduler:
             self._admit_jobs()
 
     def _admit_jobs(self) -> None:
-        while (caller := self._choose_caller()) is not None:
+        while choice := self._choose_caller():
+            caller, is_replacement = choice
             jobs = self._waiting_jobs.pop(caller)
-            self.admitted_jobs.put((caller, jobs.popleft()))
+            self.admitted_jobs.put((caller, jobs.popleft(), is_replacement))
             if jobs:
                 self._waiting_jobs[caller] = jobs
             self._admitted_counts[caller] += 1
             self._admitted_count += 1
+            self._replacement_count += is_replacement
             if self._thread_count < self._admitted_count:
                 with suppress(RuntimeError):  # The job waits for an existing thread.
                     self._start_thread()
 
-    def _choose_caller(self) -> str | None:
-        free_count = self._max_thread_count - self._admitted_count
-        if free_count + self._stalled_count <= 0:
+    def _choose_caller(self) -> tuple[str, bool] | None:
+        """Returns the next caller, and whether its job replaces a stalled one."""
+        if free_count := self._max_thread_count - self._admitted_count + self._replacement_count:
+            max_count, is_replacement = _THREADS_PER_FREE_THREAD * free_count, False
+        elif self._replacement_count < self._stalled_count:
+            max_count, is_replacement = 1, True
+        else:
             return None
-        max_count = max(_THREADS_PER_FREE_THREAD * free_count, 1)
-        return next((caller for caller in self._waiting_jobs if self._admitted_counts[caller] < max_count), None)
+        callers = (caller for caller in self._waiting_jobs if self._admitted_counts[caller] < max_count)
+        return next(((caller, is_replacement) for caller in callers), None)
 
     def _start_thread(self) -> None:
         threading.Thread(target=self._run_jobs, name="tercet-handler", daemon=True).start()
@@ -105,7 +113,7 @@ class _Scheduler:
     def _run_jobs(self) -> None:
         _thread_state.scheduler = self
         while admitted := self.admitted_jobs.get():
-            caller, job = admitted
+            caller, job, is_replacement = admitted
             _thread_state.is_stalled = False
             if self._replaces_stalled_threads:
                 start_stall_detection()
@@ -117,6 +125,7 @@ class _Scheduler:
             del admitted, job  # Releases the call's object.
             with self._condition:
                 self._stalled_count -= _thread_state.is_stalled
+                self._replacement_count -= is_replacement
                 self._admitted_count -= 1
                 self._admitted_counts[caller] -= 1
                 if self._admitted_counts[caller] == 0:
