@@ -42,8 +42,11 @@ impl StreamContext<'_, '_> {
     }
 
     /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
-    /// again once it has an allowance.
+    /// again once it has an allowance. A suspect peer would waste the share of others; its session advances once it answers.
     pub(super) fn poll_allowance(&mut self, direction: Direction, remaining_bytes: Option<u64>) -> usize {
+        if self.link.is_suspect() && self.is_contended(direction) {
+            return 0;
+        }
         self.update_scheduler(direction, |scheduler, now, key| scheduler.poll_allowance(now, key, remaining_bytes))
             .unwrap_or(usize::MAX)
     }
@@ -69,6 +72,9 @@ impl StreamContext<'_, '_> {
         demand: usize,
         remaining_bytes: usize,
     ) -> usize {
+        if self.link.is_suspect() && self.is_contended(direction) {
+            return 0;
+        }
         let has_own_share =
             self.update_scheduler(direction, |scheduler, now, key| scheduler.admit_payload(now, key, demand));
         // Beyond that share, a higher rank would leave nothing to short streams.

@@ -9,6 +9,8 @@ mod network;
 mod partitions;
 mod process;
 mod queue;
+#[cfg(test)]
+mod silent_peers;
 mod tcp;
 #[cfg(test)]
 mod tests;
