@@ -7,18 +7,17 @@ use tercet_proto::{Endpoint, Time, Transmit, select_partition};
 
 use super::mailbox::Message;
 use super::platform::{Datagram, DatagramSocket};
-use crate::shared::{Shared, StateGuard};
+use crate::shared::{Shared, State, StateGuard};
 
 const MAX_TRANSMITS_PER_BATCH: usize = 64;
 
 /// Passes one batch to the endpoint, and returns whether the socket may have more. The lock stays in `guard`.
-/// `balance` counts discarded datagrams up, and the others down.
 pub(super) fn receive_batch<'a>(
     shared: &'a Shared,
     guard: &mut Option<StateGuard<'a>>,
     socket: &dyn DatagramSocket,
     ignores_readiness: bool,
-    balance: &Cell<isize>,
+    is_discarding: &Cell<bool>,
 ) -> bool {
     let (own_index, partition_count) = (shared.mailbox.partition_index, shared.mailbox.inboxes.len());
     let mut now = Time::ZERO;
@@ -30,7 +29,7 @@ pub(super) fn receive_batch<'a>(
             state
         });
         let is_admitted = state.handlers.overload.admit_datagram(source, contents, age, now);
-        balance.update(|balance| balance + if is_admitted { -1 } else { 1 });
+        is_discarding.set(state.handlers.overload.intake.is_discarding());
         if !is_admitted {
             return;
         }
@@ -95,13 +94,14 @@ impl SendQueue {
         self.transmits.is_empty()
     }
 
-    /// Takes a batch from `endpoint`, unless the previous one has not been sent. Returns whether it took a full one.
-    pub fn fill(&mut self, endpoint: &mut Endpoint, max_segments: usize) -> bool {
+    /// Takes a batch from the endpoint, unless the previous one has not been sent. Returns whether it took a full one.
+    pub fn fill(&mut self, state: &mut State, now: Time, max_segments: usize) -> bool {
         if !self.is_empty() {
             return false;
         }
-        let poll_datagram = || endpoint.poll_datagram(&mut self.contents, max_segments);
+        let poll_datagram = || state.endpoint.poll_datagram(&mut self.contents, max_segments);
         self.transmits.extend(std::iter::from_fn(poll_datagram).take(MAX_TRANSMITS_PER_BATCH));
+        state.handlers.overload.intake.record_transmits(&self.transmits, now);
         self.is_full()
     }
 

@@ -75,8 +75,12 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 const MAX_READ_AFTER_STALL: Duration = Duration::from_millis(100);
 /// While calls or handshakes wait, more are read: the endpoint's queues are fair, and the socket's is not.
 const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
-/// While most datagrams are discarded, reading is cheap, and shortens the wait of the others.
-const MAX_DISCARDING_BATCHES: usize = 128;
+/// While datagrams are discarded, reading is cheap, and an empty socket shortens the wait of the others.
+const MAX_DISCARDING_BATCHES: usize = 256;
+/// Limits such a read on a host that is too slow even to discard.
+const MAX_DISCARDING_READ: Duration = Duration::from_secs(1);
+/// The calls that such a read has admitted must start in the same iteration, or a light caller's would wait behind them.
+const MAX_SLICE_AFTER_DISCARDS: Duration = Duration::from_millis(500);
 /// A driver that user code blocks in its second iteration runs timers only in its first.
 const CATCH_UP_TIMER_STEPS: usize = 16;
 const SEND_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -198,17 +202,21 @@ impl Driver {
         self.turn.start_iteration(due_at.unwrap_or(now), self.has_queued_work);
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
-        let balance = Cell::new(0);
+        let is_discarding = Cell::new(false);
         let has_time = |&batch_index: &usize| match has_stalled {
-            _ if batch_index == 0 || (balance.get() > 0 && batch_index < MAX_DISCARDING_BATCHES) => true,
+            _ if batch_index == 0 => true,
+            _ if is_discarding.get() => {
+                batch_index < MAX_DISCARDING_BATCHES && self.shared.runtime.now() < now + MAX_DISCARDING_READ
+            }
             true => self.shared.runtime.now() < now + MAX_READ_AFTER_STALL,
             false => self.has_queued_work && batch_index < MAX_BATCHES_WITH_QUEUED_WORK,
         };
         let has_datagrams = (0..)
             .take_while(has_time)
-            .all(|_| receive_batch(shared, guard, &*socket, has_stalled || self.is_due, &balance));
+            .all(|_| receive_batch(shared, guard, &*socket, has_stalled || self.is_due, &is_discarding));
         let read_end = if has_stalled || self.has_queued_work { shared.runtime.now() } else { now };
-        self.dispatcher.input_duration = (read_end - now).min(MAX_READ_AFTER_STALL);
+        let max_duration = if is_discarding.get() { MAX_SLICE_AFTER_DISCARDS } else { MAX_READ_AFTER_STALL };
+        self.dispatcher.input_duration = (read_end - now).min(max_duration);
         guard.get_or_insert_with(|| shared.lock()).handlers.overload.record_read(has_datagrams, now);
         if due_at.is_some() {
             let (mut state, _) = shared.relock(guard.take());
@@ -224,7 +232,7 @@ impl Driver {
         let mut tasks = Vec::new();
         let (mut state, now) = shared.relock(guard);
         self.has_jobs = self.offload.poll_jobs(&mut state.endpoint, self.has_jobs);
-        let mut has_more_datagrams = self.unsent.fill(&mut state.endpoint, socket.max_segments());
+        let mut has_more_datagrams = self.unsent.fill(&mut state, now, socket.max_segments());
         while let Some(event) = state.endpoint.poll_io_event() {
             self.dispatcher.has_woken_task = true;
             tasks.extend(handle_io_event(&self.shared, &mut state, event));
@@ -255,7 +263,8 @@ impl Driver {
             if !has_more_datagrams || remaining_count == 0 {
                 break;
             }
-            has_more_datagrams = self.unsent.fill(&mut shared.lock_and_set_time().0.endpoint, socket.max_segments());
+            let (mut state, now) = shared.lock_and_set_time();
+            has_more_datagrams = self.unsent.fill(&mut state, now, socket.max_segments());
         }
         tasks.into_iter().for_each(|task| drop(self.shared.runtime.spawn(task)));
         if is_draining {

@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tercet_proto::{Endpoint, Request, Time, is_first_message};
+use tercet_proto::{Endpoint, Request, Time};
 
 use super::intake::Intake;
 use super::shares::Shares;
@@ -38,7 +38,7 @@ pub(super) struct OverloadDetector {
     is_overloaded: bool,
     /// Since when the driver has not drained its socket. The queue is then in the socket, where its growth is hidden.
     lagging_since: Option<Time>,
-    intake: Intake,
+    pub intake: Intake,
     pub shares: Shares,
 }
 
@@ -68,11 +68,8 @@ impl OverloadDetector {
     }
 
     #[inline]
-    pub fn record_read(&mut self, is_lagging: bool, now: Time) {
-        self.lagging_since = is_lagging.then(|| self.lagging_since.unwrap_or(now));
-        if !is_lagging {
-            self.intake.clear();
-        }
+    pub fn record_read(&mut self, has_datagrams: bool, now: Time) {
+        self.lagging_since = self.intake.finish_read(has_datagrams).then(|| self.lagging_since.unwrap_or(now));
     }
 
     /// Returns whether to start a call that has waited for `delay`, and has `slack` until its deadline.
@@ -111,8 +108,7 @@ impl OverloadDetector {
     /// One iteration reads the backlog of a pause, which is not discarded.
     #[inline]
     pub fn admit_datagram(&mut self, source: SocketAddr, contents: &[u8], age: Duration, now: Time) -> bool {
-        self.lagging_since
-            .is_none_or(|since| self.intake.admit_datagram(source, is_first_message(contents), (age, now - since), now))
+        self.lagging_since.is_none_or(|since| self.intake.admit_datagram(source, contents, (age, now - since), now))
     }
 }
 

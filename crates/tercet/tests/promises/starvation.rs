@@ -313,3 +313,11 @@ async fn host_with_a_lagging_socket_refuses_no_call_that_may_just_have_been_deta
     wait_for(Duration::from_secs(6)).await;
     assert!(host.statistics().counters.calls_refused > refused_count, "calls that are not polled cause no backoff");
 }
+
+#[tokio::test(start_paused = true)]
+async fn timeout_does_not_wait_for_a_socket_whose_datagrams_are_discarded() {
+    let (batch_duration, datagram) = (Some(Duration::from_millis(50)), Some((Duration::from_secs(2), 6)));
+    let platform = StarvedPlatform { batch_duration, datagram, ..Default::default() };
+    let lateness = measure_lateness(&platform, start_service(&platform).await, TIMEOUT).await;
+    assert!(lateness <= Duration::from_millis(2500), "the timeout was {lateness:?} late");
+}
