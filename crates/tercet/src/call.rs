@@ -14,6 +14,7 @@ use tercet_proto::{CallId, MethodName, OutgoingCall};
 
 use crate::attempt::AttemptShare;
 use crate::context::{CallLifetime, NestedCall};
+use crate::driver::CallTimer;
 use crate::payload::{Encoded, Received};
 use crate::telemetry::Observation;
 use crate::{CallError, Node, Pipeline, Reference, ReferenceError, RejectReason, Remote, UnknownReason};
@@ -154,6 +155,7 @@ struct UntypedCall {
     parent: Option<CallLifetime>,
     observation: Option<Box<Observation>>,
     cancels_on_drop: bool,
+    timer: CallTimer,
 }
 
 #[derive(Debug)]
@@ -201,6 +203,7 @@ impl UntypedCall {
             parent,
             observation,
             cancels_on_drop: false,
+            timer: CallTimer::default(),
         };
         call.stage = call.submit(target, method, arguments).unwrap_or_else(|reason| {
             let position = call.node.shared().lock().endpoint.reference(target.id()).start_refusal();
@@ -289,6 +292,7 @@ impl UntypedCall {
         let Stage::Pending { id, slot_index, ref mut is_unpolled } = self.stage else {
             return Poll::Ready(Err(self.release(true).expect("`Call` polled after completion")));
         };
+        self.timer.poll_expiry(&self.node, id, context);
         let mut state = self.node.shared().lock();
         if mem::take(is_unpolled) {
             state.endpoint.call(id).mark_awaited();

@@ -30,6 +30,8 @@ pub(crate) struct Shared {
     pub runtime: Executor,
     /// Whether the result of some handler may have to wait for room.
     pub has_reply_backlog: AtomicBool,
+    /// Whether the driver's iterations are too slow for the timeouts of calls.
+    pub is_starved: AtomicBool,
     /// The replaced drivers that have not returned yet.
     pub blocked_driver_count: AtomicUsize,
     pub gates: Arc<Gates>,
@@ -85,6 +87,7 @@ impl Shared {
                 settings: settings.clone(),
                 runtime: runtime.clone(),
                 has_reply_backlog: AtomicBool::default(),
+                is_starved: AtomicBool::default(),
                 blocked_driver_count: AtomicUsize::default(),
                 gates: gates.clone(),
                 accept_ready: Notify::new(),

@@ -63,6 +63,15 @@ impl CallTable {
         }
     }
 
+    /// The caller must wake them, so that each call registers its waker again.
+    pub(crate) fn take_wakers(&mut self) -> Vec<Waker> {
+        let take_waker = |(_, slot): (_, &mut Slot)| match slot {
+            Slot::Pending { waker, .. } => Some(std::mem::replace(waker, Waker::noop().clone())),
+            Slot::Ended(_) => None,
+        };
+        self.slots.iter_mut().filter_map(take_waker).collect()
+    }
+
     /// Frees the slot if the call has ended. Otherwise registers `new_waker` and returns the previous one, which must
     /// be dropped without the node's lock.
     pub(crate) fn take_outcome(&mut self, slot_index: usize, new_waker: &Waker) -> Result<Outcome, Waker> {

@@ -246,3 +246,9 @@ pub(crate) fn unblock_queue(node: &Node, id: RequestId) {
         shared.update(|_| {});
     }
 }
+
+/// Delivers the endpoint's events outside the driver, and starts no user code.
+pub(super) fn deliver_events(node: &Node) {
+    Dispatcher { is_catching_up: true, ..Dispatcher::new(node.downgrade(), Role::External) }
+        .run_slice_for_driver(node.shared());
+}

@@ -27,6 +27,7 @@ pub mod platform;
 mod request;
 mod shares;
 mod spin;
+mod starvation;
 mod supervisor;
 mod throttled;
 mod timer;
@@ -38,8 +39,9 @@ use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tercet_proto::{IoEvent, Phase, RecordReader, SessionId, Time, log_line};
@@ -61,6 +63,8 @@ pub(crate) use self::objects::ObjectTable;
 use self::offload::Offload;
 use self::platform::{BoxFuture, DatagramSocket};
 use self::spin::SpinBudget;
+pub(crate) use self::starvation::CallTimer;
+use self::starvation::StarvationDetector;
 pub use self::supervisor::ShutdownReport;
 pub(crate) use self::supervisor::Supervisor;
 use self::timer::Timer;
@@ -106,6 +110,7 @@ struct Driver {
     shares_datagrams: bool,
     timer: Timer,
     turn: Turn,
+    starvation: StarvationDetector,
     maintenance: Maintenance,
     spin_budget: SpinBudget,
 }
@@ -128,6 +133,7 @@ impl Driver {
             shares_datagrams: false,
             timer: Timer::new(),
             turn: Turn::default(),
+            starvation: StarvationDetector::default(),
             maintenance: Maintenance::default(),
             spin_budget: SpinBudget::new(max_spin),
             shared,
@@ -200,6 +206,9 @@ impl Driver {
         let (socket, now) = (self.socket.upgrade()?, self.shared.runtime.now());
         let due_at = self.deadline.filter(|&deadline| deadline <= now);
         self.turn.start_iteration(due_at.unwrap_or(now), self.has_queued_work);
+        if !self.is_due {
+            self.starvation.due_at = due_at.unwrap_or(now).max(self.starvation.due_at);
+        }
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);
         let is_discarding = Cell::new(false);
@@ -248,8 +257,12 @@ impl Driver {
         let has_woken_partition = self.shared.mailbox.send_messages(&mut state.endpoint);
         let is_draining = matches!(state.endpoint.phase(), Phase::Draining | Phase::ShuttingDown);
         let is_closed = state.is_stopped || state.endpoint.is_closed();
+        let starvation_change = self.starvation.finish_iteration(now);
+        starvation_change.inspect(|&is_starved| shared.is_starved.store(is_starved, Relaxed));
+        let call_wakers = if starvation_change == Some(true) { state.calls.take_wakers() } else { Vec::new() };
         drop(state);
 
+        call_wakers.into_iter().for_each(Waker::wake);
         if has_woken_partition && is_busy {
             shared.runtime.share_woken_task();
         }

@@ -163,13 +163,33 @@ async fn start_service_behind_long_run_queue() -> (StarvedPlatform, ServiceRef) 
     (platform, service)
 }
 
-/// A plain timer wakes its task directly, and needs only the pass that reaches it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "later than a plain timer")]
+/// Uses the system's clock, which the runtime's timers follow, and measures in polls of the other tasks.
+#[tokio::test]
 async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
-    let (platform, service) = start_service_behind_long_run_queue().await;
-    let lateness = measure_lateness(&platform, service, TIMEOUT).await;
-    assert!(lateness <= PASS_DURATION * 5 / 4, "{lateness:?} is later than a plain timer");
+    const TASK_COUNT: usize = 600;
+    let service = ServiceRef::new(&Node::builder().start().await.unwrap(), StarvedPlatform::default());
+    let (sender, poll_count) = tokio::sync::watch::channel(0);
+    for index in 0..TASK_COUNT {
+        let (sender, service) = (sender.clone(), service.clone());
+        tokio::spawn(std::future::poll_fn(move |context| {
+            std::thread::sleep(Duration::from_micros(500));
+            sender.send_modify(|count| *count += 1);
+            if index == 0 {
+                service.accept_reference(service.clone()).detach().unwrap();
+            }
+            context.waker().wake_by_ref();
+            Poll::<()>::Pending
+        }));
+    }
+    while *poll_count.borrow() < 8 * TASK_COUNT {
+        tokio::task::yield_now().await;
+    }
+    let (timeout, timer_poll_count) = (Duration::from_secs(1), poll_count.clone());
+    let (call, timer) = (service.with_timeout(timeout).wait_forever(), tokio::time::sleep(timeout));
+    let call = tokio::spawn(async move { (call.await.unwrap_err(), *poll_count.borrow()).1 });
+    let timer = tokio::spawn(async move { (timer.await, *timer_poll_count.borrow()).1 });
+    let excess = call.await.unwrap().saturating_sub(timer.await.unwrap());
+    assert!(excess <= TASK_COUNT / 4, "the call ended {excess} polls later than a plain timer");
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use super::{UnreadError, compute_retention};
 use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::Call;
 use crate::rpc::partition::{Tables, Task};
-use crate::{CallError, CallId, ReferenceError, StreamError, UnknownReason};
+use crate::{CallError, CallId, ReferenceError, StreamError, Time, UnknownReason};
 
 /// The operations on one outgoing call. They ignore a call that has ended.
 pub struct CallHandle<'a> {
@@ -26,6 +26,15 @@ impl CallHandle<'_> {
         if self.tables.calls.unarmed.last() != Some(&self.id) {
             self.tables.calls.unarmed.push(self.id);
         }
+    }
+
+    /// Returns the deadline of a pending call. If that has passed, it handles the timers of this node's calls and references.
+    pub fn apply_timeout(&mut self) -> Option<Time> {
+        let deadline = self.tables.calls.find_pending(self.id)?.deadline();
+        if deadline <= self.tables.now {
+            self.tables.handle_holder_timeouts();
+        }
+        Some(deadline).filter(|&deadline| deadline < Time::MAX)
     }
 
     /// Declares that the program awaits the call, so that the host need not ask before it skips the call. After
