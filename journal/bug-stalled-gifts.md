@@ -23,6 +23,7 @@
 - **Failed attempt:** Callers held small calls while an acknowledgement was overdue. They still sent five datagrams a second, mostly
   retransmissions and pings: a starved host answers too late to echo a timestamp, so they never learn its round trip. 2 and 37 gifts waited.
   Without a time limit on the read, a host with 0.5% of a core earned tokens faster than it served them, and an iteration grew to 30 s.
-- **Cost:** On such a host, an iteration can delay timers by 1.5 s.
+  With a limit of 1 s, not 2, one with 1.4% fell behind its socket again: 0, 0, 11 and 27 gifts waited.
+- **Cost:** On such a host, an iteration can delay timers by 2.5 s.
 - **Test:** `src/driver/intake.rs`: `light_source_at_the_onset_keeps_the_first_datagram_after_each_answer`,
   `iteration_after_a_discard_admits_few_young_datagrams_of_busy_sources`.

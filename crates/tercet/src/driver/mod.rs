@@ -82,7 +82,7 @@ const MAX_BATCHES_WITH_QUEUED_WORK: usize = 8;
 /// While datagrams are discarded, reading is cheap, and an empty socket shortens the wait of the others.
 const MAX_DISCARDING_BATCHES: usize = 256;
 /// Limits such a read on a host that is too slow even to discard.
-const MAX_DISCARDING_READ: Duration = Duration::from_secs(1);
+const MAX_DISCARDING_READ: Duration = Duration::from_secs(2);
 /// The calls that such a read has admitted must start in the same iteration, or a light caller's would wait behind them.
 const MAX_SLICE_AFTER_DISCARDS: Duration = Duration::from_millis(500);
 /// A driver that user code blocks in its second iteration runs timers only in its first.

@@ -339,5 +339,5 @@ async fn timeout_does_not_wait_for_a_socket_whose_datagrams_are_discarded() {
     let (batch_duration, datagram) = (Some(Duration::from_millis(50)), Some((Duration::from_secs(2), 6)));
     let platform = StarvedPlatform { batch_duration, datagram, ..Default::default() };
     let lateness = measure_lateness(&platform, start_service(&platform).await, TIMEOUT).await;
-    assert!(lateness <= Duration::from_millis(2500), "the timeout was {lateness:?} late");
+    assert!(lateness <= Duration::from_secs(5), "the timeout was {lateness:?} late");
 }
