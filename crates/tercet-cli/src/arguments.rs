@@ -39,7 +39,7 @@ pub async fn check_argument_names(target: &Reference, method: &str, arguments: &
         _ => return Ok(()),
     };
     let interface = match target.describe().await {
-        Err(CallError::NotExecuted(RejectReason::NotGranted { .. })) => return Ok(()),
+        Err(CallError::NotExecuted(RejectReason::NotGranted { .. } | RejectReason::Refused(_))) => return Ok(()),
         result => result.context("cannot describe the object").context(Failure::NotExecuted)?,
     };
     let Some(description) = interface.methods.iter().find(|candidate| candidate.name == method) else { return Ok(()) };

@@ -57,20 +57,22 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
+        let has_uploads = transfers.has_uploads();
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
         let target = client.connect().await?;
         if !options.unchecked {
             check_argument_names(&target, &options.method, &arguments).await?;
         }
-        Ok((destinations, target, arguments, next_arguments))
+        Ok((destinations, target, arguments, next_arguments, has_uploads))
     };
-    let (destinations, target, arguments, next_arguments) = interrupts.run_step(prepare, Failure::NotExecuted).await?;
+    let (destinations, target, arguments, next_arguments, has_uploads) =
+        interrupts.run_step(prepare, Failure::NotExecuted).await?;
 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
                 let (first, second) = ((options.method.as_str(), arguments), (next_method.as_str(), next_arguments));
-                call_pipelined(&target, first, second, client, options.unchecked).await
+                call_pipelined(&target, first, second, client, options.unchecked, has_uploads).await
             }
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
@@ -97,6 +99,7 @@ async fn call_pipelined(
     second: (&str, Value),
     client: &Client,
     is_unchecked: bool,
+    has_uploads: bool,
 ) -> Result<Value> {
     let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
     let (mut first_call, reference) = (first_call.cancel_on_drop(), client.apply_call_options(&reference));
@@ -108,7 +111,8 @@ async fn call_pipelined(
     });
     let (first_result, second_result) = tokio::select! {
         biased;
-        result = &mut second_call => (first_call.await?, Some(result)),
+        // Its timeout would run while the first call's uploads make progress.
+        result = &mut second_call, if !has_uploads => (first_call.await?, Some(result)),
         result = &mut first_call => (result?, None),
     };
     if is_application_error(&first_result) {

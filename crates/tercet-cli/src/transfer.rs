@@ -38,6 +38,10 @@ impl Transfers {
         Ok(self.add_upload(path, frames))
     }
 
+    pub fn has_uploads(&self) -> bool {
+        !self.uploads.is_empty()
+    }
+
     /// Waits until the host has stopped reading each upload, since a method can return before that. Returns the first
     /// failure of a transfer. The outer error is that of an input.
     pub async fn wait_for_uploads(self) -> Result<Result<()>> {

@@ -21,6 +21,7 @@ pub trait Service {
     async fn add(&self, amount: u64) -> u64;
     async fn add_to(&self, other: ServiceRef, amount: u64) -> Option<u64>;
     async fn fork(&self, total: u64) -> Result<ServiceRef, String>;
+    async fn fork_with_length(&self, data: ByteStream) -> Result<ServiceRef, String>;
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
@@ -53,6 +54,10 @@ impl Service for Server {
             return Err("total is 0".into());
         }
         Ok(ServiceRef::new(&self.node, Self { node: self.node.clone(), total: Arc::new(total.into()) }))
+    }
+
+    async fn fork_with_length(&self, mut data: ByteStream) -> Result<ServiceRef, String> {
+        self.fork(tokio::io::copy(&mut data, &mut tokio::io::sink()).await.map_err(|error| error.to_string())?).await
     }
 
     async fn echo(&self, value: Value) -> Value {

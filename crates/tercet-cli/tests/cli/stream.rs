@@ -74,6 +74,20 @@ fn exit_with_5_if_an_upload_fails_after_its_call() {
 }
 
 #[test]
+fn start_the_timeout_of_the_second_call_after_the_upload_of_the_first() {
+    let fixture = Fixture::start();
+    let first = ["call", "@service.uri", "fork_with_length", r#"{"data": {"$file": "-"}}"#, "--timeout", "3s"];
+    let mut child = fixture.spawn_command(&[&first[..], &["--then", "add", r#"{"amount": 2}"#]].concat());
+    let mut input = child.stdin.take().unwrap();
+    for _ in 0..40 {
+        std::io::Write::write_all(&mut input, b"x").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    drop(input);
+    assert_eq!(Output::wait_for(child).expect_json(), 42);
+}
+
+#[test]
 fn read_standard_input_only_once() {
     let fixture = Fixture::start();
     let command = ["call", "@service.uri", "keep_stream", "@-", "--timeout", "1s"];
