@@ -18,8 +18,11 @@ The responder of such a session also renews the lease, since only it can replace
   sessions before it knows whether its own handshake will work.
 
 **First attempt.** The first packet had 9 bytes, and the listener reads 11 before it chooses a partition. It now names the host too.
+A second model found that new gifts failed again once only a dialled-back session remained, since only accepted sessions carried
+requests. Every session whose peer is not directly reachable now does, and a host dials one address at most 16 times a second.
 
 **Cost.** Such a handoff took up to 0.5 s in the reproduction. While the host's session has a connection, a closed port no longer
 ends a handshake at once.
 
-**Test.** `gifts_of_an_undialable_host_without_udp_reach_every_partition`.
+**Tests.** `gifts_of_an_undialable_host_without_udp_reach_every_partition`,
+`session_that_a_host_has_dialled_back_carries_the_requests_of_other_partitions`.

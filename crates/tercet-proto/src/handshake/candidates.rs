@@ -99,8 +99,8 @@ impl Candidates {
     }
 
     /// The requests start once this node's own dial has had its chance.
-    pub fn enable_dial_back(&mut self, now: Time, is_host_connected: bool) {
-        self.dial_back = Some(Box::new(DialBack::new(is_host_connected, now + self.fallback_delay + FALLBACK_DELAY)));
+    pub fn enable_dial_back(&mut self, now: Time) {
+        self.dial_back = Some(Box::new(DialBack::new(now + self.fallback_delay + FALLBACK_DELAY)));
     }
 
     /// Whether a first message has no way to the host.

@@ -24,8 +24,14 @@ pub(crate) struct DialBack {
 }
 
 impl DialBack {
-    pub(super) fn new(is_host_connected: bool, first_request_at: Time) -> Self {
-        Self { is_host_connected, connection: None, first_request_at, next_request_at: Time::ZERO, request_count: 0 }
+    pub(super) fn new(first_request_at: Time) -> Self {
+        Self {
+            is_host_connected: false,
+            connection: None,
+            first_request_at,
+            next_request_at: Time::ZERO,
+            request_count: 0,
+        }
     }
 
     pub(super) fn get_request_time(&self) -> Time {

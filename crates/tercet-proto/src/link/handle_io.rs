@@ -17,10 +17,13 @@ impl LinkHandle<'_> {
     /// Prepares the handshake with `host`, which `advance_handshake` starts. Message bytes can be written at once.
     pub fn connect(&mut self, host: NodeId, addresses: &[Address], credential: Credential) {
         let (id, timeout) = (self.id(), self.transport.compute_initial_timeout());
-        let (addresses, has_connection) = self.transport.shared.mapped_addresses.find_routes(host, addresses);
+        let routes = &self.transport.shared.mapped_addresses;
+        let (addresses, has_route) = (routes.extend_addresses(host, addresses), routes.find_session(host).is_some());
         let (mut context, _) = self.transport.borrow_handshakes();
         let mut initiator = Initiator::new(&mut context, id, host, &addresses, credential, timeout);
-        has_connection.inspect(|&has_connection| initiator.candidates.enable_dial_back(context.now, has_connection));
+        if has_route {
+            initiator.candidates.enable_dial_back(context.now);
+        }
         self.transport.keys_by_id.insert(id, self.key);
         self.link.state = State::Connecting(Box::new((initiator, Sender::default())));
     }
@@ -36,15 +39,19 @@ impl LinkHandle<'_> {
     ) -> Option<T> {
         let State::Connecting(pending) = &mut self.link.state else { return None };
         let (host, initiator) = (pending.0.get_host(), &mut pending.0);
-        if let Some(state) = &mut initiator.candidates.dial_back {
-            state.is_host_connected = self.transport.shared.mapped_addresses.find_routes(host, &[]).1 == Some(true);
-        }
+        let route = initiator.candidates.dial_back.as_mut().and_then(|state| {
+            let route = self.transport.shared.mapped_addresses.find_session(host);
+            state.is_host_connected = matches!(route, Some((true, ..)));
+            route
+        });
         let (mut context, _) = self.transport.borrow_handshakes();
         let output = change(initiator, &mut context);
         match initiator.advance(&mut context, self.key) {
             None => {
-                if initiator.poll_dial_back_request(&mut context) {
-                    self.transport.emit(LinkEvent::DialBackNeeded);
+                if initiator.poll_dial_back_request(&mut context)
+                    && let Some((_, partition, key)) = route
+                {
+                    self.transport.emit(LinkEvent::DialBackNeeded { partition, key });
                 }
                 self.schedule();
             }
@@ -68,7 +75,9 @@ impl LinkHandle<'_> {
 
     /// Returns the address at which this node has dialled the peer.
     pub fn get_dialed_address(&self) -> Option<SocketAddr> {
-        self.get().filter(|link| link.is_initiator)?.connection.address.as_deref().copied()
+        let link = self.get()?;
+        let connection_address = link.connection.id().and_then(|id| self.transport.pool.find_dialed_address(id));
+        connection_address.or(link.connection.address.as_deref().copied().filter(|_| link.is_initiator))
     }
 
     /// Call it for a session from `due_initiators`.
@@ -121,7 +130,13 @@ impl LinkHandle<'_> {
                 }
                 if !link.is_initiator {
                     transport.responder.forget_session(link.node_id, link.cipher.remote_id);
-                    transport.shared.mapped_addresses.remove_route(link.node_id, link.key);
+                }
+                if !link.is_directly_reachable {
+                    transport.shared.mapped_addresses.remove_route(
+                        link.node_id,
+                        transport.handshakes.partition_index,
+                        link.key,
+                    );
                 }
             }
             State::Connecting(pending) => pending.0.candidates.release(&mut transport.borrow_handshakes().0, None),

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use slotmap::KeyData;
@@ -18,42 +19,54 @@ use crate::{Address, NodeId};
 /// How the peer of one session reaches this node.
 #[derive(Clone, Copy)]
 pub(super) struct Route {
+    /// Present only if the peer has started the session.
     pub datagram_address: Option<SocketAddr>,
     pub has_connection: bool,
 }
 
-/// By the prefix of the node ID, for all partitions. One of them accepts all sessions of a peer, so their keys differ.
+/// The prefix of the peer's node ID, the partition and the session.
+type RouteKey = (u64, u8, SessionKey);
+
 #[derive(Default)]
-pub(super) struct MappedAddresses(Mutex<BTreeMap<(u64, SessionKey), Route>>);
+pub(super) struct MappedAddresses(Mutex<BTreeMap<RouteKey, Route>>);
 
 impl MappedAddresses {
-    /// Returns `advertised`, followed by the addresses of the sessions that `peer` has started. If it has started any, also
-    /// returns whether one of them has a connection.
-    pub fn find_routes<'a>(&self, peer: NodeId, advertised: &'a [Address]) -> (Cow<'a, [Address]>, Option<bool>) {
-        let (mut addresses, mut has_connection) = (Cow::from(advertised), None);
-        let (entries, peer) = (self.lock_addresses(), peer.prefix());
-        let entries = entries.range((peer, KeyData::from_ffi(0).into())..).take_while(|((id, _), _)| *id == peer);
-        for (_, route) in entries {
-            has_connection = has_connection.max(Some(route.has_connection));
-            if let Some(address) = route.datagram_address.map(Address::from)
-                && addresses.len() < MAX_ADDRESSES
-                && !addresses.contains(&address)
-            {
+    /// Returns `advertised`, followed by the addresses of the sessions that `peer` has started.
+    pub fn extend_addresses<'a>(&self, peer: NodeId, advertised: &'a [Address]) -> Cow<'a, [Address]> {
+        let mut addresses = Cow::from(advertised);
+        let entries = self.lock_addresses();
+        for address in
+            entries.range(create_range(peer)).filter_map(|(_, route)| route.datagram_address.map(Address::from))
+        {
+            if addresses.len() < MAX_ADDRESSES && !addresses.contains(&address) {
                 addresses.to_mut().push(address);
             }
         }
-        (addresses, has_connection)
+        addresses
     }
 
-    pub(super) fn insert_route(&self, peer: NodeId, session: SessionKey, route: Route) {
-        self.lock_addresses().insert((peer.prefix(), session), route);
+    /// Returns a session that can ask `peer` to dial, and whether it has a connection. It prefers one that has.
+    pub fn find_session(&self, peer: NodeId) -> Option<(bool, u8, SessionKey)> {
+        let entries = self.lock_addresses();
+        entries
+            .range(create_range(peer))
+            .map(|(&(_, partition, key), route)| (route.has_connection, partition, key))
+            .max()
     }
 
-    pub(super) fn remove_route(&self, peer: NodeId, session: SessionKey) {
-        self.lock_addresses().remove(&(peer.prefix(), session));
+    pub(super) fn insert_route(&self, peer: NodeId, partition: u8, session: SessionKey, route: Route) {
+        self.lock_addresses().insert((peer.prefix(), partition, session), route);
     }
 
-    fn lock_addresses(&self) -> MutexGuard<'_, BTreeMap<(u64, SessionKey), Route>> {
+    pub(super) fn remove_route(&self, peer: NodeId, partition: u8, session: SessionKey) {
+        self.lock_addresses().remove(&(peer.prefix(), partition, session));
+    }
+
+    fn lock_addresses(&self) -> MutexGuard<'_, BTreeMap<RouteKey, Route>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn create_range(peer: NodeId) -> RangeInclusive<RouteKey> {
+    (peer.prefix(), 0, KeyData::from_ffi(0).into())..=(peer.prefix(), u8::MAX, KeyData::from_ffi(u64::MAX).into())
 }

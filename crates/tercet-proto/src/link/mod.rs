@@ -125,10 +125,11 @@ impl Link {
         });
         let is_mapping_dialled = || {
             !is_source_advertised
-                && transport.shared.mapped_addresses.find_routes(node_id, &[]).0.contains(&source.address.into())
+                && transport.shared.mapped_addresses.extend_addresses(node_id, &[]).contains(&source.address.into())
         };
         // The responder has dialled on request, so it must also renew the lease: nothing else restores a lost connection.
-        let is_dialed_back = source.connection.is_some_and(|id| transport.pool.is_dialed(id) != is_initiator);
+        let is_dialed_back =
+            source.connection.is_some_and(|id| transport.pool.find_dialed_address(id).is_some() != is_initiator);
         let is_directly_reachable =
             if is_initiator { !(is_dialed_back || is_mapping_dialled()) } else { is_source_advertised };
         let datagram_address = dial_address.filter(|_| is_initiator && transport.config.paths == Paths::Auto);

@@ -107,7 +107,7 @@ impl Link {
     fn record_round_trip(&mut self, transport: &mut Transport, times: [Time; 3], packet_length: usize) {
         let (sample, peer) = (times[2] - times[0], self.datagram.peer_address.ip());
         self.recovery.round_trip.add_sample(sample);
-        self.liveness.set_round_trip(self.min_round_trip());
+        self.liveness.set_round_trip(sample);
         let is_bulk = packet_length.max(self.sender.backlog().unacknowledged) >= MIN_BULK_BYTES;
         transport.transfers.add_round_trip(self.key, peer, &mut self.recovery.path_delays, times, is_bulk);
         transport.round_trip.add_sample(sample);

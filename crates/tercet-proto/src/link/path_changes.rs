@@ -140,10 +140,15 @@ impl Link {
     }
 
     pub(super) fn share_address(&self, transport: &Transport) {
-        if !self.is_initiator && !self.is_directly_reachable {
-            let route =
-                Route { datagram_address: self.datagram.address(), has_connection: self.connection.is_validated() };
-            transport.shared.mapped_addresses.insert_route(self.node_id, self.key, route);
+        if !self.is_directly_reachable {
+            let datagram_address = self.datagram.address().filter(|_| !self.is_initiator);
+            let route = Route { datagram_address, has_connection: self.connection.is_validated() };
+            transport.shared.mapped_addresses.insert_route(
+                self.node_id,
+                transport.handshakes.partition_index,
+                self.key,
+                route,
+            );
         }
     }
 }

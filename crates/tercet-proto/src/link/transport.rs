@@ -46,8 +46,11 @@ pub(crate) enum LinkEvent {
     PortClosed(Box<PeerDescription>),
     /// The host, in this incarnation and at this reading of its clock, did not accept the handshake's credential.
     Refused(Incarnation, Time),
-    /// The handshake gets no answer. A session that the host has started must ask it to dial.
-    DialBackNeeded,
+    /// The handshake gets no answer. This other session must ask the host to dial.
+    DialBackNeeded {
+        partition: u8,
+        key: SessionKey,
+    },
     /// The session must end.
     Closed(SessionError),
 }

@@ -25,7 +25,7 @@ use self::dial_queue::DialQueue;
 use self::slots::Slots;
 use crate::io::SessionKey;
 use crate::time::TimerSet;
-use crate::timers::TIMER_GRANULARITY;
+use crate::timers::{PROBE_INTERVAL, TIMER_GRANULARITY};
 use crate::{Config, ConnectionId, IoEvent, Time};
 
 /// The unit of a pool's scale. A shortage of descriptors reduces the limit to no less.
@@ -33,6 +33,9 @@ const SMALL_POOL_SIZE: usize = 64;
 /// A node that has more connections of one kind closes the idle ones for bulk data. It grants slots for twice as many, and
 /// has at most this many unused grants, so that dials arrive no faster than it accepts them.
 const RETAINED_CONNECTIONS: usize = 128;
+/// The dials that peers can request in a `PROBE_INTERVAL`. One peer needs one for each of its partitions.
+const MAX_DIAL_BACKS: usize = 256;
+const MAX_DIAL_BACKS_PER_ADDRESS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Pool {
@@ -44,6 +47,8 @@ pub(crate) struct Pool {
     grants: VecDeque<Time>,
     /// The connections that were accepted while a grant was unused, except those of sessions without datagrams.
     granted_connections: BTreeSet<ConnectionId>,
+    /// The dials that peers have requested in the latest `PROBE_INTERVAL`.
+    dial_backs: Vec<(Time, SocketAddr)>,
     next_id: u64,
     /// The driver holds an incoming connection for which there was no slot.
     is_accept_waiting: bool,
@@ -90,9 +95,12 @@ impl Pool {
         self.connections.values().all(|connection| connection.pending_packet.is_none() || connection.is_dial_back())
     }
 
-    /// Whether this node has dialled connection `id`.
-    pub fn is_dialed(&self, id: ConnectionId) -> bool {
-        self.connections.get(&id).is_some_and(|connection| connection.kind != SlotKind::Accept)
+    /// Returns the address of connection `id`, if this node has dialled it.
+    pub fn find_dialed_address(&self, id: ConnectionId) -> Option<SocketAddr> {
+        self.connections
+            .get(&id)
+            .filter(|connection| connection.kind != SlotKind::Accept)
+            .map(|connection| connection.address)
     }
 
     pub fn find_session(&self, id: ConnectionId) -> Option<SessionKey> {
@@ -143,10 +151,16 @@ impl Pool {
         id
     }
 
-    /// Dials a connection that sends `packet`, and then is treated as an accepted one. Behind a long queue it does nothing,
+    /// Dials a connection that sends `packet`, and then is treated as an accepted one. Beyond its limits it does nothing,
     /// since the peer repeats its request.
     pub fn dial_back(&mut self, now: Time, address: SocketAddr, round_trip: Duration, packet: Bytes) {
-        if self.queued_count() < SMALL_POOL_SIZE {
+        self.dial_backs.retain(|&(time, _)| now - time < PROBE_INTERVAL);
+        let own_count = self.dial_backs.iter().filter(|(_, other)| *other == address).count();
+        if own_count < MAX_DIAL_BACKS_PER_ADDRESS
+            && self.dial_backs.len() < MAX_DIAL_BACKS
+            && self.queued_count() < SMALL_POOL_SIZE
+        {
+            self.dial_backs.push((now, address));
             let mut connection = Connection::new(now, address, SlotKind::FallbackDial);
             (connection.pending_packet, connection.round_trip) = (Some(packet), round_trip);
             let id = self.insert(connection);

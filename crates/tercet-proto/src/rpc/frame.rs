@@ -140,7 +140,7 @@ define_wire_enum! {
         27 => Overdue { call: CallName, timeout: Duration },
         /// The gift behind the placeholder waits for this host.
         28 => SilentHost { placeholder: PlaceholderNumber, host: NodeId },
-        /// To a session's initiator: this handshake of the sender cannot reach it, and needs a connection.
+        /// To a peer that has dialled the sender: this handshake of the sender cannot reach it, and needs a connection.
         29 => DialBack(handshake: SessionId),
     }
 }

@@ -114,3 +114,33 @@ async fn gifts_of_an_undialable_host_without_udp_reach_every_partition() {
         assert_eq!(object.read_log().await.unwrap(), Vec::from_iter(1..10));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn session_that_a_host_has_dialled_back_carries_the_requests_of_other_partitions() {
+    let config = Config { paths: Paths::TcpOnly, session_linger: Duration::ZERO, ..Config::default() };
+    let builder = |seed| Node::builder().key(NodeKey::from_bytes([seed; 32])).config(config.clone());
+    let start_listener = async |seed| builder(seed).listen(([127, 0, 0, 1], 0).into()).start().await.unwrap();
+    let (host, worker) = (builder(0).start().await.unwrap(), start_listener(1).await);
+    let (object, worker_uri) = (ServiceRef::new(&host, Server::default()), publish_server(&worker));
+    let mut own_session = Some(host.connect::<ServiceRef>(&worker_uri).await.unwrap());
+    let count_host_sessions = || worker.peers().iter().filter(|peer| peer.node_id == host.id()).count();
+    let mut givers = Vec::new();
+    for seed in 2..18 {
+        let giver = start_listener(seed).await;
+        let uri = publish_server(&giver);
+        let giver_session: ServiceRef = host.connect(&uri).await.unwrap();
+        giver_session.store_reference(object.clone()).await.unwrap();
+        let gift = giver.connect::<ServiceRef>(&uri).await.unwrap().take_reference().await.unwrap().unwrap();
+        let recipient: ServiceRef = giver.connect(&worker_uri).await.unwrap();
+        if own_session.is_some() {
+            recipient.store_reference(gift.clone()).await.unwrap();
+        }
+        recipient.append_to(gift, seed.into()).await.unwrap().expect("a gift of the host failed");
+        // The stored gift keeps the first session that the host has dialled back.
+        if own_session.take_if(|_| count_host_sessions() == 2).is_some() {
+            wait_until(|| count_host_sessions() == 1).await;
+        }
+        givers.push((giver, giver_session));
+    }
+    assert!(own_session.is_none(), "the host never dialled back");
+}

@@ -4,6 +4,7 @@ use std::task::Poll;
 
 use super::{HolderMessage, Partition, SessionMessage, routing};
 use crate::io::SessionKey;
+use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::{DeferredGift, FencedGift, Offer, Recipient, State};
 use crate::rpc::ids::Route;
 use crate::rpc::message::{Descriptor, MAX_WORMHOLES};
@@ -84,7 +85,9 @@ pub(super) fn handle_message(partition: &mut Partition, message: HolderMessage) 
         HolderMessage::CloseIdleSession { max_live_count } => {
             _ = routing::close_idle_session(partition, max_live_count)
         }
-        HolderMessage::RequestDialBack(host, handshake) => routing::request_dial_back(partition, host, handshake),
+        HolderMessage::RequestDialBack(key, handshake) => {
+            _ = partition.update_context(key, |context| context.send(&ImportFrame::DialBack(handshake)))
+        }
         HolderMessage::DialBack { handshake, address, round_trip } => {
             let packet = crate::handshake::encode_dial_back(handshake, partition.tables.node.id).into();
             partition.transport.pool.dial_back(partition.transport.now, address, round_trip, packet);

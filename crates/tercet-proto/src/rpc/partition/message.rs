@@ -97,8 +97,8 @@ pub(in crate::rpc) enum HolderMessage {
     ReleaseGift(FencedGift),
     /// A recipient or a giver has found this host silent, stopped or restarted.
     ProbeHost(NodeId),
-    /// To the partition that has accepted the host's sessions: it asks the host to dial for this handshake.
-    RequestDialBack(NodeId, SessionId),
+    /// This session asks its peer to dial for a handshake.
+    RequestDialBack(SessionKey, SessionId),
     /// To the partition that accepts the requester's sessions.
     DialBack {
         handshake: SessionId,

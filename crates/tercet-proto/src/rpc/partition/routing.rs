@@ -7,11 +7,10 @@ use crate::handshake::Agreement;
 use crate::identity::Incarnation;
 use crate::io::SessionKey;
 use crate::link::Link;
-use crate::rpc::frame::ImportFrame;
 use crate::rpc::holder::Origin;
 use crate::rpc::session::{Context, Peer, Session, SessionState, imports};
 use crate::timers::{PROBE_INTERVAL, scale};
-use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, SessionId, log_limited};
+use crate::{Config, Limit, LimitError, NodeId, ReferenceId, ReferenceState, SessionError, log_limited};
 
 /// The name of an older handshake may lead to another address by now. A lookup starts its own, or has it resolved again.
 const MAX_JOINABLE_AGE: Duration = scale(PROBE_INTERVAL, 1, 4);
@@ -104,13 +103,6 @@ pub(super) fn handle_confirmed_session(partition: &mut Partition, key: SessionKe
         partition.update_session(oldest.unwrap_or(key), |session| session.close(error.into()));
     }
     free_session_capacity(partition, max_sessions - max_sessions / 8);
-}
-
-/// Asks `host` to dial for `handshake`, in its most recently heard session.
-pub(super) fn request_dial_back(partition: &mut Partition, host: NodeId, handshake: SessionId) {
-    if let Some(key) = find_accepted_sessions(partition, host, true).pop() {
-        partition.update_context(key, |context| context.send(&ImportFrame::DialBack(handshake)));
-    }
 }
 
 /// Returns the confirmed or the unconfirmed live sessions that `node_id` has started, ordered by last arrival.

@@ -52,11 +52,9 @@ impl ActiveSession<'_> {
                     imports::refuse_waiters(&mut self.context, incarnation, host_time);
                     self.end_link(&error);
                 }
-                LinkEvent::DialBackNeeded => {
-                    let Context { link, tables, peer, .. } = &mut self.context;
-                    tables
-                        .outbox
-                        .post_to_acceptor(peer.node_id, HolderMessage::RequestDialBack(peer.node_id, link.id()));
+                LinkEvent::DialBackNeeded { partition, key } => {
+                    let message = HolderMessage::RequestDialBack(key, self.context.link.id());
+                    self.context.tables.outbox.post_to_holder(partition, message);
                 }
                 LinkEvent::Closed(error) => self.end_link(&ReferenceError::Session(error)),
             }

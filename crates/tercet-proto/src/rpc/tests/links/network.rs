@@ -271,7 +271,7 @@ impl Network {
                 LinkEvent::Closed(error) => node.errors.push(error),
                 LinkEvent::Refused(..) => panic!("a raw endpoint accepts any credential"),
                 LinkEvent::Confirmed
-                | LinkEvent::DialBackNeeded
+                | LinkEvent::DialBackNeeded { .. }
                 | LinkEvent::Segment(_)
                 | LinkEvent::BacklogReduced => {}
             }
