@@ -10,15 +10,18 @@ a model that measured those fixes. An action cost 135 shard calls with 40 shards
 The rules of both fixes stay. Only the set of shards that can hold a key becomes small and known.
 
 1. A key's **candidates** in a list are its first three shards by rendezvous hashing. A client confirms a blob or record only once it is
-   on a candidate of the client's own list. If a worker has stored an output elsewhere, the client copies it first.
+   on a candidate of the client's own list, less the shards whose disks have just refused a write. If a worker's fallback or a join
+   during the upload has left it elsewhere, the client copies it first.
 2. For each shard process and each list, the client opens a **subscription**. The shard scans its directory, and returns a 20-bit
    fingerprint of each file for which it is no candidate in that list. The list and the fingerprints are the shard's **inventory**.
-   Before it confirms a later such file, the shard sends its fingerprint, and waits up to 5 s for the acknowledgement.
+   Before it confirms a later such file, the shard sends its fingerprint, and waits up to 5 s for the acknowledgement. It reports a refusal in
+   the same way, before the writer learns of it.
 3. A shard **can hold** a key if it is a candidate, or its inventory has the fingerprint. A shard without an inventory can hold any key,
    and so can one that answers but has not finished its scan. One whose disk fails or stalls the scan counts as unreachable.
 4. While a shard is unreachable, its last inventory stays in use. Each new list is intersected with that inventory's list, and the shard
-   can also hold the keys for which it is a candidate in the intersection.
-5. The client stores each inventory on three other shards. A client that has never reached a shard reads the latest copy.
+   can also hold the keys for which it is a candidate in the intersection, less the shards that have reported a refusal or do not report.
+5. The client stores each inventory on three other shards, and again before it acknowledges a new fingerprint.
+   A client that has never reached a shard reads the latest copy.
 
 ## Why a search finds every confirmed file
 
@@ -29,7 +32,8 @@ answer or fails, exactly as when it asked every shard.
   therefore in the scan, or was acknowledged before its confirmation, or S is a candidate. Nothing is assumed about who wrote it.
 - **S is unreachable.** A file from before the loss is in the inventory. A later one was confirmed by a client in whose list S is a
   candidate. Removing shards from a list never takes a candidacy away, so S is a candidate in every subset of that list. The
-  intersection is such a subset if the reader has had that list, or any subset of it, since the loss.
+  intersection is such a subset if the reader has had that list, or any subset of it, since the loss. The
+  shards that the writer skipped have told the reader first.
 
 | Event | Why the claim holds |
 |---|---|
@@ -44,10 +48,11 @@ answer or fails, exactly as when it asked every shard.
 With equal lists, no step depends on time. One case is left: a shard that one gateway cannot reach takes a file from a gateway that
 lacks shards of every list that the first has had since. For the first gateway, that looks exactly like a dead shard, so any design
 that lets it decide a miss without that shard has this case. The documents already require equal lists within 2 s. A stored inventory is
-likewise out of date only if the list had lost shards, and every copy of the later inventory is unreachable too.
+likewise out of date only if every copy of a later one is unreachable too, or none could be written within 3 s.
 
 A record's version exceeds that of every copy on a listed shard, since the lookup before the write sees them all. The first record goes to
 the candidates, and a different one to 16 shards and to each that has a copy. The copies beyond the candidates only outlast restores.
+A reader does not know of one that a shard took while cut off from it.
 
 ## What was rejected
 
@@ -68,6 +73,6 @@ Calls that all shards handled for each of 804 Bazel actions, in one run each:
 | This design | 22.2 | 26.4 | 27.8 |
 
 **Cost.** A shard that is down still fails the searches for absent keys of which it is a candidate, 3 in N, and a large build has such a
-key. An upload fails if all three candidates are full or down. Each change of the list makes each shard scan its directory for each gateway.
+key. An upload fails if all three candidates are down. Each misplaced file costs each gateway four more calls. Each change of the list makes each shard scan its directory for each gateway.
 
 **Tests.** `tests/cluster/placement.rs`, where `new_blob_is_missing_while_one_of_its_candidates_is_down` is expected to fail.

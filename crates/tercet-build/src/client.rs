@@ -129,19 +129,18 @@ impl Client {
 
     /// Stores `data`, which must match `digest`. A stream allows only one attempt, so its shard is checked first.
     pub async fn upload_stream(&self, digest: Digest, data: ByteStream) -> Result<Blob> {
-        let choose_shard = || async {
-            let (id, shard) = self.shards.choose_by_digest(digest)?;
+        let check_shard = |(id, shard): (NodeId, ShardRef)| async move {
             self.record_disk_failure(id, abandon_if_suspect(&shard, shard.check_space(digest.size)).await)?;
             Ok((id, shard))
         };
-        self.put_blob(retry_operation(choose_shard).await?, digest, data).await
+        let blob = self.put_blob(self.try_destinations(digest, check_shard).await?, digest, data).await?;
+        self.place_blob(blob).await
     }
 
     /// Stores `content`, which must match `digest`.
     pub async fn upload_bytes(&self, digest: Digest, content: Bytes) -> Result<Blob> {
-        let put_content =
-            || async { self.put_blob(self.shards.choose_by_digest(digest)?, digest, content.clone().into()).await };
-        let blob = retry_operation(put_content).await?;
+        let put_content = |shard| self.put_blob(shard, digest, content.clone().into());
+        let blob = self.place_blob(self.try_destinations(digest, put_content).await?).await?;
         self.cache_content(digest, &content);
         Ok(blob)
     }
@@ -260,7 +259,40 @@ impl Client {
 
     async fn put_blob(&self, (id, shard): (NodeId, ShardRef), digest: Digest, data: ByteStream) -> Result<Blob> {
         let result = abandon_if_suspect(&shard, shard.put(digest, data)).await;
-        self.record_disk_failure(id, result).inspect(|&blob| self.cache_location(blob))
+        self.record_disk_failure(id, result)
+    }
+
+    /// Repeats `write` with the shard that should store `digest`. After a disk's first refusal, the next follows at once.
+    async fn try_destinations<T, F: Future<Output = Result<T>>>(
+        &self,
+        digest: Digest,
+        write: impl Fn((NodeId, ShardRef)) -> F,
+    ) -> Result<T> {
+        let try_shards = || async {
+            let mut refusing_ids = HashSet::new();
+            loop {
+                let (id, shard) = self.shards.choose_by_digest(digest)?;
+                let has_failed = self.shards.has_failed(id);
+                match write((id, shard)).await {
+                    Err(BuildError::Io(_)) if !has_failed && refusing_ids.insert(id) => {}
+                    result => return result,
+                }
+            }
+        };
+        retry_operation(try_shards).await
+    }
+
+    /// Returns a copy of `blob` on a shard that may confirm it. It is on another after a worker's fallback, or a join.
+    async fn place_blob(&self, mut blob: Blob) -> Result<Blob> {
+        if blob.shard.is_some_and(|id| !self.shards.list_destinations(blob.digest).contains(&id)) {
+            let copy_blob =
+                |shard| async move { self.put_blob(shard, blob.digest, self.open_blob(blob, 0).await?).await };
+            // If it has been lost, it is still no missing input.
+            let describe_error = |error| BuildError::Unavailable(format!("cannot copy {blob:?}: {error}"));
+            blob = self.try_destinations(blob.digest, copy_blob).await.map_err(describe_error)?;
+        }
+        self.cache_location(blob);
+        Ok(blob)
     }
 
     /// Returns `result`. If it is a failure of the disk of the shard `id`, later uploads avoid that shard.

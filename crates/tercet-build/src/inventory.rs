@@ -15,6 +15,8 @@ use crate::{BuildError, Result, placement::is_candidate, store::Store};
 
 /// The number of distinct fingerprints. A search asks about one more shard for this many misplaced files.
 pub const FINGERPRINT_COUNT: u32 = 1 << 20;
+/// Stands among the fingerprints once the shard's disk has refused a write. Clients then write to later shards.
+pub const REFUSAL_MARK: u32 = FINGERPRINT_COUNT;
 /// A subscriber that delays a write for this long loses its subscription.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,7 +37,13 @@ pub fn compute_fingerprint(hash: &[u8; 32]) -> u32 {
 
 /// The subscribers of one shard.
 #[derive(Clone, Default)]
-pub struct Subscribers(Arc<Mutex<Vec<Weak<Subscriber>>>>);
+pub struct Subscribers(Arc<Mutex<Registry>>);
+
+#[derive(Default)]
+struct Registry {
+    subscribers: Vec<Weak<Subscriber>>,
+    has_refused_write: bool,
+}
 
 struct Subscriber {
     own_id: NodeId,
@@ -56,19 +64,37 @@ impl Subscribers {
     /// Creates the subscription of a client whose list is `shard_ids`.
     pub fn add_subscriber(&self, node: &Node, store: Store, shard_ids: Vec<NodeId>) -> SubscriptionRef {
         let subscriber = Arc::new(Subscriber { own_id: node.id(), shard_ids, queue: watch::Sender::default() });
-        let mut subscribers = self.0.lock();
-        subscribers.retain(|subscriber| subscriber.strong_count() > 0);
-        subscribers.push(Arc::downgrade(&subscriber));
+        let mut registry = self.0.lock();
+        registry.subscribers.retain(|subscriber| subscriber.strong_count() > 0);
+        registry.subscribers.push(Arc::downgrade(&subscriber));
+        subscriber
+            .queue
+            .send_modify(|queue| queue.unsent_fingerprints.extend(registry.has_refused_write.then_some(REFUSAL_MARK)));
         SubscriptionRef::new(node, StoreSubscription { store, subscriber })
     }
 
-    /// Waits until each subscriber for which the file of `hash` is misplaced knows of it.
+    /// Returns the `result` of a write, once each subscriber for which the file of `hash` is misplaced knows of it.
     ///
-    /// The file must exist by now, so that the scan of any later subscriber finds it.
-    pub async fn announce_file(&self, hash: &[u8; 32]) {
-        let subscribers = Vec::from_iter(self.0.lock().iter().filter_map(Weak::upgrade));
+    /// The file exists by now, so the scan of any later subscriber finds it.
+    pub async fn announce_write(&self, hash: &[u8; 32], result: Result<()>) -> Result<()> {
+        self.announce_refusal(result).await?;
+        let subscribers = self.list_subscribers();
         let recipients = subscribers.iter().filter(|subscriber| subscriber.is_misplaced(hash));
         join_all(recipients.map(|subscriber| subscriber.send_fingerprint(compute_fingerprint(hash)))).await;
+        Ok(())
+    }
+
+    /// Returns `result`. If it is a failure of the disk, every subscriber learns of that first.
+    pub async fn announce_refusal(&self, result: Result<()>) -> Result<()> {
+        if let Err(BuildError::Io(_)) = result {
+            self.0.lock().has_refused_write = true;
+            join_all(self.list_subscribers().iter().map(|subscriber| subscriber.send_fingerprint(REFUSAL_MARK))).await;
+        }
+        result
+    }
+
+    fn list_subscribers(&self) -> Vec<Arc<Subscriber>> {
+        self.0.lock().subscribers.iter().filter_map(Weak::upgrade).collect()
     }
 }
 

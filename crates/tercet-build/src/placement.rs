@@ -1,7 +1,7 @@
 //! Which node gets a new blob, record or job.
 //!
 //! A blob or record goes to one of its candidates: the first shards that rendezvous hashing selects for its digest. The
-//! first of them is its home. Nothing is moved when shards join.
+//! first of them is its home. A shard whose disk refuses it is skipped. Nothing is moved when shards join.
 
 use std::{
     collections::HashMap,
@@ -109,18 +109,37 @@ impl<R: Remote> MemberChooser<R> {
         self.avoidances.lock().get(&id)?.failure_end.filter(|end| *end > Instant::now())
     }
 
-    /// Returns the candidate that should store the blob `digest`. If all have failed, it is the one that failed first.
+    /// Returns the shards that may confirm `digest`: its candidates, and one more for each whose disk has just refused a write.
+    pub fn list_destinations(&self, digest: Digest) -> Vec<NodeId> {
+        let (shard_ids, mut ids, mut candidate_count) = (self.members.list_ids(), Vec::new(), 0);
+        let mut ranked_ids = rank_shards(&digest.hash, &shard_ids);
+        while candidate_count < CANDIDATE_COUNT
+            && let Some(id) = ranked_ids.next()
+        {
+            candidate_count += usize::from(!self.has_failed(id));
+            ids.push(id);
+        }
+        ids
+    }
+
+    /// Returns whether `id` has failed within [`FAILURE_PERIOD`].
+    pub fn has_failed(&self, id: NodeId) -> bool {
+        self.find_failure_end(id).is_some()
+    }
+
+    /// Returns the shard that should store the blob `digest`. If all have failed, it is the candidate that failed first.
     pub fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
-        let ids = list_candidates(&digest.hash, &self.members.list_ids()).into_iter().filter(|&id| self.has_joined(id));
-        let candidates = ids.filter_map(|id| Some((id, get_member(&self.members, id).ok()?)));
+        let ids = self.list_destinations(digest).into_iter().enumerate();
+        let ids = ids.filter(|&(rank, id)| self.has_joined(id) && (rank < CANDIDATE_COUNT || !self.has_failed(id)));
+        let shards = ids.filter_map(|(_, id)| Some((id, get_member(&self.members, id).ok()?)));
         let describe_error = || BuildError::Unavailable(format!("no shard that can store {digest} is healthy"));
-        candidates.min_by_key(|(id, _)| self.find_failure_end(*id)).ok_or_else(describe_error)
+        shards.min_by_key(|(id, _)| self.find_failure_end(*id)).ok_or_else(describe_error)
     }
 
     /// Returns a member with a low load. It also avoids `avoided_ids`, unless no other is left.
     pub async fn choose_by_load(&self, avoided_ids: &[NodeId]) -> Result<Replica<R>> {
         let is_preferred = |id| {
-            let is_avoided = avoided_ids.contains(&id) || !self.has_joined(id) || self.find_failure_end(id).is_some();
+            let is_avoided = avoided_ids.contains(&id) || !self.has_joined(id) || self.has_failed(id);
             !is_avoided && get_member(&self.members, id).is_ok()
         };
         // Each rejected choice counts as load, so another member soon has less.

@@ -146,7 +146,7 @@ impl Shard for DiskShard {
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
-        self.store.check_space(size).await
+        self.subscribers.announce_refusal(self.store.check_space(size).await).await
     }
 
     async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
@@ -154,9 +154,8 @@ impl Shard for DiskShard {
     }
 
     async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        self.store.write_record(RecordKey::Digest(key), record).await?;
-        self.subscribers.announce_file(&key.hash).await;
-        Ok(())
+        let result = self.store.write_record(RecordKey::Digest(key), record).await;
+        self.subscribers.announce_write(&key.hash, result).await
     }
 
     async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
@@ -235,8 +234,7 @@ async fn store_blob(
     digest: Digest,
     data: ByteStream,
 ) -> Result<Blob> {
-    store.write_blob(digest, data).await?;
-    subscribers.announce_file(&digest.hash).await;
+    subscribers.announce_write(&digest.hash, store.write_blob(digest, data).await).await?;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }
 

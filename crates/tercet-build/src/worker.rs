@@ -273,7 +273,11 @@ async fn upload_outputs(
     let homes = request_homes(giver, files.iter().map(|(blob, _)| blob.digest).collect()).await;
     let uploads = files.into_iter().map(|(blob, path)| upload_output(homes.get(&blob.digest), blob, path, output));
     run_transfers(uploads).await?;
-    Ok(output.commit(result.clone()).detach()?)
+    // Only a scheduler can decide that such a result is the command's own.
+    if result.has_timed_out || !result.has_resource_failure {
+        output.commit(result.clone()).detach()?;
+    }
+    Ok(())
 }
 
 /// Returns the home shard of each of `digests`, or none if the scheduler has failed.

@@ -3,8 +3,9 @@
 //! `journal/bug-search-asks-every-shard.md` shows that these include every shard with a confirmed file.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     convert::Infallible,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -18,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BuildError, Digest, Record, RecordCopy, Result,
-    inventory::{FINGERPRINT_COUNT, compute_fingerprint},
+    inventory::{FINGERPRINT_COUNT, REFUSAL_MARK, compute_fingerprint},
     member::{abandon_if_suspect, get_member, wait_for_member},
     placement::{CANDIDATE_COUNT, UPDATE_INTERVAL, is_candidate, list_candidates, rank_shards},
     record::read_clock_version,
@@ -28,6 +29,10 @@ use crate::{
 /// A subscription without a new file ends after this long, and its shard scans again.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_hours(24);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest delay of a shard's write while other shards store its inventory. The attempts then continue.
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A larger inventory is too expensive to store again for each new file. It is replaced with one that includes any key.
+const MAX_UPDATED_FINGERPRINTS: usize = 20_000;
 
 /// What a client knows about the files of each shard.
 pub struct Inventories {
@@ -40,9 +45,12 @@ struct State {
     /// The list of the current subscriptions.
     shard_ids: Arc<[NodeId]>,
     inventories: HashMap<NodeId, Inventory>,
+    /// The shards whose disks have ever refused a write, which a client may then have sent to a later shard.
+    refusing_ids: HashSet<NodeId>,
 }
 
-/// A shard holds only the files for which it is a candidate in `shard_ids`, and those in `bitmap`.
+/// A shard holds only the files for which it is a candidate among those of `shard_ids` that have refused no write,
+/// and the files in `bitmap`.
 struct Inventory {
     /// A subset of each list since the shard's last report.
     shard_ids: Arc<[NodeId]>,
@@ -85,22 +93,26 @@ impl Inventories {
         let keys = Vec::from_iter(digests.iter().map(|digest| (digest, list_candidates(&digest.hash, &shard_ids))));
         let state = self.state.lock();
         let is_list_current = *shard_ids == *state.shard_ids;
+        let is_subscribed = |inventory: &Inventory| matches!(&inventory.status, Status::Subscribed(shard) if shard.state() == ReferenceState::Healthy);
+        let subscribed_ids = HashSet::<_>::from_iter(
+            state.inventories.iter().filter(|(_, entry)| is_subscribed(entry)).map(|(id, _)| *id),
+        );
         let select_digests = |id| {
             let inventory = state.inventories.get(&id).filter(|inventory| {
-                let is_current = match &inventory.status {
-                    Status::Subscribed(shard) => shard.state() == ReferenceState::Healthy,
-                    Status::Unsubscribed => false,
-                    Status::Unreadable => true,
-                };
-                is_list_current && (is_current || get_member(&self.members, id).is_err())
+                let is_readable = !matches!(inventory.status, Status::Unreadable);
+                let is_scanning = !subscribed_ids.contains(&id) && is_readable && get_member(&self.members, id).is_ok();
+                is_list_current && !is_scanning
             });
-            let is_listed_in = |inventory: &Inventory, hash| {
-                let has_other_list = !Arc::ptr_eq(&inventory.shard_ids, &state.shard_ids);
-                inventory.has_fingerprint(compute_fingerprint(hash))
-                    || (has_other_list && is_candidate(id, hash, &inventory.shard_ids))
-            };
+            // A shard without a subscription can have taken any write that the shards ahead of it may have refused.
+            let rival_ids = inventory.filter(|_| !subscribed_ids.contains(&id)).map(|inventory| {
+                let is_rival =
+                    |other_id: &NodeId| subscribed_ids.contains(other_id) && !state.refusing_ids.contains(other_id);
+                Vec::from_iter(inventory.shard_ids.iter().copied().filter(is_rival).chain([id]))
+            });
             let selected_keys = keys.iter().filter(|(digest, candidate_ids)| {
-                candidate_ids.contains(&id) || inventory.is_none_or(|inventory| is_listed_in(inventory, &digest.hash))
+                candidate_ids.contains(&id)
+                    || inventory.is_none_or(|inventory| inventory.has_fingerprint(compute_fingerprint(&digest.hash)))
+                    || rival_ids.as_ref().is_some_and(|ids| is_candidate(id, &digest.hash, ids))
             });
             (id, Vec::from_iter(selected_keys.map(|(digest, _)| **digest)))
         };
@@ -160,12 +172,14 @@ impl Inventories {
             let version = read_clock_version();
             let subscription = shard.subscribe(shard_ids.to_vec()).await?.with_timeout(SUBSCRIPTION_TIMEOUT);
             let fingerprints = subscription.read_fingerprints().cancel_on_drop().await??;
-            let inventory = Inventory::new(shard_ids.clone(), &fingerprints, Status::Subscribed(shard.clone()));
-            self.state.lock().inventories.insert(id, inventory);
+            let inventory = Inventory::new(shard_ids.clone(), &BTreeSet::new(), Status::Subscribed(shard.clone()));
+            let fingerprints = {
+                let mut state = self.state.lock();
+                state.inventories.insert(id, inventory);
+                state.apply_report(id, fingerprints)
+            };
             let inventory = StoredInventory { shard_ids: shard_ids.to_vec(), fingerprints };
-            let (store, apply) =
-                (self.store_inventory(id, version, inventory), self.apply_later_reports(id, subscription));
-            tokio::try_join!(store, apply).map(|((), never)| never)
+            self.apply_later_reports(id, subscription, version, inventory).await
         };
         // A suspect shard keeps its subscription, since a scan is expensive.
         let wait_for_replacement = async {
@@ -185,33 +199,53 @@ impl Inventories {
         }
     }
 
-    async fn apply_later_reports(&self, id: NodeId, subscription: SubscriptionRef) -> Result<Infallible> {
+    /// Stores `inventory` on other shards, and again before it acknowledges each report of a new file.
+    async fn apply_later_reports(
+        &self,
+        id: NodeId,
+        subscription: SubscriptionRef,
+        mut version: u64,
+        mut inventory: StoredInventory,
+    ) -> Result<Infallible> {
+        let mut is_stored = false;
         loop {
-            let fingerprints = subscription.read_fingerprints().cancel_on_drop().await??;
-            self.state.lock().inventories.entry(id).and_modify(|entry| entry.add_fingerprints(&fingerprints));
+            is_stored =
+                is_stored || timeout(STORE_TIMEOUT, self.store_inventory(id, version, &inventory)).await == Ok(true);
+            let mut report = pin!(subscription.read_fingerprints().cancel_on_drop());
+            let fingerprints = loop {
+                let store_again = async {
+                    sleep(RETRY_INTERVAL).await;
+                    self.store_inventory(id, version, &inventory).await
+                };
+                tokio::select! {
+                    fingerprints = &mut report => break fingerprints??,
+                    result = store_again, if !is_stored => is_stored = result,
+                }
+            };
+            let fingerprints = self.state.lock().apply_report(id, fingerprints);
+            if inventory.add_fingerprints(fingerprints) {
+                (version, is_stored) = (read_clock_version().max(version + 1), false);
+            }
         }
     }
 
-    /// Stores `inventory` on [`CANDIDATE_COUNT`] shards other than `id`, or on all that can take it.
-    async fn store_inventory(&self, id: NodeId, version: u64, inventory: StoredInventory) -> Result<()> {
-        let record = Record { version, content: serde_json::to_vec(&inventory).map_err(std::io::Error::from)?.into() };
+    /// Stores `inventory` on [`CANDIDATE_COUNT`] shards other than `id`. Returns false if none has taken it.
+    async fn store_inventory(&self, id: NodeId, version: u64, inventory: &StoredInventory) -> bool {
+        let record =
+            Record { version, content: serde_json::to_vec(inventory).expect("IDs and numbers are JSON").into() };
         let write_copy = async |other_id| {
             let shard = get_member(&self.members, other_id)?;
             abandon_if_suspect(&shard, shard.write_inventory(id, record.clone())).await
         };
+        let (mut shard_ids, refusing_ids) = (self.members.list_ids(), self.state.lock().refusing_ids.clone());
+        shard_ids.retain(|other_id| *other_id != id);
+        let groups: (Vec<_>, Vec<_>) = shard_ids.iter().partition(|other_id| !refusing_ids.contains(other_id));
+        let mut ranked_ids = rank_shards(id.as_bytes(), &groups.0).chain(rank_shards(id.as_bytes(), &groups.1));
         let mut copy_count = 0;
-        loop {
-            for other_id in rank_shards(id.as_bytes(), &inventory.shard_ids).filter(|&other_id| other_id != id) {
-                copy_count += usize::from(write_copy(other_id).await.is_ok());
-                if copy_count == CANDIDATE_COUNT {
-                    break;
-                }
-            }
-            if copy_count > 0 || inventory.shard_ids.len() == 1 {
-                return Ok(());
-            }
-            sleep(RETRY_INTERVAL).await;
+        while let other_ids @ [_, ..] = &Vec::from_iter(ranked_ids.by_ref().take(CANDIDATE_COUNT - copy_count))[..] {
+            copy_count += join_all(other_ids.iter().copied().map(&write_copy)).await.iter().flatten().count();
         }
+        copy_count > 0 || shard_ids.is_empty()
     }
 
     /// Adopts the latest copy of the inventory of `id` that any healthy shard has.
@@ -230,7 +264,29 @@ impl Inventories {
     }
 }
 
+impl StoredInventory {
+    /// Returns whether the inventory has changed.
+    fn add_fingerprints(&mut self, mut fingerprints: BTreeSet<u32>) -> bool {
+        // Every shard is a candidate among no others, so an empty list already includes any key.
+        if self.shard_ids.is_empty() || fingerprints.is_subset(&self.fingerprints) {
+            return false;
+        }
+        self.fingerprints.append(&mut fingerprints);
+        if self.fingerprints.len() > MAX_UPDATED_FINGERPRINTS {
+            (self.shard_ids, self.fingerprints) = Default::default();
+        }
+        true
+    }
+}
+
 impl State {
+    /// Records what the shard `id` has reported, and returns the fingerprints of its files.
+    fn apply_report(&mut self, id: NodeId, mut fingerprints: BTreeSet<u32>) -> BTreeSet<u32> {
+        self.refusing_ids.extend(fingerprints.remove(&REFUSAL_MARK).then_some(id));
+        self.inventories.entry(id).and_modify(|inventory| inventory.add_fingerprints(&fingerprints));
+        fingerprints
+    }
+
     fn replace_list(&mut self, shard_ids: Arc<[NodeId]>) {
         self.inventories.retain(|id, _| shard_ids.binary_search(id).is_ok());
         for inventory in self.inventories.values_mut() {

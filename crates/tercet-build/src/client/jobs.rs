@@ -11,7 +11,6 @@ use crate::{
     error::{Backoff, retry_operation},
     input_list::pack_inputs,
     member::{abandon_if_suspect, get_member, wait_for_member},
-    placement::is_candidate,
     run_transfers,
     scheduler::Execution,
 };
@@ -40,20 +39,8 @@ impl Client {
         Ok(execution)
     }
 
-    /// Copies `blob` to one of its candidates, if a failure has made its worker store it elsewhere.
     async fn place_output(&self, blob: &mut Blob) -> Result<()> {
-        let source = *blob;
-        if source.shard.is_some_and(|id| !is_candidate(id, &source.digest.hash, &self.shards.members.list_ids())) {
-            let copy_blob = || async move {
-                let destination = self.shards.choose_by_digest(source.digest)?;
-                self.put_blob(destination, source.digest, self.open_blob(source, 0).await?).await
-            };
-            // A lost output is no missing input, which the client could upload again.
-            let describe_error = |error| BuildError::Unavailable(format!("cannot copy the output {source:?}: {error}"));
-            *blob = retry_operation(copy_blob).await.map_err(describe_error)?;
-        }
-        self.cache_location(*blob);
-        Ok(())
+        self.place_blob(*blob).await.map(|placed_blob| *blob = placed_blob)
     }
 
     async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {

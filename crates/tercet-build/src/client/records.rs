@@ -2,7 +2,7 @@
 //!
 //! Any copy can be out of date. A lookup therefore asks every shard that can hold one, and takes the highest version.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use futures_util::future::join_all;
 use tercet::{Bytes, NodeId};
@@ -100,11 +100,17 @@ impl Client {
         let is_different = !lookup.holder_ids.is_empty() && lookup.content.as_ref() != Some(&record.content);
         let copy_count = if is_different { REPLACEMENT_COPY_COUNT } else { CANDIDATE_COUNT };
         let mut ids = Vec::from_iter(rank_shards(&lookup.key.hash, &self.shards.members.list_ids()).take(copy_count));
-        let candidate_count = ids.len().min(CANDIDATE_COUNT);
-        ids.extend(Vec::from_iter(lookup.holder_ids.iter().filter(|id| !ids.contains(id))));
+        let destination_ids = self.shards.list_destinations(lookup.key);
+        let mut other_ids = lookup.holder_ids.clone();
+        if destination_ids.iter().take(CANDIDATE_COUNT).all(|&id| self.shards.has_failed(id)) {
+            other_ids.extend(destination_ids.iter().filter(|&&id| !self.shards.has_failed(id)));
+        }
+        ids.extend(BTreeSet::from_iter(other_ids.into_iter().filter(|id| !ids.contains(id))));
         let results = join_all(ids.iter().copied().map(&write_copy)).await;
-        // One candidate is enough to confirm the record, since a lookup asks them all.
-        if !(0..candidate_count).any(|index| results[index].is_ok() && self.shards.has_joined(ids[index])) {
+        // One destination is enough to confirm the record, since a lookup asks every shard that can hold it.
+        let destination_ids = self.shards.list_destinations(lookup.key);
+        let can_confirm = |id| destination_ids.contains(&id) && self.shards.has_joined(id);
+        if !ids.iter().zip(&results).any(|(&id, result)| result.is_ok() && can_confirm(id)) {
             let message = format!("no shard can store the record of {} yet", lookup.key);
             return Err(results.into_iter().find_map(Result::err).unwrap_or(BuildError::Unavailable(message)));
         }

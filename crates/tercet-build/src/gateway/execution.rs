@@ -18,6 +18,8 @@ use crate::{BuildError, Client, Digest, EntryKind, Job, JobPath, JobResult, Resu
 
 /// The timeout of an action that names none, and the longest that one can name.
 const MAX_ACTION_TIMEOUT: Duration = Duration::from_hours(6);
+/// Replaces a result without caching another. It is no valid `ActionResult`, so a lookup misses.
+const NO_RESULT_RECORD: &[u8] = b"\0";
 
 pub async fn respond_to_action(client: Arc<Client>, action: Digest, skip_cache_lookup: bool) -> api::ExecuteResponse {
     let describe_error =
@@ -65,11 +67,14 @@ async fn run_action(client: &Client, action_digest: Digest, skip_cache_lookup: b
         message: format!("the command exceeded its timeout of {:?}", job.timeout),
         details: Vec::new(),
     });
-    let is_cacheable = result.exit_code == 0 && !result.has_resource_failure && !action.do_not_cache;
+    let has_resource_failure = result.has_resource_failure;
     let result = convert_result(client, &command, &job, result).await?;
-    if is_cacheable
+    let encode_record = || if has_resource_failure { NO_RESULT_RECORD.into() } else { result.encode_to_vec().into() };
+    if result.exit_code == 0
+        && !action.do_not_cache
+        && (skip_cache_lookup || !has_resource_failure)
         && let Some(lookup) = lookup
-        && let Err(error) = client.replace_record(&lookup, result.encode_to_vec().into()).await
+        && let Err(error) = client.replace_record(&lookup, encode_record()).await
     {
         if skip_cache_lookup {
             return Err(error);

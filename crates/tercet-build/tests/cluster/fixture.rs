@@ -13,6 +13,7 @@ use tercet_build::{
     cluster::{Cluster, ClusterSize, Process, list_uri_files},
     role::load_uris,
 };
+use tokio::process::Command;
 
 /// One shard, two workers, one scheduler and a client.
 pub struct Fixture {
@@ -35,6 +36,21 @@ impl Fixture {
     }
 
     pub async fn start_shards_in(shard_count: u16, directory: TempDir) -> Self {
+        Self::start_commands(shard_count, directory, create_command).await
+    }
+
+    /// Starts nodes that ignore SIGXFSZ, so that a write beyond `Resource::Fsize` fails as on a full disk.
+    pub async fn start_shards_with_size_limits(shard_count: u16) -> Self {
+        let ignore_signal = |role: &str| {
+            let mut command = Command::new("sh");
+            command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tercet-build"), role]);
+            command.env("RUST_LOG", "off");
+            command
+        };
+        Self::start_commands(shard_count, tempfile::tempdir().unwrap(), ignore_signal).await
+    }
+
+    async fn start_commands(shard_count: u16, directory: TempDir, create_command: fn(&str) -> Command) -> Self {
         let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
         let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
@@ -42,8 +58,8 @@ impl Fixture {
     }
 }
 
-pub fn create_command(role: &str) -> tokio::process::Command {
-    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tercet-build"));
+pub fn create_command(role: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tercet-build"));
     command.arg(role).env("RUST_LOG", "error");
     command
 }

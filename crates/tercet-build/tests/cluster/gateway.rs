@@ -335,3 +335,13 @@ async fn result_that_reports_a_lack_of_resources_on_every_worker_is_not_cached()
     assert_eq!(get_code(read_response(gateway.start_action(action.clone(), false).await).await), Code::Ok);
     assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
 }
+
+#[tokio::test]
+async fn result_that_is_not_cached_still_replaces_the_old_one() {
+    let gateway = GatewayFixture::start().await;
+    let command = create_shell_command("echo 'flock: Resource temporarily unavailable' >&2");
+    let action = gateway.upload_action(command, Default::default()).await;
+    gateway.update_action_result(action.clone(), Default::default()).await;
+    assert_eq!(get_code(read_response(gateway.start_action(action.clone(), true).await).await), Code::Ok);
+    assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
+}

@@ -7,14 +7,15 @@ use std::{
 };
 
 use futures_util::{future::join_all, stream};
-use rustix::process::Signal;
-use tercet::{CallInfo, Interceptor, Node, NodeId, ReplicaSet, Uri};
+use rustix::process::{Resource, Signal};
+use tercet::{ByteStream, Bytes, CallInfo, Interceptor, Node, NodeId, ReplicaSet, Uri};
 use tercet_build::{
     BuildError, Client, Digest, Key,
     cluster::{Cluster, list_uri_files},
     role::load_uris,
     shard::ShardRef,
 };
+use tokio::io::AsyncWriteExt;
 
 use crate::fixture::*;
 
@@ -300,4 +301,56 @@ async fn new_blob_is_missing_while_one_of_its_candidates_is_down() {
     cluster.shards[0].send_signal(Signal::KILL).unwrap();
     let blobs = client.find_blobs(&[hash_text("new")]).await;
     assert!(blobs.is_ok_and(|blobs| blobs.is_empty()), "a shard that is down stops a build of new files");
+}
+
+#[tokio::test]
+async fn files_go_beyond_candidates_whose_disks_refuse_them() {
+    let Fixture { client, cluster, directory } = &Fixture::start_shards_with_size_limits(8).await;
+    let uris = load_shard_uris(cluster);
+    let reader = CountedClient::connect(cluster, &uris).await;
+    reader.wait_for_inventories().await;
+    (1..8).for_each(|index| limit_node(&directory.path().join(format!("shard-{index}")), Resource::Fsize, 2000));
+    let padding = "x".repeat(3000);
+    let texts = Vec::from_iter(select_texts(&uris, &padding, |rank| rank >= 3).take(5));
+    client.upload_bytes(hash_text(&texts[0]), texts[0].clone().into()).await.unwrap();
+    client.upload_stream(hash_text(&texts[1]), Bytes::from(texts[1].clone()).into()).await.unwrap();
+    client.execute_job(&create_job(&format!("printf '{}'", texts[2]), Vec::new(), &[])).await.unwrap();
+    client.write_record(hash_text(&texts[3]), padding.clone().into()).await.unwrap();
+    reader.client.confirm_blobs(&Vec::from_iter(texts[..3].iter().map(|text| hash_text(text)))).await.unwrap();
+    assert_eq!(reader.client.read_record(hash_text(&texts[3])).await.unwrap().unwrap(), padding);
+
+    // A client that can still reach the shard could store this one there too.
+    cluster.shards[0].send_signal(Signal::STOP).unwrap();
+    wait_until(|| reader.shards.get_handle(uris[0].node_id()).unwrap().current().is_none()).await;
+    assert!(reader.client.find_blobs(&[hash_text(&texts[4])]).await.is_err_and(|error| error.is_transient()));
+}
+
+#[tokio::test]
+async fn client_that_starts_while_a_shard_is_down_knows_its_latest_misplaced_file() {
+    let Fixture { client, cluster, directory: _directory } = Fixture::start_shards(8).await;
+    drop(client);
+    let uris = load_shard_uris(&cluster);
+    let earlier_client = CountedClient::connect(&cluster, &uris).await;
+    earlier_client.wait_for_inventories().await;
+    let text = select_texts(&uris, "text", |rank| rank >= 3).next().unwrap();
+    store_text(&connect_to_shards(&cluster, 0..1).await, &text).await;
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    let blobs = connect_client(&cluster).await.find_blobs(&[hash_text(&text)]).await;
+    assert!(blobs.is_err_and(|error| error.is_transient()));
+}
+
+#[tokio::test]
+async fn upload_during_which_shards_join_ends_on_a_candidate() {
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
+    let (uris, (mut writer, data)) = (load_shard_uris(cluster), ByteStream::pipe());
+    let counted = CountedClient::connect(cluster, &uris[..1]).await;
+    let text = select_texts(&uris, "text", |rank| rank >= 3).next().unwrap();
+    let (blob, ()) = tokio::join!(counted.client.upload_stream(hash_text(&text), data), async {
+        // The first call checks the space of the shard that the upload has chosen.
+        wait_until(|| counted.take_call_count() > 0).await;
+        counted.replace_list(&uris).await;
+        writer.write_all(text.as_bytes()).await.unwrap();
+        writer.shutdown().await.unwrap();
+    });
+    assert_ne!(blob.unwrap().shard, Some(uris[0].node_id()));
 }

@@ -3,10 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use rustix::process::Resource;
-use tercet_build::{
-    Digest,
-    cluster::{Cluster, ClusterSize},
-};
+use tercet_build::Digest;
 
 use crate::fixture::*;
 
@@ -100,17 +97,7 @@ async fn replaced_record_does_not_return_when_every_shard_is_restored() {
 
 #[tokio::test]
 async fn replacement_that_fails_leaves_the_confirmed_record() {
-    let (directory, key, count) = (tempfile::tempdir().unwrap(), hash_text("key"), 1.try_into().unwrap());
-    // Without the signal, a write beyond the limit fails as on a full disk.
-    let ignore_signal = |role: &str| {
-        let mut command = tokio::process::Command::new("sh");
-        command.args(["-c", r#"trap '' XFSZ; exec "$0" "$@""#, env!("CARGO_BIN_EXE_tercet-build"), role]);
-        command.env("RUST_LOG", "off");
-        command
-    };
-    let size = ClusterSize { shard_count: count, worker_count: count, scheduler_count: count };
-    let cluster = Cluster::start(directory.path(), size, ignore_signal).await.unwrap();
-    let client = connect_client(&cluster).await;
+    let (Fixture { client, directory, .. }, key) = (&Fixture::start_shards_with_size_limits(1).await, hash_text("key"));
     client.write_record(key, "confirmed".into()).await.unwrap();
     limit_node(&directory.path().join("shard-0"), Resource::Fsize, 10_000);
     client.write_record(key, vec![1; 20_000].into()).await.unwrap_err();

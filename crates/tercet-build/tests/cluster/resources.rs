@@ -99,3 +99,17 @@ async fn command_whose_output_fits_no_shard_starts_once() {
         () = wait_for_second_start => panic!("the command has started again"),
     }
 }
+
+#[tokio::test]
+async fn result_that_a_scheduler_has_discarded_does_not_return_after_its_death() {
+    let (Fixture { client, cluster, directory }, mut blocked) = (&Fixture::start().await, BlockedJob::new());
+    let fail_once =
+        format!("if mkdir {:?} 2>&-; then echo 'memory exhausted' >&2; exit; fi; ", directory.path().join("first"));
+    blocked.job.arguments[2].insert_str(0, &fail_once);
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        blocked.wait_for_start().await;
+        cluster.schedulers[0].send_signal(rustix::process::Signal::KILL).unwrap();
+        blocked.unblock();
+    });
+    assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
+}
