@@ -30,6 +30,8 @@ const INITIAL_TOKENS: u32 = 4;
 const MAX_EXTRA_BYTES: usize = 16 * 1024;
 /// The bytes of small calls that take as long as one datagram and its answer.
 const DATAGRAM_COST_BYTES: usize = 128;
+/// A source's last token pays only for this much. A larger datagram, which carries its backlog of calls, borrows another.
+const MAX_SMALL_DATAGRAM_BYTES: usize = 512;
 const MAX_SOURCES: usize = 65_536;
 
 #[derive(Default)]
@@ -107,8 +109,11 @@ impl Intake {
         let phase = TOKEN_INTERVAL / 16 * (self.buckets.len() % 16) as u32;
         let bucket = self.buckets.entry(SocketAddr::new(source.ip().to_canonical(), source.port()));
         let token_count = if lag < age + INITIAL_PERIOD { INITIAL_TOKENS } else { MAX_TOKENS };
-        if bucket.or_insert_with(|| Bucket::new(token_count, now.saturating_sub(phase))).take_token(age, now)
-            || lag < MAX_AGE
+        if bucket.or_insert_with(|| Bucket::new(token_count, now.saturating_sub(phase))).take_token(
+            contents.len(),
+            age,
+            now,
+        ) || lag < MAX_AGE
         {
             return true;
         }
@@ -125,7 +130,7 @@ impl Bucket {
         Self { refill_time, round_end: Time::ZERO, round_token_count: 0, has_paid_round: false }
     }
 
-    fn take_token(&mut self, age: Duration, now: Time) -> bool {
+    fn take_token(&mut self, length: usize, age: Duration, now: Time) -> bool {
         if self.round_end <= now.saturating_sub(age) {
             let missing_count = (self.refill_time - now).as_nanos().div_ceil(TOKEN_INTERVAL.as_nanos()) as u32;
             self.round_token_count = MAX_TOKENS.saturating_sub(missing_count).div_ceil(2);
@@ -140,7 +145,9 @@ impl Bucket {
         let has_token = self.round_token_count > 0;
         if has_token {
             self.round_token_count -= 1;
-            self.refill_time = now.max(self.refill_time) + TOKEN_INTERVAL;
+            let is_last = self.refill_time - now > TOKEN_INTERVAL * (MAX_TOKENS - 2);
+            let cost = if is_last && length > MAX_SMALL_DATAGRAM_BYTES { 2 } else { 1 };
+            self.refill_time = now.max(self.refill_time) + TOKEN_INTERVAL * cost;
         }
         has_token
     }

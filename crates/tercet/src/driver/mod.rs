@@ -161,7 +161,8 @@ impl Driver {
             if self.has_jobs {
                 let start = shared.runtime.now();
                 self.shares_datagrams |= self.offload.run_share();
-                self.dispatcher.input_duration += (shared.runtime.now() - start).min(STALL_THRESHOLD);
+                self.dispatcher.input_duration = self.dispatcher.input_duration.min(MAX_READ_AFTER_STALL)
+                    + (shared.runtime.now() - start).min(STALL_THRESHOLD);
                 // The results leave before other tasks run.
                 self.is_due |= self.serve_endpoint(&shared, false).await? || self.has_jobs;
                 self.has_queued_work = true;
