@@ -123,6 +123,12 @@ impl IncomingCall<'_> {
     pub fn into_context(self) -> Context {
         let Self { id, node, caller, metadata, deadline, lifetime, .. } = self;
         let lifetime = lifetime.get_or_insert_with(|| CallLifetime::new(node.shared(), deadline, false)).clone();
+        let mut state = node.shared().lock();
+        // Nothing observes a new lifetime yet, so this needs no other lock, and no later change can pass it.
+        state
+            .handlers
+            .register_lifetime(id, lifetime.clone())
+            .inspect(|&change| lifetime.apply_change(node.shared(), change));
         Context { node: node.clone(), request_id: id, caller, metadata, lifetime }
     }
 }

@@ -16,7 +16,7 @@ use crate::object::HostedObject;
 pub(crate) struct Handlers {
     /// The handlers in their first poll: at most one for each thread.
     pub(super) starting: Vec<StartingHandler>,
-    /// The suspended handlers that have a `Context`.
+    /// The handlers that have a `Context`.
     lifetimes: FxHashMap<RequestId, CallLifetime>,
     pub(super) throttled: ThrottledHandlers,
     /// Objects whose destructors have yet to run.
@@ -39,18 +39,22 @@ impl Handlers {
         self.starting.push(StartingHandler { id, object, method: method.clone(), change: None });
     }
 
-    /// Records the end of a first poll. Returns the change of `lifetime` that arrived during it.
-    pub(super) fn suspend(&mut self, id: RequestId, lifetime: Option<CallLifetime>) -> Option<Notification> {
-        let handler = self.remove_starting(id)?;
-        self.lifetimes.insert(id, lifetime?);
-        self.change_status(id, handler.change?)
+    /// Makes changes reach `lifetime` from now on, also during the first poll. Returns the one that has already arrived.
+    pub(crate) fn register_lifetime(&mut self, id: RequestId, lifetime: CallLifetime) -> Option<StatusChange> {
+        let change = self.starting.iter().rfind(|handler| handler.id == id)?.change;
+        let is_new = self.lifetimes.insert(id, lifetime).is_none();
+        change.filter(|_| is_new)
+    }
+
+    /// Records the end of a first poll.
+    pub(super) fn suspend(&mut self, id: RequestId) {
+        self.remove_starting(id);
     }
 
     #[inline]
     pub(super) fn finish(&mut self, id: RequestId) {
-        if self.remove_starting(id).is_none() {
-            self.lifetimes.remove(&id);
-        }
+        self.remove_starting(id);
+        self.lifetimes.remove(&id);
     }
 
     pub(super) fn change_status(&mut self, id: RequestId, change: StatusChange) -> Option<Notification> {

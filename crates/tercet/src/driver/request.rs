@@ -51,7 +51,7 @@ pub(super) fn start_request<'a>(
                 Poll::Pending => {
                     invocation.check_duration(node, start);
                     let (mut state, now) = shared.lock_and_set_time();
-                    notifications.extend(state.handlers.suspend(id, lifetime));
+                    state.handlers.suspend(id);
                     state.handlers.throttled.record_suspension(id, caller, now);
                     state.endpoint.request(id).mark_started();
                     if handler.is_concurrent {
