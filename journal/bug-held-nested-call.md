@@ -7,5 +7,8 @@
 - **Cause:** Only a poll or an earlier drop passed the cancellation on. An abandoned wait still detached a pipelined call.
 - **Fix:** The cancellation reaches every nested call that is not detached, with no poll. `detach` reports an earlier one, so that no
   detached call is skipped. An abandoned wait detaches no nested call.
-- **Test:** `tests/api/deadlines.rs`: `cancellation_reaches_a_held_nested_call_but_no_detached_one`,
+- **Failed attempt:** The forwarded cancellation first counted as the program's own. A gift then worked although the held call before
+  it had been dropped, as a model that tested the fix found. The call's error now stays unread.
+- **Test:** `tests/api/deadlines.rs`: `gift_depends_on_a_held_nested_call_that_its_context_has_cancelled`,
+  `cancellation_reaches_a_held_nested_call_but_no_detached_one`,
   `abandoned_wait_does_not_detach_a_pipelined_nested_call`.

@@ -346,6 +346,7 @@ impl UntypedCall {
                         {
                             nested.is_dropped = true;
                             state.endpoint.call(id).mark_awaited();
+                            nested.forward_cancellation(state.endpoint.call(id));
                         }
                         (None, _) => state.endpoint.call(id).cancel(),
                     }

@@ -229,7 +229,7 @@ impl NestedCall {
 
     pub(crate) fn forward_cancellation(&self, mut call: CallHandle<'_>) {
         if !self.is_detached && self.parent.is_cancelled() {
-            call.cancel();
+            if self.is_dropped { call.cancel() } else { call.cancel_unread() }
         }
     }
 }

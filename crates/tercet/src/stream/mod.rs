@@ -46,7 +46,8 @@ const MAX_CLOCK_READS: u32 = 256;
 /// the call with `.timeout(Duration::MAX)`.
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
-/// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read.
+/// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read. A relay
+/// reads only when its own receiver grants credit, which a slow one does rarely, so give the call that it reads from no timeout.
 ///
 /// ```
 /// use tercet::ByteStream;

@@ -24,6 +24,7 @@ test_matrix!(
     cancellation_reaches_a_nested_call_that_was_pipelined,
     cancellation_reaches_a_held_nested_call_but_no_detached_one,
     abandoned_wait_does_not_detach_a_pipelined_nested_call,
+    gift_depends_on_a_held_nested_call_that_its_context_has_cancelled,
     cancelling_a_refused_call_lets_gifts_proceed,
     cancellation_ends_the_read_of_a_nested_result,
 );
@@ -96,12 +97,33 @@ trait Relay {
         }
     }
 
+    /// Gives `target` away while it holds a cancelled call that has expired. Logs whether the gift worked to `barrier`.
+    async fn give_behind_held_call(&self, context: Context, target: ServiceRef, barrier: ServiceRef) {
+        target.append_after_permit(1).detach().unwrap();
+        let _call = target.with_context(&context).with_timeout(Duration::from_millis(500)).append(2);
+        barrier.append(7).await.unwrap();
+        context.cancelled().await;
+        barrier.append_after_permit(8).await.unwrap();
+        let result = ServiceRef::new(context.node(), Server::default()).append_to(target, 3).await.unwrap();
+        barrier.append(result.is_ok().into()).await.unwrap();
+    }
+
     /// Returns the result of a call after the host has refused a pipelined one.
     async fn abandon_pipeline(&self, context: Context, target: ServiceRef) -> Result<usize, NestedCallError> {
         let nested = target.with_context(&context);
         let (mut call, _pipelined) = nested.as_reference().call_dynamic_pipelined("unknown", Value::Map(Vec::new()));
         call.abandon_wait();
         Ok(target.append(2).await?)
+    }
+
+    /// Never waits. Logs whether it has seen its cancellation within 20 s.
+    async fn block_until_cancelled(&self, context: Context, log: ServiceRef) {
+        let start = Instant::now();
+        log.append(7).detach().unwrap();
+        while !context.is_cancelled() && start.elapsed() < Duration::from_secs(20) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        log.append(context.is_cancelled().into()).detach().unwrap();
     }
 
     async fn open_quiet_stream(&self) -> ByteStream {
@@ -291,6 +313,19 @@ async fn abandoned_wait_does_not_detach_a_pipelined_nested_call() -> Result<()> 
     Ok(())
 }
 
+async fn gift_depends_on_a_held_nested_call_that_its_context_has_cancelled() -> Result<()> {
+    let (client, host, barrier) = start_triple().await;
+    let call = RelayRef::new(&client, ()).give_behind_held_call(host.service.clone(), barrier.service.clone());
+    barrier.server.wait_for_log(&[7]).await;
+    call.cancel();
+    wait_until(|| host.node.statistics().counters.calls_expired == 1).await;
+    barrier.server.permits.add_permits(1);
+    host.server.permits.add_permits(1);
+    wait_until(|| barrier.server.log.lock().unwrap().len() == 3).await;
+    assert_eq!(*barrier.server.log.lock().unwrap(), [7, 8, 0]);
+    Ok(())
+}
+
 async fn cancelling_a_refused_call_lets_gifts_proceed() -> Result<()> {
     let (giver, host, recipient) = start_triple().await;
     let call = host.service.echo(generate_bytes(giver.config().max_message_bytes + 1));
@@ -325,5 +360,16 @@ async fn pipelined_nested_call_that_expires_neither_runs_nor_breaks_its_referenc
         assert_eq!(call.await?, Ok(3));
         assert!(host.server.stored.lock().unwrap().is_some(), "keeps_call = {keeps_call}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn handler_sees_its_cancellation_before_its_first_wait() -> Result<()> {
+    let (client, host) = start_pair().await;
+    let call = RelayRef::new(&client, ()).block_until_cancelled(host.service.clone());
+    host.server.wait_for_log(&[7]).await;
+    call.cancel();
+    wait_until(|| host.server.log.lock().unwrap().len() == 2).await;
+    assert_eq!(*host.server.log.lock().unwrap(), [7, 1]);
     Ok(())
 }

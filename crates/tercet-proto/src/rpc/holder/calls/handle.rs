@@ -113,6 +113,12 @@ impl CallHandle<'_> {
     /// Stops waiting for a call and signals its handler. The call can start until its deadline. This reverses
     /// [`abandon_wait`](Self::abandon_wait).
     pub fn cancel(&mut self) {
+        self.cancel_unread();
+        self.mark_error_read();
+    }
+
+    /// Like [`cancel`](Self::cancel), without the program's knowledge. Gifts depend on the call until its error is read.
+    pub fn cancel_unread(&mut self) {
         let was_ignored =
             self.tables.calls.entries.get_mut(self.id).is_some_and(|call| std::mem::take(&mut call.is_ignored));
         if self.tables.calls.entries.get(self.id).is_some_and(|call| call.is_pending() || call.delays_drain) {
@@ -122,7 +128,6 @@ impl CallHandle<'_> {
             self.tables.calls.entries[self.id].flags.set(CallFlags::CANCELLED, true);
             self.tables.calls[self.id].update_host(&mut self.tables.outbox, CallUpdate::Cancel);
         }
-        self.mark_error_read();
         // A call that has timed out since then has no unread error.
         if was_ignored {
             self.waive_call();
