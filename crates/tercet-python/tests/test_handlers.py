@@ -278,6 +278,18 @@ def test_handler_of_a_blocking_program_shares_no_decimal_context() -> None:
         assert context.prec == 12
 
 
+async def test_handlers_of_a_task_start_with_its_decimal_context_and_do_not_share_it(host: tercet.Node) -> None:
+    class Calculator:
+        @tercet.method
+        def replace_precision(self, precision: int) -> int:
+            previous, decimal.getcontext().prec = decimal.getcontext().prec, precision
+            return previous
+
+    with decimal.localcontext(prec=12):
+        calculator = host.host(Calculator())
+        assert [await calculator.replace_precision(precision=2) for _ in range(2)] == [12, 12]
+
+
 async def test_keys_with_different_references_to_one_object_stay_distinct(host: tercet.Node) -> None:
     class Counter:
         @tercet.method

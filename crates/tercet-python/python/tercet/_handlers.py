@@ -2,6 +2,7 @@
 
 import asyncio
 import contextvars
+import decimal
 import itertools
 import logging
 import traceback
@@ -65,7 +66,7 @@ class HostedObject:
 
     def _enter_interceptors(self, request: Request) -> AbstractContextManager[object]:
         for variable, value in self._variables.items():
-            variable.set(value)
+            variable.set(value.copy() if isinstance(value, decimal.Context) else value)
         _object_variables.set(self._variables)
         return intercept_handler(type(self._target).__name__, request)
 
