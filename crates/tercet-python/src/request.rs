@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use tercet::__private::BuiltinJob;
 use tercet::{RequestError, Value};
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
 
 use crate::error::{Error, NotExecutedError};
 use crate::fork::ProcessLocal;
@@ -20,6 +21,7 @@ use crate::value::to_pending_result;
 
 /// The time that a call needs besides its method's duration, for its result to reach the caller.
 const REPLY_MARGIN: Duration = Duration::from_millis(50);
+const GIFT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The moving average of a method's duration.
 pub type MeanDuration = Arc<Mutex<Duration>>;
@@ -168,14 +170,18 @@ impl Request {
         }
     }
 
-    /// Returns an operation if the handler must not proceed yet, because too many results wait for its caller.
-    fn wait_for_result_memory(&self) -> Option<Operation> {
-        let caller = self.context.get().ok()?.caller();
-        let resumption = self.result_memory.as_ref()?.find_resumption(caller)?;
-        Some(Operation::new(async move {
-            resumption.cancelled().await;
-            Ok(NONE)
-        }))
+    /// Returns an operation if the handler must not proceed yet, because too many results wait for its caller. Ask
+    /// again after it. The recipient of a gift does not wait for its giver's results.
+    fn wait_for_result_memory(&self) -> std::io::Result<Option<Operation>> {
+        let (Ok(context), Some(memory)) = (self.context.get(), &self.result_memory) else { return Ok(None) };
+        let resumption = memory.find_resumption(context.caller()).filter(|_| !context.is_delaying_gift());
+        let wait = |resumption: CancellationToken| {
+            Operation::spawn(async move {
+                _ = tokio::time::timeout(GIFT_CHECK_INTERVAL, resumption.cancelled()).await;
+                Ok(NONE)
+            })
+        };
+        resumption.map(wait).transpose()
     }
 
     fn take_arguments(&self) -> Result<ReceivedValue, Error> {

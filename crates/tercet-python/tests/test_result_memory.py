@@ -1,7 +1,9 @@
 """Results that are copied when their methods return, and wait for their caller."""
 
 import asyncio
+import contextlib
 import threading
+from collections.abc import Iterator
 
 import pytest
 
@@ -50,6 +52,52 @@ async def test_containers_that_wait_for_their_caller_are_limited(client: tercet.
         for result in await asyncio.gather(*calls):
             assert result == RESULTS[name]
     assert max(store.waiting_counts) <= 16, "the results must fit `max_buffered_bytes`"
+
+
+async def test_call_ahead_of_a_gift_resumes_although_results_wait_for_its_caller(client: tercet.Node) -> None:
+    is_holding, may_send, may_reserve, entries = threading.Event(), threading.Event(), asyncio.Event(), []
+
+    class Holder(tercet.Interceptor):
+        @contextlib.contextmanager
+        def around_handler(self, interface: str, method: str, context: tercet.Context) -> Iterator[None]:
+            yield
+            if method == "get":
+                is_holding.set()
+                may_send.wait()
+
+    class Shard:
+        @tercet.method
+        def get(self) -> bytearray:
+            return bytearray(9 << 20)
+
+        @tercet.method
+        async def reserve(self) -> None:
+            entries.append("started")
+            await may_reserve.wait()
+            entries.append("reserved")
+
+        @tercet.method
+        async def list_entries(self) -> list[str]:
+            return entries
+
+    tercet.set_interceptors([Holder()])
+    async with tercet.Node("127.0.0.1:0", config=CONFIG) as host, tercet.Node() as worker:
+        try:
+            uri = host.publish("shard", host.host(Shard()))
+            given, other = await client.connect(uri), await client.connect(uri)
+            reservation = given.reserve()
+            await wait_until(lambda: entries)
+            download = other.get()
+            await wait_until(is_holding.is_set)
+            may_reserve.set()
+            await asyncio.sleep(0.1)
+            assert entries == ["started"]
+            gift = worker.redeem(await given.issue_certificate(worker.id))
+            assert await gift.list_entries().timeout(10) == ["started", "reserved"]
+        finally:
+            may_send.set()
+            tercet.set_interceptors([])
+        await asyncio.gather(reservation, download, return_exceptions=True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a caller may hold half of `max_buffered_bytes`")

@@ -97,6 +97,12 @@ impl Context {
         crate::driver::unblock_queue(&self.node, self.request_id);
     }
 
+    /// Whether another session's gift waits for the call. For the Python package, which limits the results of a caller.
+    #[doc(hidden)]
+    pub fn is_delaying_gift(&self) -> bool {
+        self.node.shared().lock().endpoint.request(self.request_id).is_delaying_gift()
+    }
+
     /// Returns the node that hosts the object, for example to host another object.
     pub fn node(&self) -> &Node {
         &self.node

@@ -53,6 +53,19 @@ impl RequestHandle<'_> {
         poll.unwrap_or(Poll::Ready(()))
     }
 
+    /// Whether the call blocks its reference, and a confirmed gift of another session waits for that.
+    pub fn is_delaying_gift(&mut self) -> bool {
+        let RequestId { session, call } = self.id;
+        let is_delaying = self.partition.update_exports(session, |exports, _| {
+            let export = exports.get(call.reference).filter(|export| export.has_foreign_fork());
+            exports.delaying_gifts().contains(&call.reference)
+                && export
+                    .and_then(|export| export.queue.blocking_call())
+                    .is_some_and(|own| own.position == call.position)
+        });
+        is_delaying == Some(true)
+    }
+
     /// Declares that the result is an application error, so that a reference inside it does not become the target of
     /// pipelined calls.
     pub fn fail_pipeline(&mut self) {
