@@ -6,12 +6,12 @@ use std::task::Poll;
 use futures_util::FutureExt;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple};
 use tercet::{CallError, Remote, UnknownReason, Value};
 
 use crate::error::{Error, parse_timeout};
 use crate::exit::call_python;
+use crate::fork::LazyImport;
 use crate::operation::Operation;
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
@@ -61,7 +61,7 @@ impl RemoteMethod {
 impl RemoteMethod {
     /// Returns the reference, with the metadata of a new call.
     fn prepare_target(&self, py: Python<'_>) -> PyResult<tercet::Reference> {
-        static INTERCEPT_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        static INTERCEPT_CALL: LazyImport = LazyImport::new();
         let (target, mut metadata) = (self.target.get().clone_inner()?, self.target.get().metadata.clone());
         if INTERCEPTS_CALLS.load(Ordering::Relaxed) {
             let intercept_call = INTERCEPT_CALL.import(py, "tercet._interceptors", "intercept_call")?;

@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use pyo3::ffi::PyObject;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyList, PyTuple};
+
+use crate::fork::LazyImport;
 
 /// How long Python code that blocks can delay the exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -84,7 +85,7 @@ pub fn collect_elements<'py>(iterable: &Bound<'py, PyAny>) -> PyResult<Bound<'py
 
 /// Converts a path argument. `pathlib` implements `__fspath__` in Python.
 pub fn extract_path(path: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
-    static FSPATH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static FSPATH: LazyImport = LazyImport::new();
     call_python(FSPATH.import(path.py(), "os", "fspath")?, (path,))?.extract()
 }
 

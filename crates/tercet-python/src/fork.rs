@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use once_cell::race::OnceBox;
 use pyo3::prelude::*;
 
-use crate::error::Error;
+use crate::error::{self, Error};
+use crate::operation::{Awaiter, Waiter};
 
 /// The number of forks between the first process and this one.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
@@ -78,6 +79,33 @@ impl<T> Clone for Slot<T> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
     }
+}
+
+/// An attribute of a module. `PyOnceLock` would hold a lock without the GIL, which a child could inherit.
+pub struct LazyImport(OnceBox<Py<PyAny>>);
+
+impl LazyImport {
+    pub const fn new() -> Self {
+        Self(OnceBox::new())
+    }
+
+    pub fn import<'py>(&self, py: Python<'py>, module: &str, name: &str) -> PyResult<&Bound<'py, PyAny>> {
+        let import = || PyResult::Ok(Box::new(py.import(module)?.getattr(name)?.unbind()));
+        Ok(self.0.get_or_try_init(import)?.bind(py))
+    }
+}
+
+/// Initializes the types that PyO3 keeps in a `PyOnceLock`, before any thread can use them.
+#[pyfunction]
+pub fn initialize_types(py: Python<'_>) {
+    py.get_type::<error::ApplicationError>();
+    py.get_type::<error::BrokenReferenceError>();
+    py.get_type::<error::ForkedProcessError>();
+    py.get_type::<error::NotExecutedError>();
+    py.get_type::<error::OutcomeUnknownError>();
+    py.get_type::<error::StreamError>();
+    py.get_type::<Awaiter>();
+    py.get_type::<Waiter>();
 }
 
 pub fn record_socket(socket: BorrowedFd<'_>) {

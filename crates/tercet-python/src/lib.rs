@@ -38,7 +38,7 @@ mod _native {
     use crate::{
         call::{Call, RemoteMethod, enable_call_interception},
         exit::stop_other_threads,
-        fork::finish_fork_in_child,
+        fork::{finish_fork_in_child, initialize_types},
         hosting::{Description, RequestQueue, set_builtin_interception},
         logging::open_log_socket,
         messages::{MessageReader, MessageWriter},

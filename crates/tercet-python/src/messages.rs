@@ -7,13 +7,12 @@ use std::task::Poll;
 use futures_util::{StreamExt, stream};
 use pyo3::exceptions::{PyStopAsyncIteration, PyStopIteration};
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple, PyType};
 use tercet::{MessageError, MessageStream, Value};
 use tokio::sync::mpsc;
 
 use crate::error::{Error, allocate_instance, create_application_error};
-use crate::fork::{ProcessLocal, Slot};
+use crate::fork::{LazyImport, ProcessLocal, Slot};
 use crate::operation::{NONE, Operation, yield_to_python};
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
@@ -108,8 +107,9 @@ enum Source {
 impl MessageReader {
     /// Creates a `MessageStream` that reads `frames`.
     pub fn from_frames(py: Python<'_>, frames: tercet::ByteStream) -> PyResult<Bound<'_, PyAny>> {
-        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        let stream = allocate_instance(CLASS.import(py, "tercet._messages", "MessageStream")?.clone(), [])?;
+        static CLASS: LazyImport = LazyImport::new();
+        let stream =
+            allocate_instance(CLASS.import(py, "tercet._messages", "MessageStream")?.cast::<PyType>()?.clone(), [])?;
         *stream.cast::<Self>()?.get().source.lock()? = Some(Source::Frames(ByteStream::from_received(frames)));
         Ok(stream)
     }

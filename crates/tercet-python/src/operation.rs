@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyBaseException, PyStopIteration};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
-use pyo3::{IntoPyObjectExt, intern};
 
 use crate::error::{Error, copy_exception};
 use crate::exit::run_python_code;
-use crate::fork::ProcessLocal;
+use crate::fork::{LazyImport, ProcessLocal};
 use crate::notifier::Notifier;
 use crate::runtime::spawn_task;
 use crate::stall::record_wait;
@@ -117,19 +117,19 @@ impl Operation {
     ///
     /// No bytecode runs between the completion and the return, so no signal handler can raise there and lose the result.
     pub fn resume_task<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        static GET_DRIVER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        static GET_DRIVER: LazyImport = LazyImport::new();
         let finish = |result: Result<Arc<Output>, Error>| Err(PyStopIteration::new_err((result?.to_python(py)?,)));
         if let Some(result) = self.future.get()?.clone().now_or_never() {
             return finish(result);
         }
         run_python_code(py, || {
             let driver = GET_DRIVER.import(py, "tercet._event_loop", "get_driver")?.call0()?;
-            let (token, waker) = driver.getattr(intern!(py, "notifier"))?.cast::<Notifier>()?.get().create_waker()?;
+            let (token, waker) = driver.getattr("notifier")?.cast::<Notifier>()?.get().create_waker()?;
             let mut future = self.future.get()?.clone();
             if let Poll::Ready(result) = future.poll_unpin(&mut Context::from_waker(&waker)) {
                 return finish(result);
             }
-            driver.call_method1(intern!(py, "suspend_task"), (token, Waiter { _future: ProcessLocal::new(future) }))
+            driver.call_method1("suspend_task", (token, Waiter { _future: ProcessLocal::new(future) }))
         })
     }
 
@@ -174,7 +174,7 @@ impl Awaiter {
 
 /// Keeps the waker of one task registered with an operation.
 #[pyclass(module = "tercet._native", frozen)]
-struct Waiter {
+pub struct Waiter {
     _future: ProcessLocal<SharedFuture>,
 }
 

@@ -7,12 +7,11 @@ use futures_util::TryStreamExt;
 use parking_lot::Mutex;
 use pyo3::exceptions::asyncio::CancelledError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
 use crate::error::Error;
 use crate::exit::call_python;
-use crate::fork::ProcessLocal;
+use crate::fork::{LazyImport, ProcessLocal};
 use crate::operation::{Awaiter, Operation, extract_thrown_exception};
 
 /// Whether the file was replaced. Holding its lock delays the replacement.
@@ -43,7 +42,7 @@ impl Save {
     }
 
     fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        static AWAIT_SAVE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        static AWAIT_SAVE: LazyImport = LazyImport::new();
         let awaiter = Awaiter(this.as_super().clone().unbind());
         call_python(AWAIT_SAVE.import(this.py(), "tercet._event_loop", "await_save")?, (this, awaiter))
     }

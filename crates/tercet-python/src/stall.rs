@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 
 use crate::exit::call_python;
+use crate::fork::LazyImport;
 
 /// A job is stalled once its waits add up to this, so that a peer cannot avoid that by sending a byte now and then.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ pub fn stop_stall_detection() {
 }
 
 pub fn record_wait(py: Python<'_>, duration: Duration) -> PyResult<()> {
-    static RECORD_STALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static RECORD_STALL: LazyImport = LazyImport::new();
     let Some(remaining_duration) = REMAINING_DURATION.get() else { return Ok(()) };
     REMAINING_DURATION.set(remaining_duration.checked_sub(duration));
     if duration > remaining_duration {

@@ -3,14 +3,13 @@
 use std::collections::HashSet;
 
 use pyo3::exceptions::{PyOverflowError, PyTypeError};
-use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use tercet::Value;
 
 use crate::error::{Error, to_value_error};
 use crate::exit::{call_python, collect_elements, run_python_code};
+use crate::fork::LazyImport;
 use crate::messages::{MESSAGES_KEY, MessageReader};
 use crate::pending_result::{MIN_SHARED_BYTES, PendingResult, SharedData};
 use crate::reference::Reference;
@@ -126,14 +125,14 @@ impl Converter {
     }
 
     fn convert_container(&mut self, object: &Bound<'_, PyAny>, depth: usize) -> PyResult<Value> {
-        static GET_ATTRIBUTE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        static GET_ATTRIBUTE: LazyImport = LazyImport::new();
         let py = object.py();
         if let Ok(map) = object.cast::<PyDict>() {
             self.convert_map(map, depth)
         } else if object.is_instance_of::<PyList>() || object.is_instance_of::<PyTuple>() {
             let elements = collect_elements(object)?;
             elements.iter().map(|element| self.convert(&element, depth)).collect::<PyResult<_>>().map(Value::Array)
-        } else if object.get_type().hasattr(intern!(py, "__dataclass_fields__"))? {
+        } else if object.get_type().hasattr("__dataclass_fields__")? {
             let fields = run_python_code(py, || py.import("dataclasses")?.call_method1("fields", (object,)))?;
             let entries = fields.try_iter()?.map(|field| {
                 let name = field?.getattr("name")?.cast_into::<PyString>()?;

@@ -193,3 +193,31 @@ def test_child_of_a_handler_thread_can_wait_without_its_parents_pool() -> None:
         print(call.wait())
     """)
     assert lines == ["7"]
+
+
+def test_child_can_use_what_another_thread_was_using_for_the_first_time() -> None:
+    lines = list_output_lines("""
+        import builtins, contextlib, threading
+        is_importing, has_forked, import_module = threading.Event(), threading.Event(), builtins.__import__
+
+        def pause_import(*arguments, **keywords):
+            if threading.current_thread() is thread:
+                is_importing.set()
+                has_forked.wait()
+            return import_module(*arguments, **keywords)
+
+        def load_absent_uri():
+            with contextlib.suppress(OSError):
+                tercet.load_uri("/absent")
+
+        thread, builtins.__import__ = threading.Thread(target=load_absent_uri), pause_import
+        thread.start()
+        assert is_importing.wait(20)
+        if os.fork() == 0:
+            signal.alarm(10)
+            load_absent_uri()
+            os._exit(0)
+        has_forked.set()
+        print(os.wait()[1])
+    """)
+    assert lines == ["0"]

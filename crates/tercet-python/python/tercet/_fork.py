@@ -5,10 +5,11 @@ import stat
 from contextlib import suppress
 
 from tercet._logging import start_log_thread
-from tercet._native import finish_fork_in_child
+from tercet._native import finish_fork_in_child, initialize_types
 
 
 def register_fork_hooks() -> None:
+    initialize_types()
     os.register_at_fork(after_in_child=_close_sockets)
     os.register_at_fork(after_in_child=start_log_thread.cache_clear)
 
