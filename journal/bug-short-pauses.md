@@ -31,9 +31,7 @@ A floor that rose and fell with each interval's throughput sank in the noise, so
 Payloads that use up their advance now need grants for 2 s, and are ranked by their true remainder. That gave 2 to 3%, but 0.7% and up to 18 s on 100 Mbit/s, so the time doubles while that repeats: 3 to 6%, and mostly under 2 s (at most 9.5 s).
 A fixed limit of 70% of the throughput for those payloads left 0.6 to 1.4%.
 
-**Open.** With a constant 60 ms, the uploads fill their send buffers before the rate is known, and the gifts of the next 10 s take up to 9 s. With 10 to 21 cases at once on five cores, 2 of 18 runs had timeouts (5 and 7 of 320 gifts).
-Withholding grants from sessions with a lasting backlog still had a timeout in one of six runs. Beside BBR flows the share is 4 to 33% in the first 8 s; a probe of 1.5 instead of 1.25 did not raise it.
-The simulator's version of the first case passes, so no deterministic test shows it.
+**What remained.** [A constant 60 ms](bug-slow-session.md) still had timeouts in one of six runs, and the share [beside BBR flows](bug-foreign-loss.md) was 4 to 33%.
 
 **Cost.** On a busy machine, 5,000 downloads of 100 KB took 12.3 s against 11.7 s before, and uploads 10.9 s against 11.3 s (one run each). One more mechanism: the delay controller had to stay, because only it keeps a stampede's queue short. In the fallback, small calls see the queue and the losses that TCP causes.
 

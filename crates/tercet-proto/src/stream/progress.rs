@@ -41,6 +41,7 @@ pub(super) struct ProgressTracker {
     waiting_since: Option<Time>,
     unreported_wait_since: Option<Time>,
     is_wait_report_due: bool,
+    suspect_since: Option<Time>,
     /// Reports follow the shortest timeout of the session, since queued channels depend on the reports of the others.
     #[default(Duration::from_secs(30))]
     shortest_timeout: Duration,
@@ -52,7 +53,7 @@ struct Channel {
     /// Its latest progress, plus the length of its waits since.
     restarted_at: Time,
     /// The end of the waits that `restarted_at` includes.
-    waited_until: Time,
+    waited_until: Option<Time>,
     /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
     is_started: bool,
     timer: Timer,
@@ -71,7 +72,7 @@ impl ProgressTracker {
             terms,
             progress_at: now,
             restarted_at: now,
-            waited_until: now,
+            waited_until: None,
             is_started: false,
             timer: Timer::default(),
         };
@@ -134,7 +135,7 @@ impl ProgressTracker {
         if let Some(channel) = self.channels.get_mut(&key)
             && let Some(queue) = self.queues.get_mut(&channel.terms.queue)
         {
-            let duration = duration.min(now - std::mem::replace(&mut channel.waited_until, now));
+            let duration = channel.waited_until.replace(now).map_or(duration, |end| duration.min(now - end));
             let start =
                 if channel.is_started { channel.restarted_at } else { channel.restarted_at.max(queue.restarted_at) };
             channel.restarted_at = now.min(start + duration);
@@ -154,6 +155,15 @@ impl ProgressTracker {
     /// Sends the reports of progress that are due. `has_waiters` tells whether any channel may wait at this end.
     pub fn advance(&mut self, context: &mut StreamContext, has_waiters: bool) {
         let now = context.link.now();
+        if context.link.is_suspect() {
+            self.suspect_since.get_or_insert(now);
+        } else if let Some(since) = self.suspect_since.take() {
+            // The peer could not report that these still wait, and its reports compete with everything else that resumes.
+            let waited = self.channels.iter().filter(|(_, channel)| channel.waited_until.is_some());
+            Vec::from_iter(waited.map(|(&key, _)| key))
+                .into_iter()
+                .for_each(|key| self.record_wait(key, now, now - since));
+        }
         self.waiting_since = has_waiters.then(|| self.waiting_since.unwrap_or(now));
         self.unreported_wait_since = self.unreported_wait_since.or(has_waiters.then_some(now));
         self.unreported_since = (!self.unreported.is_empty()).then(|| self.unreported_since.unwrap_or(now));

@@ -77,7 +77,8 @@ impl Sender {
         if self.in_flight.is_empty() {
             self.timer_start = Instant::now();
         }
-        while !self.unsent.is_empty() && self.in_flight.len() < self.window_segments as usize {
+        let window = self.network.lock().find_max_tcp_window(self.nodes).min(self.window_segments as usize);
+        while !self.unsent.is_empty() && self.in_flight.len() < window {
             let (length, mut network) = (self.unsent.len().min(SEGMENT_BYTES), self.network.lock());
             let acknowledgement_time = network.transmit_packet(self.nodes, HEADER_BYTES + length).map(|arrival_time| {
                 deliver(arrival_time, self.unsent.split_to(length).freeze());

@@ -55,6 +55,8 @@ struct Load {
     calls_per_second: u32,
     /// Whether the center and its peers alternately stop for 25 to 100 ms, and run for 5 to 25 ms.
     has_pauses: bool,
+    /// Whether the connections of the last peer keep only two segments in flight.
+    has_slow_connection: bool,
     duration: Duration,
 }
 
@@ -70,7 +72,14 @@ impl Load {
         let scale = Scale { worker_count: peer_count - 1, duration: Duration::from_secs(1), rate_factor: 1 };
         let mut plan = Plan::generate(Scenario::Stampede, 0, scale);
         plan.nodes[CENTER].link.bottleneck = bottleneck;
-        Self { plan, stream_count: 2, calls_per_second: 3, has_pauses: false, duration: Duration::from_secs(20) }
+        Self {
+            plan,
+            stream_count: 2,
+            calls_per_second: 3,
+            has_pauses: false,
+            has_slow_connection: false,
+            duration: Duration::from_secs(20),
+        }
     }
 
     /// Returns the outcomes with the center as the sender, and as the receiver.
@@ -90,6 +99,9 @@ impl Load {
 
     async fn run(&self, is_outgoing: bool) -> Outcome {
         let (nodes, processes) = start_nodes(&self.plan, self.plan.nodes.len()).await;
+        if self.has_slow_connection {
+            processes[CENTER].network.lock().limit_tcp_window(nodes.len() - 1, 2);
+        }
         let (byte_count, mut random) = (Arc::new(AtomicUsize::new(0)), Random::new(self.plan.seed));
         let publish_store = |node| StoreRef::new(node, Host(byte_count.clone()));
         let uris = Vec::from_iter(nodes.iter().map(|node| node.publish("store", &publish_store(node)).unwrap()));
@@ -217,6 +229,14 @@ fn varying_delay_fails_no_gift_on_a_full_link() {
 fn calls_pass_streams_on_a_long_path_with_a_short_queue() {
     let load = Load { calls_per_second: 8, ..Load::new(10, create_link(20, 5, [0, 0])) };
     load.update_peers(|_, link| link.latency *= 30).assert_success(14.0);
+}
+
+/// See `journal/bug-slow-session.md`.
+#[test]
+#[should_panic(expected = "expected no error")]
+fn calls_leave_a_connection_that_stays_slow() {
+    let load = Load { calls_per_second: 8, has_slow_connection: true, ..Load::new(10, create_link(20, 5, [0, 0])) };
+    load.update_peers(|_, link| link.latency *= 30).assert_success(0.0);
 }
 
 /// A call of the median size needs 0.8 s at an equal share of the link.

@@ -33,6 +33,7 @@ struct Machine {
     /// From the machine and toward it, if its link has a rate.
     queues: Option<[Queue; 2]>,
     isolated_until: Instant,
+    max_window_segments: usize,
     port: Weak<Mutex<Port>>,
 }
 
@@ -47,6 +48,7 @@ impl Network {
             link,
             queues: link.bottleneck.map(|bottleneck| [bottleneck; 2].map(Queue::new)),
             isolated_until: Instant::now(),
+            max_window_segments: usize::MAX,
             port: Weak::new(),
         };
         Self {
@@ -71,6 +73,16 @@ impl Network {
 
     pub fn isolate_machine(&mut self, node: usize, duration: Duration) {
         self.machines[node].isolated_until = Instant::now() + duration;
+    }
+
+    /// Models connections whose congestion control has settled on a low rate.
+    #[cfg(test)]
+    pub fn limit_tcp_window(&mut self, node: usize, segment_count: usize) {
+        self.machines[node].max_window_segments = segment_count;
+    }
+
+    pub fn find_max_tcp_window(&self, nodes: [usize; 2]) -> usize {
+        self.machines[nodes[0]].max_window_segments.min(self.machines[nodes[1]].max_window_segments)
     }
 
     /// An isolation delays a TCP segment, since the kernel retransmits it.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tercet::{ReferenceState, Remote};
+use futures_util::future::join_all;
+use tercet::{ByteStream, ReferenceState, Remote};
 use tokio::time::{Instant, sleep};
 
-use super::tests::{run_simulation, start_nodes};
-use crate::workload::{Firewall, Plan, Scale, Scenario};
+use super::tests::{create_stream, run_simulation, start_nodes};
+use crate::workload::{Bottleneck, Firewall, Plan, Scale, Scenario};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -14,6 +15,7 @@ const SECOND: Duration = Duration::from_secs(1);
 #[tercet::interface]
 trait Store {
     async fn wait_for(&self, seconds: u32);
+    async fn download(&self, length: u64) -> ByteStream;
 }
 
 struct Host;
@@ -21,6 +23,10 @@ struct Host;
 impl Store for Host {
     async fn wait_for(&self, seconds: u32) {
         sleep(seconds * SECOND).await;
+    }
+
+    async fn download(&self, length: u64) -> ByteStream {
+        create_stream(length)
     }
 }
 
@@ -71,5 +77,29 @@ fn host_on_a_long_round_trip_is_suspect_only_after_a_silence_of_two_and_a_half_s
             let elapsed = start.elapsed();
             assert!(elapsed < 2510 * MILLISECOND, "round_trip_ms={round_trip_ms} elapsed={elapsed:?}");
         });
+    }
+}
+
+#[test]
+fn queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout() {
+    // The waits are first reported after 2 s.
+    for start_seconds in [3, 4, 6, 8] {
+        let mut plan = create_plan(40);
+        plan.nodes[0].link.bottleneck =
+            Some(Bottleneck { mbit_per_s: 8, max_wait: 50 * MILLISECOND, foreign_delay: [Duration::ZERO; 2] });
+        let results = run_simulation(async {
+            let (nodes, processes) = start_nodes(&plan, 41).await;
+            let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
+            let downloads = join_all(nodes[1..].iter().map(async |node| {
+                let mut stream = node.connect::<StoreRef>(&uri).await.unwrap().download(500_000).await.unwrap();
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map_err(|error| error.to_string())
+            }));
+            let partition = async {
+                sleep(start_seconds * SECOND).await;
+                processes[0].network.lock().isolate_machine(0, 25 * SECOND);
+            };
+            tokio::join!(downloads, partition).0
+        });
+        assert_eq!(results, vec![Ok(500_000); 40], "start_seconds={start_seconds}");
     }
 }

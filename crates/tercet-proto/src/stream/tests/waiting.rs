@@ -63,6 +63,26 @@ fn keep_a_queued_stream_during_partitions_that_are_shorter_than_its_timeout() {
 }
 
 #[test]
+fn excuse_the_silence_of_a_peer_that_returns_only_for_a_stream_that_has_waited() {
+    for has_waited in [true, false] {
+        let mut pair = Pair::new(&Config::default());
+        pair.open_stream(TIMEOUT);
+        if has_waited {
+            pair.report_wait(SECOND)
+        } else {
+            pair.advance_time(SECOND)
+        }
+        for (is_suspect, seconds) in [(true, 25), (false, 20)] {
+            [&mut pair.sender, &mut pair.receiver].into_iter().for_each(|end| end.link.is_suspect = is_suspect);
+            pair.advance_time(seconds * SECOND);
+        }
+        assert_eq!(pair.receiver.errors.is_empty(), has_waited);
+        pair.advance_time(10 * SECOND);
+        assert_eq!(pair.receiver.errors, [StreamError::Timeout { timeout: TIMEOUT }]);
+    }
+}
+
+#[test]
 fn keep_a_queued_stream_that_directly_replaces_another() {
     let mut pair = create_congested_pair(Outgoing);
     let (writer, reader) = pair.open_stream(TIMEOUT);
