@@ -208,7 +208,7 @@ impl Driver {
         let due_at = self.deadline.filter(|&deadline| deadline <= now);
         self.turn.start_iteration(due_at.unwrap_or(now), self.has_queued_work);
         if !self.is_due {
-            self.starvation.due_at = due_at.unwrap_or(now).max(self.starvation.due_at);
+            self.starvation.record_wait(due_at.unwrap_or(now));
         }
         // Packets that arrived during a stall must be read first, or their senders would appear silent.
         let has_stalled = due_at.is_some_and(|due_at| now - due_at > STALL_THRESHOLD);

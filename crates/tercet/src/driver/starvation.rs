@@ -17,24 +17,34 @@ use crate::Node;
 
 /// An iteration is slow if it ends this long after it was due.
 const SLOW_DURATION: Duration = Duration::from_millis(250);
-/// A process is starved from the second slow iteration, until this time passes without one.
+/// A process is starved from the second slow iteration, until this time passes without one, or its driver is prompt after a
+/// wait, as it is between two pauses.
 const MAX_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct StarvationDetector {
     /// When the current iteration was due.
-    pub due_at: Time,
+    due_at: Time,
+    has_waited: bool,
     last_slow_end: Option<Time>,
     is_starved: bool,
 }
 
 impl StarvationDetector {
+    #[inline]
+    pub fn record_wait(&mut self, due_at: Time) {
+        (self.due_at, self.has_waited) = (self.due_at.max(due_at), true);
+    }
+
     /// Returns whether the process is starved, if that has changed.
     #[inline]
     pub fn finish_iteration(&mut self, now: Time) -> Option<bool> {
         let start = std::mem::replace(&mut self.due_at, now);
-        let follows_slow_iteration = self.last_slow_end.is_some_and(|end| start < end + MAX_GAP);
         let is_slow = now > start + SLOW_DURATION;
+        if std::mem::take(&mut self.has_waited) && !is_slow {
+            self.last_slow_end = None;
+        }
+        let follows_slow_iteration = self.last_slow_end.is_some_and(|end| start < end + MAX_GAP);
         self.last_slow_end = if is_slow { Some(now) } else { self.last_slow_end };
         let is_starved = follows_slow_iteration && (is_slow || self.is_starved);
         (std::mem::replace(&mut self.is_starved, is_starved) != is_starved).then_some(is_starved)
@@ -72,6 +82,26 @@ impl CallTimer {
             .is_ready()
         {
             context.waker().wake_by_ref();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_pauses_are_no_starvation() {
+        for is_idle_in_between in [false, true] {
+            let (mut detector, mut now) = (StarvationDetector::default(), Time::ZERO);
+            for duration_ms in [1300, 1, 1300, 1, 1300] {
+                if is_idle_in_between {
+                    detector.record_wait(now);
+                }
+                now = now + Duration::from_millis(duration_ms);
+                detector.finish_iteration(now);
+            }
+            assert_eq!(detector.is_starved, !is_idle_in_between);
         }
     }
 }
