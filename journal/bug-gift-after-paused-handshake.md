@@ -13,7 +13,10 @@ A gift then waits, as a placeholder, for the acknowledgement of one frame. The s
 **Rejected.** An upper bound, or adding the giver's own stall: if the host was paused too, the gift would outlive its grant. The kernel's
 arrival times cover neither TCP nor a paused virtual machine. Delaying `ready()` would cost every worker of a stampede a round trip.
 
-**Cost.** The first gift after a slow handshake takes one more round trip, for which its giver must live. If the host does not answer
+**Regression.** A model that tested this fix found that, on a round trip above 250 ms, even an old session's first gift needed its giver's
+link. A session that has references now sends that frame at once, without a deadline.
+
+**Cost.** A gift directly after a slow handshake takes one more round trip, for which its giver must live. If the host does not answer
 within 2 s, the gift is sent with the lower bound. The giver then cannot tell its own delay from the host's, so no date is right in both cases.
 
-**Test.** `keep_the_lifetime_of_a_gift_whose_giver_was_paused_during_its_handshake` and the three tests after it.
+**Test.** `keep_the_lifetime_of_a_gift_whose_giver_was_paused_during_its_handshake` and the four tests after it.

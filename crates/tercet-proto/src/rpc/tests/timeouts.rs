@@ -334,6 +334,16 @@ fn give_without_a_round_trip_if_the_giver_is_cut_off_after_its_paused_handshake(
 }
 
 #[test]
+fn verify_the_clock_after_a_slow_handshake_before_any_gift_needs_it() {
+    let mut network = Network::new(&Config::default());
+    let reference = connect_across_pause(&mut network, SECOND);
+    network.run_for(SECOND / 2);
+    network.cut = Some([CALLER, HOST]);
+    let (error, wait) = measure_first_certificate(&mut network, reference);
+    assert!(error < SECOND / 4 && wait.is_zero(), "the certificate is {error:?} old, after a wait of {wait:?}");
+}
+
+#[test]
 fn keep_the_lifetime_of_a_gift_after_a_pause_that_ends_before_the_givers_next_timer() {
     let mut network = Network::new(&Config::default());
     let reference = network.obtain_reference(CALLER, HOST);

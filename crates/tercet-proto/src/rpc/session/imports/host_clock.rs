@@ -20,21 +20,31 @@ pub(super) struct ClockWait {
 
 /// Makes the gifts of reference `id` wait. The reference advances, and reports a change, once they can continue.
 pub(in crate::rpc) fn await_host_clock(context: &mut Context, id: ReferenceId) {
+    let deadline = context.now() + MAX_WAIT.min(context.config().handoff_timeout / 4);
+    let is_new = !std::mem::replace(&mut context.tables.references[id].awaits_host_clock, true);
+    let wait = start_clock_wait(context);
+    wait.deadline = wait.deadline.min(deadline);
+    wait.references.extend(is_new.then_some(id));
+}
+
+/// Starts a round trip, unless one is under way. It has no deadline until a gift waits for it.
+#[cold]
+fn start_clock_wait<'a>(context: &'a mut Context) -> &'a mut ClockWait {
     let issuer = context.imports.issuer.get_or_insert_default();
     let (frame, wait) = (ExportFrame::KeepOpen(issuer.keeps_open), issuer.clock_wait.take());
-    let mut wait = wait.unwrap_or_else(|| {
-        let deadline = context.now() + MAX_WAIT.min(context.config().handoff_timeout / 4);
-        Box::new(ClockWait { frame_end: context.send(&frame), deadline, references: Vec::new() })
+    let wait = wait.unwrap_or_else(|| {
+        Box::new(ClockWait { frame_end: context.send(&frame), deadline: Time::MAX, references: Vec::new() })
     });
-    if !std::mem::replace(&mut context.tables.references[id].awaits_host_clock, true) {
-        wait.references.push(id);
-    }
-    context.imports.issuer.get_or_insert_default().clock_wait = Some(wait);
+    context.imports.issuer.get_or_insert_default().clock_wait.insert(wait)
 }
 
 /// Returns when to call it again.
 #[inline]
 pub(super) fn advance_clock_wait(context: &mut Context) -> Option<Time> {
+    // A later gift must not depend on the giver's link.
+    if context.link.is_peer_time_unverified() && context.link.is_confirmed() && context.imports.len() > 0 {
+        start_clock_wait(context);
+    }
     let (now, wait) = (context.now(), &mut context.imports.issuer.as_mut()?.clock_wait);
     let ClockWait { frame_end, deadline, .. } = **wait.as_ref()?;
     let is_acknowledged = frame_end <= context.link.get_unacknowledged_messages().start;
