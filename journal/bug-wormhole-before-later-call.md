@@ -11,6 +11,9 @@ and only those count. Other frames travel with them, up to 64 KiB in all.
 The calls on other references of that host still count. The host reads the channel in order, so the wormhole must hold them, and a burst
 of gifts would otherwise take quadratic space. Only 64 gifts of a message have a wormhole, which keeps its frame within its limit.
 
-**Cost.** A certificate behind unacknowledged releases or replies is larger by those.
+**Failed attempt.** At first every certificate carried those frames. A model that reviewed the fix made 5,000 gifts behind 50 KB of replies, which
+took 215 MB and filled the recipient. A session now sends eight such wormholes, and then four a second. The first that arrives serves every gift behind it.
+
+**Cost.** Up to 256 KiB a second in a session that gives behind unacknowledged releases or replies.
 
 **Test.** `rpc/tests/wormholes.rs`

@@ -9,6 +9,7 @@ use crate::rpc::holder::State;
 use crate::rpc::ids::Refusal;
 use crate::rpc::message::{check_message, compute_charge};
 use crate::rpc::partition::Partition;
+use crate::rpc::session::find_interruption;
 use crate::*;
 
 /// A peer's unsent calls up to this size are charged only by its next bookkeeping, by which most have been sent.
@@ -40,8 +41,13 @@ impl<'a> ReferenceHandle<'a> {
     }
 
     /// Ready once a call of up to half of `max_buffered_bytes_per_peer` is within that limit, and the node has memory.
+    /// It is also ready for the callback of a silent caller whose gift waits for the handler.
     pub fn poll_capacity(&mut self) -> Poll<()> {
-        let has_memory = self.check_memory(self.partition.tables.references[self.id].peer, 0).is_ok();
+        let (id, peer) = (self.id, self.partition.tables.references[self.id].peer);
+        if self.partition.with_session(peer, |session| find_interruption(&session.context, id)).flatten().is_some() {
+            return Poll::Ready(());
+        }
+        let has_memory = self.check_memory(peer, 0).is_ok();
         if self.partition.tables.poll_capacity(self.id, has_memory) { Poll::Ready(()) } else { Poll::Pending }
     }
 

@@ -114,6 +114,13 @@ impl Tables {
         }
     }
 
+    /// Wakes the holder of reference `id` if it waits for capacity.
+    pub fn end_capacity_wait(&mut self, id: ReferenceId) {
+        if self.references.get_mut(id).is_some_and(|reference| reference.capacity_wait.take().is_some()) {
+            self.outbox.emit(Event::ReferenceChanged(id));
+        }
+    }
+
     /// Wakes the holders of references that wait for the calls on other references of `peer`. Returns whether
     /// others may have capacity too, which must be woken later even if these make no call.
     #[inline]

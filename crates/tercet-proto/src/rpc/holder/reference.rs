@@ -44,6 +44,8 @@ pub(in crate::rpc) struct Reference {
     pub delays_drain: bool,
     /// Its handoff has ended with calls under way, and only the host's clock keeps those from starting.
     pub relies_on_clock: bool,
+    /// A drain waits for a call that it has sent unconfirmed, until it has sent `Accept`.
+    pub must_accept: bool,
     /// Its gifts wait for a reading of the host's clock.
     pub awaits_host_clock: bool,
     /// Until this time, its calls end at once if its host is silent, because a gift waits for their handler.

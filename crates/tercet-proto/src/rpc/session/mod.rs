@@ -25,6 +25,7 @@ use self::exports::Usage;
 pub(super) use self::exports::{Exports, Redemption};
 use self::imports::Imports;
 pub(super) use self::peer::{Peer, SessionState};
+pub(super) use self::silent_giver::find_interruption;
 use super::partition::Tables;
 use crate::SessionId;
 use crate::io::SessionKey;

@@ -27,13 +27,13 @@ fn compute_silence(context: &Context) -> (Duration, Time) {
     (timeout, silent_at)
 }
 
-/// Ends the new calls on a callback that the latest scan has found, so that no queued handler waits for the next scan.
-#[cold]
-pub(super) fn interrupt_callback(context: &mut Context, id: ReferenceId) {
-    let (timeout, silent_at) = compute_silence(context);
-    if silent_at <= context.now() {
-        context.tables.expire_calls(id, timeout);
-    }
+/// Returns the timeout with which the waits on reference `id` must end, if the latest scan has found it and its host is
+/// still silent. So no queued handler waits for the next scan.
+#[inline]
+pub(in crate::rpc) fn find_interruption(context: &Context, id: ReferenceId) -> Option<Duration> {
+    let is_found = context.now() < context.tables.references[id].interrupted_until;
+    let (timeout, silent_at) = is_found.then(|| compute_silence(context))?;
+    (silent_at <= context.now()).then_some(timeout)
 }
 
 /// Returns when to call it again.
@@ -46,13 +46,10 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, sca
     }
     let mut numbers = BTreeSet::new();
     for number in table.delaying_gifts().clone() {
-        match table
-            .update(context, number, |export, context| export.interrupt_blocking_call(context, timeout))
-            .flatten()
-        {
-            Some(deadline) if deadline <= now => _ = numbers.insert(number),
-            deadline => next_check = next_check.min(deadline.unwrap_or(Time::MAX)),
-        }
+        let times = table.update(context, number, |export, context| export.interrupt_blocking_call(context, timeout));
+        let Some(times @ [interrupted_at, _]) = times.flatten() else { continue };
+        numbers.extend((interrupted_at <= now).then_some(number));
+        next_check = times.into_iter().filter(|&time| now < time).fold(next_check, Time::min);
     }
     if now < *scan_at || numbers.is_empty() {
         return if now < *scan_at { next_check.min(*scan_at) } else { next_check };
@@ -64,6 +61,7 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, sca
         if let Some(reference) = context.tables.references.get_mut(id).filter(|held| is_affected(held.callback_of)) {
             reference.interrupted_until = now + 2 * timeout / SCANS_PER_TIMEOUT;
             context.tables.expire_calls(id, timeout);
+            context.tables.end_capacity_wait(id);
         }
     }
     let streams = context.streams.iter().filter(|&(stream, owner)| match *owner {

@@ -378,3 +378,47 @@ fn report_the_promise_of_a_call_with_an_unknown_outcome_as_broken() {
         assert!(matches!(state, ReferenceState::Broken(_)), "is_cancelled={is_cancelled}: {state:?}");
     }
 }
+
+/// Confirms a gift behind the calls on `reference`, and cuts their caller off.
+fn give_and_fall_silent(network: &mut Network, reference: ReferenceId) {
+    let certificate = network.issue_certificate(reference);
+    network.endpoints[CALLEE].redeem(certificate);
+    network.run_for(SECOND / 10);
+    network.isolated = Some(CALLER);
+}
+
+#[test]
+fn cancel_only_the_handler_of_a_silent_giver_that_has_itself_run_for_the_timeout() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    (0..11).for_each(|_| _ = network.start_call(reference, OutgoingCall::default()));
+    give_and_fall_silent(&mut network, reference);
+    for index in 0..10 {
+        let request = network.take_request(HOST).unwrap();
+        network.run_for(SECOND);
+        assert!(!is_cancelled(&network, &request), "index={index}");
+        network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
+    }
+    let (start, request) = (network.now, network.take_request(HOST).unwrap());
+    network.run_until(|network| is_cancelled(network, &request));
+    assert_eq!(network.now - start, 5 * SECOND);
+}
+
+#[test]
+fn end_a_wait_for_capacity_on_the_callback_of_a_silent_giver() {
+    let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() });
+    let reference = network.obtain_reference(CALLER, HOST);
+    let (_, callback) = network.endpoints[CALLER].create_object(Default::default());
+    network.start_call(reference, create_gift_call(callback.into()));
+    let callback = network.take_request(HOST).unwrap().message.references[0];
+    give_and_fall_silent(&mut network, reference);
+    while network.endpoints[HOST].reference(callback).poll_capacity().is_ready() {
+        let (id, _) = network.endpoints[HOST].reference(callback).start_call(create_call(vec![0; 10_000])).unwrap();
+        network.endpoints[HOST].call(id).detach();
+    }
+    network.events[HOST].clear();
+    let is_wake = |event: &Event| matches!(event, Event::ReferenceChanged(id) if *id == callback);
+    let wait = network.run_until(|network| network.events[HOST].iter().any(is_wake));
+    assert!(wait <= 6 * SECOND, "{wait:?}");
+    assert!(network.endpoints[HOST].reference(callback).poll_capacity().is_ready());
+}

@@ -245,3 +245,26 @@ fn end_a_revocation_that_waits_for_a_local_handler_when_its_node_closes() {
         assert!(network.events[HOST].iter().any(|event| matches!(event, Event::Revoked { result: Err(_), .. })));
     }
 }
+
+#[test]
+fn run_a_detached_call_on_an_unconfirmed_gift_whose_holder_shuts_down_after_its_deadline() {
+    for is_fence_delayed in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.cut = is_fence_delayed.then_some([CALLER, HOST]);
+        network.start_call(reference, create_call(vec![0; 2000]));
+        let certificate = network.issue_certificate(reference);
+        let holder = &mut network.endpoints[CALLEE];
+        let gift = holder.redeem(certificate);
+        let (id, _) =
+            holder.reference(gift).start_call(OutgoingCall { timeout: Some(SECOND), ..create_call(vec![1]) }).unwrap();
+        holder.call(id).detach();
+        network.run_for(2 * SECOND);
+        network.endpoints[CALLEE].start_shutdown();
+        network.cut = None;
+        network.run_until(|network| network.endpoints[CALLEE].is_drained());
+        network.endpoints[CALLEE].close();
+        network.run_for(3 * SECOND);
+        assert_eq!(network.answer_requests(HOST).len(), 2, "is_fence_delayed={is_fence_delayed}");
+    }
+}

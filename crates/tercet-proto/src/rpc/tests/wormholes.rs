@@ -43,3 +43,18 @@ fn carry_the_calls_on_other_references_only_within_the_limit() {
     assert_eq!(list_carried_calls(call_other::<900>, |_, _| {}), [900, 1]);
     assert!(list_carried_calls(call_other::<1024>, |_, _| {}).is_empty());
 }
+
+#[test]
+fn copy_other_frames_into_only_a_few_certificates_of_a_burst() {
+    let mut network = Network::new(&Config::default());
+    let uri = network.publish_object(HOST);
+    let mut others: Vec<_> = (0..2000).map(|_| network.endpoints[CALLER].connect(&uri)).collect();
+    let reference = others.pop().unwrap();
+    network.run_for(Duration::from_secs(1));
+    network.isolated = Some(HOST);
+    others.into_iter().for_each(|other| network.endpoints[CALLER].reference(other).release());
+    network.run_for(Duration::ZERO);
+    network.start_call(reference, OutgoingCall::default());
+    let byte_count: usize = (0..1000).map(|_| network.issue_certificate(reference).wormhole.len()).sum();
+    assert!((10_000..200_000).contains(&byte_count), "the wormholes have {byte_count} bytes");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::rpc::frame::CallUpdate;
+use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery};
 use crate::rpc::partition::{Tables, Task};
@@ -79,8 +79,15 @@ impl Tables {
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
         let flags = call.flags;
-        if is_unsent || (call.is_pending() && call.is_listed() && call.has_handler_timeout()) {
+        // The host discards the calls of a holder that leaves before it has accepted its confirmation.
+        let is_required = call.is_pending() && call.is_listed() && call.is_detached();
+        let must_accept = is_required && !is_unsent && !flags.contains(CallFlags::ACCEPTS);
+        if is_unsent || must_accept || (is_required && call.has_handler_timeout()) {
             self.calls.set_drain_delay(id, true);
+        }
+        if must_accept {
+            self.references[reference].must_accept = true;
+            self.outbox.schedule_reference(reference);
         }
         self.abandon_call(id, reason, &StreamError::Timeout { timeout });
         match &mut self.calls.entries[id] {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotmap::Key;
 
 use super::Channel;
-use crate::rpc::frame::CallUpdate;
+use crate::rpc::frame::{CallFlags, CallUpdate};
 use crate::rpc::holder::call::{Call, Content, Delivery, Evidence};
 use crate::rpc::ids::Position;
 use crate::rpc::message::MAX_INLINE_BYTES;
@@ -16,8 +16,12 @@ impl Tables {
     /// Marks the first unsent call of its reference as sent. A recallable call keeps a copy of its content.
     #[inline]
     pub fn transmit_call(&mut self, id: CallId, credit: usize, is_replayable: bool) -> Content {
+        let call = &mut self.calls.entries[id];
+        let reference = &mut self.references[call.reference];
+        call.flags.set(CallFlags::ACCEPTS, reference.is_confirmed());
+        reference.must_accept |= call.delays_drain && !reference.is_confirmed();
         // Its session now waits for the acknowledgement.
-        if !self.calls[id].has_handler_timeout() {
+        if reference.is_confirmed() && !call.has_handler_timeout() {
             self.calls.set_drain_delay(id, false);
         }
         let call = &mut self.calls.entries[id];
@@ -29,6 +33,16 @@ impl Tables {
         self.outbox.schedule_session(call.peer);
         let content = if reference.is_recallable() { call.content.clone() } else { call.content.take() };
         content.expect("an unsent call has its content")
+    }
+
+    /// Records that an `Accept` follows the calls that were sent unconfirmed, so that those run without this node.
+    pub fn record_acceptance(&mut self, reference: ReferenceId) {
+        for id in self.references[reference].calls.sent() {
+            if self.calls[id].flags.contains(CallFlags::ACCEPTS) {
+                return;
+            }
+            self.calls.set_drain_delay(id, self.calls[id].delays_drain && self.calls[id].has_handler_timeout());
+        }
     }
 
     /// Once the host has dropped a call of `reference`, it learns which of the later ones are awaited.

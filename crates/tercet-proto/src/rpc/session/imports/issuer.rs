@@ -11,6 +11,7 @@ use crate::rpc::certificate::{Claims, PROMISED_OBJECT_NUMBER};
 use crate::rpc::frame::{ExportFrame, IssueHistory, IssuedCertificates};
 use crate::rpc::holder::FencedGift;
 use crate::rpc::ids::Serial;
+use crate::timers::RateLimiter;
 use crate::{Certificate, NodeId, ReferenceError, RevokerId, Time};
 
 /// What one gift adds to the estimate of the host's delay: a handshake, if a hundred givers do the same.
@@ -32,6 +33,7 @@ pub(super) struct CertificateIssuer {
     pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame.
     pub keeps_open: bool,
+    pub large_wormholes: RateLimiter,
     pub clock_wait: Option<Box<ClockWait>>,
 }
 

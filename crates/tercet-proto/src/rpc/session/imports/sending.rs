@@ -7,7 +7,7 @@ use crate::rpc::holder::{Call, Content, FencedGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
-use crate::rpc::session::silent_giver::interrupt_callback;
+use crate::rpc::session::find_interruption;
 use crate::stream::{ChannelKind, PayloadKind};
 use crate::{CallId, ReferenceId};
 
@@ -16,8 +16,8 @@ use crate::{CallId, ReferenceId};
 /// Stops at a call with gifts and returns those. The caller must pass their descriptors to [`send_next_call`] at once.
 #[inline]
 pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<FencedGift>> {
-    if context.now() < context.tables.references[id].interrupted_until {
-        interrupt_callback(context, id);
+    if let Some(timeout) = find_interruption(context, id) {
+        context.tables.expire_calls(id, timeout);
     }
     while let Some(call) = match &mut context.imports.backoff {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
@@ -41,6 +41,11 @@ pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Opti
         let next_call = CallName { reference: reference.route?.number, position: reference.calls.find_skip_position() };
         skip_to(context, id, next_call);
         announce_truncation(context, id, next_call.reference);
+        if std::mem::take(&mut context.tables.references[id].must_accept) {
+            context.send(&ExportFrame::Accept(next_call.reference));
+            context.peer.require_delivery(&context.link);
+            context.tables.record_acceptance(id);
+        }
     }
     if is_finished {
         clear_target(context, id);

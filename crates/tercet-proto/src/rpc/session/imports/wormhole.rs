@@ -1,14 +1,18 @@
 //! Decides which part of the message channel a certificate carries.
 //!
 //! The host reads that channel in order, so a wormhole holds every unacknowledged frame before its end. Only calls count
-//! against `max_wormhole_bytes`.
+//! against `max_wormhole_bytes`. One copy serves every gift behind it, so only a few wormholes exceed that size.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::Context;
 use crate::config::MAX_WORMHOLE_BYTES;
 use crate::rpc::holder::WormholeEnd;
 use crate::rpc::ids::Serial;
+
+const LARGE_WORMHOLE_BURST: u32 = 8;
+const LARGE_WORMHOLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An upper bound on the unacknowledged bytes of a session's calls.
 #[derive(Default)]
@@ -33,10 +37,15 @@ pub(super) fn mark_wormhole_end(context: &mut Context, call_start: Option<u64>) 
 }
 
 /// Returns an empty wormhole if none is needed, or if it would be too large.
-pub(super) fn seal_wormhole(context: &Context, Serial(serial): Serial, end: WormholeEnd) -> Vec<u8> {
-    let max_bytes = match context.config().max_wormhole_bytes {
-        limit @ 1.. if usize::from(end.call_bytes) <= limit => MAX_WORMHOLE_BYTES,
-        limit => limit,
-    };
+pub(super) fn seal_wormhole(context: &mut Context, Serial(serial): Serial, end: WormholeEnd) -> Vec<u8> {
+    let (now, mut max_bytes) = (context.now(), context.config().max_wormhole_bytes);
+    let byte_count = end.offset.saturating_sub(context.link.get_unacknowledged_messages().start) as usize;
+    let limiter = &mut context.imports.issuer.get_or_insert_default().large_wormholes;
+    if (max_bytes + 1..=MAX_WORMHOLE_BYTES).contains(&byte_count)
+        && usize::from(end.call_bytes).max(1) <= max_bytes
+        && limiter.take_token(now, LARGE_WORMHOLE_INTERVAL, LARGE_WORMHOLE_BURST)
+    {
+        max_bytes = byte_count;
+    }
     context.link.seal_wormhole(serial, end.offset, max_bytes).unwrap_or_default()
 }
