@@ -11,6 +11,7 @@ which visits every reference, still runs each 625 ms, but marks them, and a new 
 A model that reviewed the fix found two more faults. Every queued handler now started cancelled, so 190 of 400 short writes that needed nothing
 from the giver were skipped in effect. A handler is therefore cancelled only once it has itself run for 5 s; each queued handler that waits only for
 its cancellation costs the gift that long. And a handler in `writable()` on a callback waited for the lease. That wait now ends like a call.
+A new call on a callback also visited all earlier ones, which took 20 s of CPU for 50,000; it now visits only the new ones.
 
 **Test.** `end_the_waits_of_all_queued_calls_of_a_silent_giver_at_once`, `cancel_only_the_handler_of_a_silent_giver_that_has_itself_run_for_the_timeout`
 and `end_a_wait_for_capacity_on_the_callback_of_a_silent_giver`

@@ -1,6 +1,6 @@
 //! The open channels of a session: passes each frame to its kind of channel, and ends each one once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
@@ -21,6 +21,8 @@ pub(super) struct Channels<T> {
     pub send: Senders,
     pub recv: Receivers,
     pub progress: ProgressTracker,
+    /// The incoming streams that wait for their reader to start.
+    pub parked: BTreeSet<ChannelId>,
     pub events: VecDeque<StreamEvent<T>>,
 }
 
@@ -61,6 +63,7 @@ impl<T: 'static> Streams<T> {
                     channels.end(context, key, error.clone());
                 }
             }
+            StreamFrame::Parked(channel) => channels.progress.record_progress(Send(channel), now),
             StreamFrame::ExtraCredit(byte_count) => channels.send.extra_credit = byte_count,
             StreamFrame::PayloadsQueued(limit) => channels.send.queue_limit = Some(limit),
             StreamFrame::Queued { first_channel: ChannelId(first), count, is_sender, duration } => {
@@ -154,7 +157,10 @@ impl<T: 'static> Channels<T> {
         let (mut unread, mut payload) = (None, None);
         match key {
             Send(channel) => self.send.remove(context, channel),
-            Recv(channel) => (unread, payload) = self.recv.remove(context, channel),
+            Recv(channel) => {
+                self.parked.remove(&channel);
+                (unread, payload) = self.recv.remove(context, channel);
+            }
         }
         // Bytes that have all arrived stay readable, unless the right to read them has ended.
         let is_withdrawn = matches!(error, StreamError::Broken(ReferenceError::Revoked | ReferenceError::GiftExpired));
@@ -165,9 +171,14 @@ impl<T: 'static> Channels<T> {
     fn advance_progress(&mut self, context: &mut StreamContext) {
         if self.progress.poll_wait_report(context.link) {
             let (senders, receivers) = (self.send.list_waiters(context), self.recv.list_waiters());
+            for &channel in &self.parked {
+                self.progress.record_progress(Recv(channel), context.link.now());
+                context.send_frame(StreamFrame::Parked(channel));
+            }
             self.progress.report_waits(context, senders.into_iter().map(Send).chain(receivers.map(Recv)).collect());
         }
-        self.progress.advance(context, self.send.has_waiters(context) || self.recv.has_waiters());
+        let has_waiters = self.send.has_waiters(context) || self.recv.has_waiters() || !self.parked.is_empty();
+        self.progress.advance(context, has_waiters);
     }
 
     /// The calls behind a payload can hold the memory for which it waits, so a wait ends once the node serves none.

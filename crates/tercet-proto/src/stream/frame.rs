@@ -28,9 +28,11 @@ define_wire_enum! {
         41 => Queued { first_channel: ChannelId, count: u64, is_sender: bool, duration: Duration },
         /// The channel's reader has made progress since the last such frame, and by this time on its own clock.
         42 => Progress { channel: ChannelId, time: Time },
+        /// The stream waits for its reader to start. This restarts its own timeout, and no other.
+        43 => Parked(channel: ChannelId),
     }
 }
 
 impl StreamFrame {
-    pub const TAGS: RangeInclusive<u8> = 32..=42;
+    pub const TAGS: RangeInclusive<u8> = 32..=43;
 }

@@ -134,6 +134,16 @@ impl<T: 'static> Streams<T> {
             context.send_frame(StreamFrame::SetTimeout { channel, is_upload: key == Send(channel), timeout });
         }
     }
+
+    /// While an incoming stream is parked, its timeout is suspended at both ends. It starts anew afterwards.
+    pub fn set_parked(&mut self, context: &mut StreamContext, id: StreamId, is_parked: bool) {
+        let Some((channels, key @ Recv(channel))) = self.find(context, id) else { return };
+        if is_parked {
+            channels.parked.insert(channel);
+        } else if channels.parked.remove(&channel) {
+            channels.progress.record_consumption(key, context.link.now());
+        }
+    }
 }
 
 /// The session's view of its channels.

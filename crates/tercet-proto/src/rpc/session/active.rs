@@ -403,8 +403,9 @@ impl ActiveSession<'_> {
         };
         let since = if let SessionState::Idle { since } = context.peer.state { since } else { context.now() };
         context.peer.state = SessionState::Idle { since };
-        if context.now() < since + linger {
-            return since + linger;
+        let close_at = (since + linger).max(context.imports.get_promise_deadline());
+        if context.now() < close_at {
+            return close_at;
         }
         self.close(SessionError::Idle);
         Time::MAX

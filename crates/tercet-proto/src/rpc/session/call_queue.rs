@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
+use super::Context;
 use crate::lazy_box::{Empty, LazyBox};
 use crate::link::LinkHandle;
 use crate::rpc::frame::{CallFlags, CallUpdate};
@@ -47,6 +48,15 @@ impl IncomingCall {
     /// Whether the timeout starts with the handler, because nobody waits for the call and nobody has chosen its deadline.
     pub fn has_handler_timeout(&self) -> bool {
         self.flags.contains(CallFlags::DETACHED | CallFlags::HAS_DEFAULT_TIMEOUT) && !self.has_streams()
+    }
+
+    /// Suspends the timeouts of the streams while the call is queued, if nobody waits for it or has chosen its timeout.
+    #[inline]
+    pub fn park_streams(&self, context: &mut Context, is_queued: bool) {
+        let is_parked = is_queued && self.flags.contains(CallFlags::DETACHED | CallFlags::HAS_DEFAULT_TIMEOUT);
+        for &id in self.attachments.iter().flat_map(|attachments| &attachments.streams) {
+            context.with_streams(|streams, context| streams.set_parked(context, id, is_parked));
+        }
     }
 
     pub fn apply_update(&mut self, update: CallUpdate) {

@@ -422,3 +422,43 @@ fn end_a_wait_for_capacity_on_the_callback_of_a_silent_giver() {
     assert!(wait <= 6 * SECOND, "{wait:?}");
     assert!(network.endpoints[HOST].reference(callback).poll_capacity().is_ready());
 }
+
+#[test]
+fn suspend_the_stream_timeout_of_a_detached_call_until_its_handler_starts() {
+    let timeout = Config::default().call_timeout;
+    for (is_sent_first, byte_count) in [(false, 1000), (true, 1000), (false, 3_000_000)] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_call(reference, create_call_with_timeout(4 * timeout));
+        let (job, call) = (network.take_request(HOST).unwrap(), create_stream_call(&mut network.endpoints[CALLER]));
+        let (stream, id) = (call.message.streams[0], network.start_call(reference, call));
+        is_sent_first.then(|| network.run_for(SECOND));
+        network.endpoints[CALLER].call(id).detach();
+        network.run_for(SECOND);
+        _ = network.endpoints[CALLER].stream(stream).write(&mut vec![0; byte_count].into());
+        network.run_for(3 * timeout);
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        let request = network.take_request(HOST).unwrap();
+        assert!(!request.is_cancelled, "is_sent_first={is_sent_first}, byte_count={byte_count}");
+        let chunk = network.endpoints[HOST].stream(request.message.streams[0]).read();
+        assert!(matches!(chunk, Poll::Ready(Ok(Some(_)))), "is_sent_first={is_sent_first}, byte_count={byte_count}");
+        let wait = network.run_until(|network| is_cancelled(network, &request));
+        assert!(
+            (timeout..timeout + 3 * SECOND).contains(&(wait + SECOND / 10)),
+            "the quiet stream timed out after {wait:?}"
+        );
+    }
+}
+
+#[test]
+fn time_out_an_unread_upload_although_a_detached_one_waits_behind_it() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    let [id, detached_id] = [(); 2].map(|()| {
+        let call = create_stream_call(&mut network.endpoints[CALLER]);
+        network.start_call(reference, call)
+    });
+    network.endpoints[CALLER].call(detached_id).detach();
+    let wait = network.run_until(|network| network.find_outcome(id).is_some());
+    assert_eq!(wait, Config::default().call_timeout);
+}

@@ -409,3 +409,39 @@ fn start_no_handshake_for_the_unused_lazy_gift_of_a_promise() {
     network.endpoints[HOST].reference(gift).start_call(OutgoingCall::default()).unwrap();
     assert!(network.take_request(CALLEE).is_some());
 }
+
+#[test]
+fn keep_a_session_without_linger_while_the_certificate_of_its_promise_can_be_presented() {
+    let giver_config = Config { session_linger: Duration::ZERO, ..Config::default() };
+    let mut network = Network::with_configs([giver_config, Config::default(), Config::default()]);
+    let (inbox, result) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLEE, CALLER));
+    let target = network.obtain_reference(CALLER, CALLEE);
+    // The callee's confirmation has shown that it holds references, so one hosted result must precede the promise.
+    let [_, (promise, creation)] = [true, false].map(|is_hosted| {
+        let call = OutgoingCall { returns_reference: true, ..OutgoingCall::default() };
+        let promise = network.endpoints[CALLER].reference(target).start_call(call).unwrap().1.unwrap();
+        let creation = network.take_request(CALLEE).unwrap();
+        if is_hosted {
+            network.return_new_object(CALLEE, &creation);
+            network.run_for(Duration::from_millis(100));
+            (0..2).for_each(|_| network.endpoints[CALLER].reference(promise).release());
+        }
+        (promise, creation)
+    });
+    network.endpoints[CALLER].reference(target).release();
+    network.cut = Some([HOST, CALLEE]);
+    network.start_call(inbox, create_gift_call(promise.into()));
+    // The recipient's call must join the first message of its handshake.
+    let ([giver, _, recipient], mut datagram) = (&mut network.endpoints, Vec::new());
+    while giver.poll_event().is_some() {}
+    giver.poll_datagram(&mut datagram, 1).unwrap();
+    recipient.handle_datagram(create_address(CALLER), &mut datagram);
+    let gift = network.endpoints[HOST].poll_request().unwrap().message.references[0];
+    network.endpoints[HOST].reference(gift).start_call(create_call(vec![1])).unwrap();
+    network.endpoints[CALLEE].request(creation.id).finish(Ok(create_gift_call(result.into()).message));
+    network.run_for(Duration::from_secs(5));
+    network.cut = None;
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+    assert_eq!(network.take_request(CALLER).unwrap().message.payload, [1]);
+}

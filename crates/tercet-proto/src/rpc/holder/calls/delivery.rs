@@ -136,6 +136,15 @@ impl Tables {
         }
     }
 
+    /// Like [`Self::expire_calls`], for only the calls since the last that is detached or has an outcome.
+    pub fn expire_new_calls(&mut self, id: ReferenceId, timeout: Duration) {
+        let list = &self.references[id].calls;
+        let is_new = |&id: &CallId| self.calls[id].is_pending() && !self.calls[id].is_detached();
+        for id in list.sent().chain(list.unsent()).rev().take_while(is_new).collect::<Vec<_>>() {
+            self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
+        }
+    }
+
     /// Reports an unknown outcome for the awaited calls of `reference`. They still run, in order, if `peer` returns.
     pub fn handle_closed_port(&mut self, reference: ReferenceId, peer: &PeerDescription) {
         let list = &self.references[reference].calls;

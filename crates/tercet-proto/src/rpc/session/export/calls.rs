@@ -19,6 +19,7 @@ impl Export {
     #[inline]
     pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
+        queued.call.park_streams(context, true);
         self.scan_at = self.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
         self.queue.push(&mut context.tables.spare_queues, queued);
     }
@@ -45,6 +46,7 @@ impl Export {
             self.check_unsent_call(context, timeout);
         } else if let Some(queued) = self.queue.find_queued(position) {
             queued.call.apply_update(update);
+            queued.call.park_streams(context, true);
             match update {
                 CallUpdate::Expire => queued.is_expired = true,
                 CallUpdate::SetTimeout(_) if queued.call.has_streams() => queued.restart_timeout(&context.link),
@@ -140,6 +142,7 @@ impl Export {
         if let Err(reason) = self.rights.check_method(&self.queue.queued[0].call.method) {
             return self.drop_call(context, position, reason);
         }
+        self.queue.queued[0].call.park_streams(context, false);
         let (method, message, metadata) = self.queue.start_first(schedule, now);
         let deadline = self.queue.blocking_call().and_then(IncomingCall::deadline).map(|time| time.min(max_deadline));
         (self.busy_since, self.is_blocker_reported) = (now, false);

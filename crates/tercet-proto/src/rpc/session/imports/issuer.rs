@@ -33,6 +33,9 @@ pub(super) struct CertificateIssuer {
     pub pending_revocations: LazyBox<BTreeSet<RevokerId>>,
     /// The value of the last `KeepOpen` frame.
     pub keeps_open: bool,
+    /// Until then, a recipient may present the certificate of a promise. If the callee has forgotten this session, it
+    /// cannot prove that it has run no call, so the gift could not continue to the real host.
+    pub promise_deadline: Time,
     pub large_wormholes: RateLimiter,
     pub clock_wait: Option<Box<ClockWait>>,
 }
@@ -85,6 +88,9 @@ pub(in crate::rpc) fn issue_certificate(
         expected_delay: (issuer.host_idle_at - now).min(MAX_EXPECTED_DELAY),
     };
     issuer.record_certificate(&claims);
+    if claims.names_promise() {
+        issuer.promise_deadline = now + config.handoff_timeout;
+    }
     issuer.host_idle_at = now + claims.expected_delay + if gift.is_lazy { Duration::ZERO } else { DELAY_PER_GIFT };
     reference.import.certificates.record(claims.expiry());
     let (mac, addresses) = (claims.compute_mac(&info.issuing_key), info.addresses.clone());

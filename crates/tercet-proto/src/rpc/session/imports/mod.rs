@@ -92,6 +92,11 @@ impl Imports {
         self.len() + self.placeholders.len() + self.issuer.as_ref().map_or(0, |issuer| issuer.revokers.len()) == 0
     }
 
+    /// Returns until when an idle session stays open for the gifts of its promises.
+    pub(super) fn get_promise_deadline(&self) -> Time {
+        self.issuer.as_ref().map_or(Time::ZERO, |issuer| issuer.promise_deadline)
+    }
+
     pub(super) fn is_awaiting_peer(&self) -> bool {
         let revocation_count = self.issuer.as_ref().map_or(0, |issuer| issuer.pending_revocations.len());
         self.credit.used_bytes() + revocation_count > 0 || self.unconfirmed_count > 0 || self.awaits_resolve

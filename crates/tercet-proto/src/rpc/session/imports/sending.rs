@@ -17,7 +17,7 @@ use crate::{CallId, ReferenceId};
 #[inline]
 pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<FencedGift>> {
     if let Some(timeout) = find_interruption(context, id) {
-        context.tables.expire_calls(id, timeout);
+        context.tables.expire_new_calls(id, timeout);
     }
     while let Some(call) = match &mut context.imports.backoff {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
