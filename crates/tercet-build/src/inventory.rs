@@ -127,20 +127,22 @@ struct StoreSubscription {
 
 impl Subscription for StoreSubscription {
     async fn read_fingerprints(&self, context: Context) -> Result<BTreeSet<u32>> {
-        let (subscriber, mut fingerprints) = (self.subscriber.clone(), BTreeSet::new());
-        let (queue, mut receiver) = (&self.subscriber.queue, subscriber.queue.subscribe());
+        let (subscriber, queue) = (self.subscriber.clone(), &self.subscriber.queue);
         queue.send_modify(|queue| queue.acknowledged_count = queue.sent_count);
-        if queue.borrow().sent_count == 0 {
-            let select_file = move |hash| subscriber.is_misplaced(&hash).then(|| compute_fingerprint(&hash));
-            fingerprints = self.store.scan_files(select_file).await?;
-        } else {
-            tokio::select! {
-                _ = receiver.wait_for(|queue| queue.is_closed || !queue.unsent_fingerprints.is_empty()) => {}
-                () = context.cancelled() => return Err(BuildError::Cancelled),
-                // The call of a client that has died must not delay the shutdown.
-                () = wait_for_drain(context.node()) => return Err(BuildError::Cancelled),
+        let find_fingerprints = async {
+            if queue.borrow().sent_count == 0 {
+                let select_file = move |hash| subscriber.is_misplaced(&hash).then(|| compute_fingerprint(&hash));
+                return self.store.scan_files(select_file).await;
             }
-        }
+            _ = queue.subscribe().wait_for(|queue| queue.is_closed || !queue.unsent_fingerprints.is_empty()).await;
+            Ok(BTreeSet::new())
+        };
+        let mut fingerprints = tokio::select! {
+            fingerprints = find_fingerprints => fingerprints?,
+            () = context.cancelled() => return Err(BuildError::Cancelled),
+            // The call of a client that has died must not delay the shutdown.
+            () = wait_for_drain(context.node()) => return Err(BuildError::Cancelled),
+        };
         let mut is_closed = false;
         queue.send_modify(|queue| {
             fingerprints.append(&mut queue.unsent_fingerprints);

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rand::seq::IndexedRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Uri};
+use tercet::{Address, Node, NodeBuilder, NodeKey, Remote, StartError, Statistics, Uri};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::uri_files::{load_uris, watch_members};
@@ -36,6 +36,8 @@ const KEY_FILE: &str = "node.key";
 const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
 const MAX_PORT_ATTEMPTS: usize = 100;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Without work in progress, a shutdown waits only for acknowledgements, which a paused peer does not send.
+const IDLE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A process that a killed predecessor was starting holds the directory's lock until its `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -162,7 +164,9 @@ impl NodeOptions {
         termination.await;
         // Peers stop choosing this node at once. After the timeout, they repeat the remaining work elsewhere.
         _ = tokio::time::timeout(DRAIN_TIMEOUT, node.drain()).await;
-        node.shutdown().await;
+        let Statistics { incoming_call_count, outgoing_call_count, stream_count, .. } = node.statistics();
+        let is_idle = incoming_call_count + outgoing_call_count + stream_count == 0;
+        node.shutdown_within(if is_idle { IDLE_SHUTDOWN_TIMEOUT } else { node.config().shutdown_timeout }).await;
         Ok(())
     }
 

@@ -24,7 +24,9 @@ use crate::{
 
 /// A job fails after this many [`BuildError::Interrupted`], since its command may fill the disk of every worker.
 const MAX_INTERRUPTIONS: u32 = 5;
-/// The delay after the first of them. It then doubles.
+/// After this many a job runs alone, so that no other job can cause the rest.
+const MAX_SHARED_INTERRUPTIONS: u32 = 3;
+/// The delay after the first interruption. It then doubles.
 const INTERRUPTION_DELAY: Duration = Duration::from_millis(500);
 
 /// Assigns jobs to workers.
@@ -102,6 +104,7 @@ impl LeastLoadScheduler {
             output: attempt.give_output().await?,
             giver: GiverRef::new(context.node(), attempt.clone()),
             required_bytes: constraints.required_bytes,
+            is_exclusive: constraints.is_exclusive,
         };
         // Passing the references in a call is the handoff.
         let result = abandon_if_suspect(&worker, worker.with_context(context).run(assignment).cancel_on_drop()).await;
@@ -133,6 +136,7 @@ impl Scheduler for LeastLoadScheduler {
         let (mut constraints, mut has_resource_failure) = (Constraints::default(), false);
         loop {
             attempt_count += 1;
+            constraints.is_exclusive = interruption_count >= MAX_SHARED_INTERRUPTIONS;
             match self.assign_job(&context, job_id, &job, &mut constraints).await {
                 // The second such result is probably the command's own.
                 Ok(result) if result.has_resource_failure && !result.has_timed_out && !has_resource_failure => {
@@ -156,6 +160,7 @@ impl Scheduler for LeastLoadScheduler {
 struct Constraints {
     avoided_ids: Vec<NodeId>,
     required_bytes: u64,
+    is_exclusive: bool,
 }
 
 /// One job on one worker.

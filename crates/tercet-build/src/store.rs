@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tercet::{ByteStream, Node, NodeId};
 use tokio::{runtime::Runtime, sync::watch};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
@@ -63,6 +64,8 @@ pub struct Store {
     rename_lock: Arc<Mutex<()>>,
     /// The files that are unreadable, corrupt or out of date, and were not removed. They count as absent until a write.
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
+    /// Leaves the other threads and cores to reads, however many clients subscribe.
+    scan_lock: Arc<tokio::sync::Mutex<()>>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
 }
@@ -91,6 +94,7 @@ impl Store {
             unsynced_paths: Arc::default(),
             rename_lock: Arc::default(),
             damaged_paths: Arc::default(),
+            scan_lock: Arc::default(),
             is_stalled: watch::Sender::new(false),
         })
     }
@@ -133,18 +137,26 @@ impl Store {
     }
 
     /// Returns what `select_file` returns for the hash of each blob and of each record's digest.
+    ///
+    /// Scans run one at a time. Dropping the future ends its scan.
     pub async fn scan_files(
         &self,
         select_file: impl Fn([u8; 32]) -> Option<u32> + Send + 'static,
     ) -> Result<BTreeSet<u32>> {
         let (directory, mut is_stalled) = (self.directory.clone(), self.is_stalled.subscribe());
-        let scan = run_blocking(move || {
-            let select_entry = |entry: fs::DirEntry| select_file(parse_hash(entry.file_name().to_str()?)?);
-            Ok(directory
-                .read_dir()?
-                .filter_map(|entry| entry.map(&select_entry).transpose())
-                .collect::<io::Result<_>>()?)
-        });
+        let (scan_lock, token) = (self.scan_lock.clone(), CancellationToken::new());
+        let _cancel_guard = token.clone().drop_guard();
+        let scan = async {
+            let lock = scan_lock.lock_owned().await;
+            run_blocking(move || {
+                let (_lock, mut selection) = (lock, BTreeSet::new());
+                for entry in directory.read_dir()?.take_while(|_| !token.is_cancelled()) {
+                    selection.extend(entry?.file_name().to_str().and_then(parse_hash).and_then(&select_file));
+                }
+                Ok(selection)
+            })
+            .await
+        };
         let wait_for_stall = async {
             _ = is_stalled.wait_for(|&is_stalled| is_stalled).await;
             tokio::time::sleep(STALLED_SCAN_TIMEOUT).await
@@ -379,6 +391,21 @@ mod tests {
         store.is_stalled.send_replace(true);
         let scan = tokio::time::timeout(Duration::from_secs(30), store.scan_files(move |_| receiver.recv().ok())).await;
         assert!(matches!(scan, Ok(Err(BuildError::Io(_)))), "{scan:?}");
+    }
+
+    #[tokio::test]
+    async fn scan_ends_when_it_is_dropped() {
+        let directory = tempfile::tempdir().unwrap();
+        (0..10).for_each(|index| fs::write(directory.path().join(index.to_string().repeat(64)), "").unwrap());
+        let store = Store::open(directory.path()).unwrap();
+        let ((file_sender, mut files), (resume_sender, resumes)) =
+            (tokio::sync::mpsc::unbounded_channel(), std::sync::mpsc::channel());
+        tokio::select! {
+            result = store.scan_files(move |hash| file_sender.send(hash).ok().and_then(|()| resumes.recv().ok())) => panic!("{result:?}"),
+            _ = files.recv() => {}
+        }
+        drop(resume_sender);
+        assert_eq!(files.recv().await, None);
     }
 
     #[tokio::test]

@@ -62,6 +62,9 @@ pub struct Assignment {
     /// The disk space that the job's files took in an attempt that was interrupted. A worker with less refuses the job.
     #[serde(default)]
     pub required_bytes: u64,
+    /// Whether the job takes all of the worker's slots.
+    #[serde(default)]
+    pub is_exclusive: bool,
 }
 
 /// A worker that runs each command in a directory of its own, without a sandbox.
@@ -70,6 +73,7 @@ pub struct Assignment {
 pub struct CommandWorker {
     directory: PathBuf,
     slots: Semaphore,
+    slot_count: u32,
     /// The latest failed check of the disk. It ends every job, since removing one frees space before the others check.
     disk_failures: watch::Sender<String>,
 }
@@ -84,6 +88,7 @@ impl CommandWorker {
         Ok(Self {
             directory: directory.canonicalize()?,
             slots: Semaphore::new(slot_count.get().into()),
+            slot_count: slot_count.get().into(),
             disk_failures: watch::Sender::default(),
         })
     }
@@ -94,6 +99,7 @@ impl CommandWorker {
         inputs: Vec<(NodeId, ShardRef)>,
         giver: &GiverRef,
         required_bytes: u64,
+        is_exclusive: bool,
     ) -> Result<(JobResult, Arc<JobDirectory>)> {
         let started_directory = Mutex::new(None);
         let produce_result = async {
@@ -114,7 +120,7 @@ impl CommandWorker {
             Ok((result, directory))
         };
         let run_job = async {
-            let _slot = self.slots.acquire().await;
+            let _slots = self.slots.acquire_many(if is_exclusive { self.slot_count } else { 1 }).await;
             self.check_disk().await?;
             if required_bytes > 0 {
                 let check = check_reserve(self.directory.clone(), required_bytes).await;
@@ -170,12 +176,14 @@ async fn repeat_check<F: Future<Output = Result<()>>>(interval: Duration, check:
 }
 
 impl Worker for CommandWorker {
-    async fn run(&self, Assignment { job, inputs, output, giver, required_bytes }: Assignment) -> Result<JobResult> {
+    async fn run(&self, assignment: Assignment) -> Result<JobResult> {
+        let Assignment { job, inputs, output, giver, required_bytes, is_exclusive } = assignment;
         let inputs = Vec::from_iter(inputs.into_iter().map(|(shard_id, gift)| (shard_id, gift.accept())));
         let first_output = output.accept();
         let output = Mutex::new(first_output.clone());
         let run_job = async {
-            let (mut result, directory) = self.produce_outputs(job, inputs, &giver, required_bytes).await?;
+            let (mut result, directory) =
+                self.produce_outputs(job, inputs, &giver, required_bytes, is_exclusive).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
                 match error {
@@ -315,7 +323,7 @@ mod tests {
     #[tokio::test]
     async fn failed_check_of_one_job_ends_the_others() {
         let (slots, disk_failures) = (Semaphore::new(0), watch::Sender::default());
-        let worker = CommandWorker { directory: "/proc".into(), slots, disk_failures };
+        let worker = CommandWorker { directory: "/proc".into(), slots, slot_count: 0, disk_failures };
         let other_job = worker.abandon_if_disk_fails(std::future::pending::<Result<()>>());
         let (result, _) =
             tokio::join!(biased; tokio::time::timeout(Duration::from_secs(30), other_job), worker.check_disk());

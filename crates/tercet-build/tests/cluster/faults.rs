@@ -148,3 +148,18 @@ async fn job_without_a_scheduler_outlives_a_pause_of_its_worker() {
     };
     assert_eq!(run_with_fault(client, inject_faults).await, (None, 1));
 }
+
+#[tokio::test]
+async fn shard_stops_after_one_timeout_beside_a_paused_client() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    upload_input(client, "input", "content").await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let pid = std::fs::read_to_string(directory.path().join("shard-0/node.pid")).unwrap();
+    let (path, start) = (format!("/proc/{}/cwd", pid.trim()), std::time::Instant::now());
+    cluster.shards[0].send_signal(Signal::TERM).unwrap();
+    // Blocking the runtime pauses the client's node. The drain and the shutdown each have a timeout of 10 s.
+    while std::path::Path::new(&path).exists() {
+        assert!(start.elapsed() < Duration::from_secs(20), "the shutdown has waited for the client too");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -113,3 +113,23 @@ async fn result_that_a_scheduler_has_discarded_does_not_return_after_its_death()
     });
     assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
 }
+
+#[tokio::test]
+async fn job_that_is_interrupted_three_times_runs_alone() {
+    let (Fixture { client, directory, .. }, neighbor) = (&Fixture::start().await, BlockedJob::new());
+    let log = directory.path().join("starts");
+    let count_starts = || std::fs::read(&log).unwrap_or_default().len();
+    let job = create_job(&format!("echo >> {log:?}; [ $(wc -l < {log:?}) = 4 ] || rm ../stdout"), Vec::new(), &[]);
+    let run_job = async {
+        wait_until(|| neighbor.list_starts().len() == 2).await;
+        client.execute_job(&job).await.unwrap()
+    };
+    let (first, second, ..) =
+        tokio::join!(client.execute_job(&neighbor.job), client.execute_job(&neighbor.job), run_job, async {
+            wait_until(|| count_starts() >= 3).await;
+            tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+            assert_eq!(count_starts(), 3);
+            neighbor.unblock();
+        });
+    assert!(first.is_ok() && second.is_ok());
+}
