@@ -20,8 +20,7 @@ The rules of both fixes stay. Only the set of shards that can hold a key becomes
    and so can one that answers but has not finished its scan. One whose disk fails or stalls the scan counts as unreachable.
 4. While a shard is unreachable, its last inventory stays in use. Each new list is intersected with that inventory's list, and the shard
    can also hold the keys for which it is a candidate in the intersection, less the shards that have reported a refusal or do not report.
-5. The client stores each inventory on three other shards, and again before it acknowledges a new fingerprint.
-   A client that has never reached a shard reads the latest copy.
+5. A client that has not checked its list for 2 s forgets all inventories, since it can have missed a list.
 
 ## Why a search finds every confirmed file
 
@@ -42,13 +41,12 @@ answer or fails, exactly as when it asked every shard.
 | A shard returns to the list | It has no inventory, so it is asked for every key until its scan ends. |
 | A shard restarts, is restored from a copy, or has files of 0.1.0 or 0.2.0 | The subscription ends with the process, and the new process scans what is there. No stored claim can be out of date. |
 | Gateways have different lists | Each has its own subscriptions, and the shard tells each what is misplaced in its list. |
-| A gateway restarts | It subscribes again, and reads the stored inventory of a shard that is down. Without one, that shard can hold any key. |
+| A gateway restarts or is paused | It subscribes again. A shard that is down then has no inventory, and can hold any key. |
 | A scheduler has another list or dies, or a worker restarts | They confirm nothing. The gateway checks each output's shard. |
 
 With equal lists, no step depends on time. One case is left: a shard that one gateway cannot reach takes a file from a gateway that
 lacks shards of every list that the first has had since. For the first gateway, that looks exactly like a dead shard, so any design
-that lets it decide a miss without that shard has this case. The documents already require equal lists within 2 s. A stored inventory is
-likewise out of date only if every copy of a later one is unreachable too, or none could be written within 3 s.
+that lets it decide a miss without that shard has this case. The documents already require equal lists within 2 s.
 
 A record's version exceeds that of every copy on a listed shard, since the lookup before the write sees them all. The first record goes to
 the candidates, and a different one to 16 shards and to each that has a copy. The copies beyond the candidates only outlast restores.
@@ -61,6 +59,7 @@ A reader does not know of one that a shard took while cut off from it.
 | One candidate | Each write during an outage is then misplaced, so a gateway that is cut off from a shard errs even with equal lists. |
 | Leases on inventories | The lease of a shard that is down expires, and the shard can then hold any key again. |
 | A history of all lists, stored on the shards | It needs no scan, but never shrinks, and does not cover the files of earlier releases. |
+| Copies of each inventory on other shards, for a gateway that starts while it is down | Built and removed: see [bug-stale-stored-inventory.md](bug-stale-stored-inventory.md). |
 | Two copies of each blob | It would keep builds running while a shard is down, but doubles the disks and the traffic. It is a new feature. |
 | A mark on a second candidate, so that two answers decide a miss | A shard that was restored from a copy would deny blobs that it had marked. A build that needs an old blob still stops. |
 | Let `FindMissingBlobs` list what a shard that is down can hold, as 0.2.0 did | It reports confirmed blobs as missing. |
@@ -73,6 +72,7 @@ Calls that all shards handled for each of 804 Bazel actions, in one run each:
 | This design | 22.2 | 26.4 | 27.8 |
 
 **Cost.** A shard that is down still fails the searches for absent keys of which it is a candidate, 3 in N, and a large build has such a
-key. An upload fails if all three candidates are down. Each misplaced file costs each gateway four more calls. Each change of the list makes each shard scan its directory for each gateway.
+key. An upload fails if all three candidates are down. Each misplaced file costs each gateway one more call.
+At a gateway that has not reached a shard since its own start, that shard fails every search for an absent key. Each change of the list makes each shard scan its directory for each gateway.
 
 **Tests.** `tests/cluster/placement.rs`, where `new_blob_is_missing_while_one_of_its_candidates_is_down` is expected to fail.

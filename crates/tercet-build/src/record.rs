@@ -3,10 +3,10 @@
 //! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, and the content. Releases 0.1.0
 //! and 0.2.0 stored only the content.
 
-use std::time::SystemTime;
-
 use serde::{Deserialize, Serialize};
 use tercet::Bytes;
+
+use crate::Digest;
 
 /// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
 const MAGIC: &[u8; 16] = b"\0tercet record 1";
@@ -33,7 +33,7 @@ pub enum RecordCopy {
 
 impl Record {
     /// Returns the content of the file of `key`.
-    pub(crate) fn encode_file(&self, key: &[u8]) -> Bytes {
+    pub(crate) fn encode_file(&self, key: Digest) -> Bytes {
         let body = [&self.version.to_le_bytes()[..], &self.content].concat();
         [&MAGIC[..], &compute_checksum(key, &body), &body].concat().into()
     }
@@ -41,7 +41,7 @@ impl Record {
 
 impl RecordCopy {
     /// Parses the content of the file of `key`.
-    pub(crate) fn decode_file(key: &[u8], file: Bytes) -> Self {
+    pub(crate) fn decode_file(key: Digest, file: Bytes) -> Self {
         let parse_record = || {
             let (checksum, body) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
             let (version, content) = body.split_first_chunk().filter(|_| *checksum == compute_checksum(key, body))?;
@@ -68,22 +68,18 @@ impl RecordCopy {
     }
 }
 
-/// Returns the version that orders a record by the present time.
-pub(crate) fn read_clock_version() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
-fn compute_checksum(key: &[u8], body: &[u8]) -> [u8; 32] {
-    blake3::Hasher::new().update(key).update(body).finalize().into()
+fn compute_checksum(key: Digest, body: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(&key.hash).update(body).finalize().into()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HashFunction;
 
     #[test]
     fn every_truncation_and_flipped_bit_is_detected() {
-        let [key, other_key] = [&[1; 32], &[2; 32]];
+        let [key, other_key] = [b"a", b"b"].map(|name| Digest::hash_bytes(HashFunction::Sha256, name));
         let record = Record { version: 7, content: "content".into() };
         let file = record.encode_file(key);
         assert_eq!(RecordCopy::decode_file(key, file.clone()), RecordCopy::Intact(record));

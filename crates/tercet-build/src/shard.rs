@@ -14,9 +14,7 @@ use tokio::sync::{Semaphore, SetOnce};
 
 pub use crate::inventory::{Subscription, SubscriptionRef};
 use crate::{
-    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result,
-    inventory::Subscribers,
-    store::{RecordKey, Store},
+    Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, inventory::Subscribers, store::Store,
 };
 
 /// A result is kept for this long, for a client that has yet to notice the failure of its scheduler.
@@ -48,10 +46,6 @@ pub trait Shard {
     async fn discard_record(&self, key: Digest, version: u64) -> Result<(), BuildError>;
     /// Subscribes to the files for which this shard is no candidate among `shard_ids`.
     async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef;
-    /// Returns this shard's copy of the inventory of the shard `shard_id`.
-    async fn read_inventory(&self, shard_id: NodeId) -> Result<RecordCopy, BuildError>;
-    /// Stores `inventory` durably, unless this shard has a later version.
-    async fn write_inventory(&self, shard_id: NodeId, inventory: Record) -> Result<(), BuildError>;
     /// Creates the object through which a worker stores the outputs of a job.
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef;
     /// Waits until a worker has committed the result of a job here. It serves a client whose scheduler has died.
@@ -150,28 +144,20 @@ impl Shard for DiskShard {
     }
 
     async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
-        self.store.read_record(RecordKey::Digest(key)).await
+        self.store.read_record(key).await
     }
 
     async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        let result = self.store.write_record(RecordKey::Digest(key), record).await;
+        let result = self.store.write_record(key, record).await;
         self.subscribers.announce_write(&key.hash, result).await
     }
 
     async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
-        self.store.discard_record(RecordKey::Digest(key), version).await
+        self.store.discard_record(key, version).await
     }
 
     async fn subscribe(&self, context: Context, shard_ids: Vec<NodeId>) -> SubscriptionRef {
         self.subscribers.add_subscriber(context.node(), self.store.clone(), shard_ids)
-    }
-
-    async fn read_inventory(&self, shard_id: NodeId) -> Result<RecordCopy> {
-        self.store.read_record(RecordKey::Inventory(shard_id)).await
-    }
-
-    async fn write_inventory(&self, shard_id: NodeId, inventory: Record) -> Result<()> {
-        self.store.write_record(RecordKey::Inventory(shard_id), inventory).await
     }
 
     async fn open_output(&self, context: Context, job_id: JobId) -> OutputRef {

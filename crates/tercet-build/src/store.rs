@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tercet::{ByteStream, Node, NodeId};
+use tercet::{ByteStream, Node};
 use tokio::{runtime::Runtime, sync::watch};
 use tokio_util::sync::CancellationToken;
 
@@ -28,31 +28,11 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
-const INVENTORY_EXTENSION: &str = "inventory";
 /// Limits a scan while writes stall. Clients ask a shard for every key until its scan has ended.
 const STALLED_SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
-
-/// Names a file with a [`Record`].
-#[derive(Clone, Copy)]
-pub enum RecordKey {
-    /// A client's record.
-    Digest(Digest),
-    /// The inventory of another shard.
-    Inventory(NodeId),
-}
-
-impl RecordKey {
-    /// Returns the part of the key that the file's checksum covers.
-    fn as_bytes(&self) -> &[u8] {
-        match self {
-            Self::Digest(digest) => &digest.hash,
-            Self::Inventory(id) => id.as_bytes(),
-        }
-    }
-}
 
 /// Stores blobs and records. Whatever it has confirmed survives a power loss.
 #[derive(Clone)]
@@ -201,7 +181,7 @@ impl Store {
     }
 
     /// Returns the record of `key`.
-    pub async fn read_record(&self, key: RecordKey) -> Result<RecordCopy> {
+    pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
         run_blocking(move || match load_record(key, &path)? {
             copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
@@ -211,8 +191,8 @@ impl Store {
     }
 
     /// Stores `record` under `key`, unless a later version is there.
-    pub async fn write_record(&self, key: RecordKey, record: Record) -> Result<()> {
-        let (store, path, data) = (self.clone(), self.locate_record(key), record.encode_file(key.as_bytes()).into());
+    pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
+        let (store, path, data) = (self.clone(), self.locate_record(key), record.encode_file(key).into());
         let is_replaceable = move |path: &Path| {
             Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= record.version))
         };
@@ -220,7 +200,7 @@ impl Store {
     }
 
     /// Stops reporting the record of `key`, unless it has at least `version`. A full disk can still remove it.
-    pub async fn discard_record(&self, key: RecordKey, version: u64) -> Result<()> {
+    pub async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
         let (store, path) = (self.clone(), self.locate_record(key));
         let discard_copy = move || {
             let (_lock, copy) = (store.rename_lock.lock(), load_record(key, &path)?);
@@ -309,15 +289,12 @@ impl Store {
         self.directory.join(format!("{prefix}{}", hex::encode(digest.hash)))
     }
 
-    fn locate_record(&self, key: RecordKey) -> PathBuf {
-        match key {
-            RecordKey::Digest(key) => self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size)),
-            RecordKey::Inventory(id) => self.directory.join(format!("shard-{id}.{INVENTORY_EXTENSION}")),
-        }
+    fn locate_record(&self, key: Digest) -> PathBuf {
+        self.locate_file(key).with_extension(format!("{}.{RECORD_EXTENSION}", key.size))
     }
 }
 
-/// Returns the hash in the `name` of a blob's or a client's record's file.
+/// Returns the hash in the `name` of a blob's or record's file.
 fn parse_hash(name: &str) -> Option<[u8; 32]> {
     hex::FromHex::from_hex(name.strip_prefix(SHA256_PREFIX).unwrap_or(name).split('.').next()?).ok()
 }
@@ -328,9 +305,9 @@ fn is_upload_name(name: &str) -> bool {
     name.strip_prefix(UPLOAD_PREFIX).is_some_and(is_random)
 }
 
-fn load_record(key: RecordKey, path: &Path) -> io::Result<RecordCopy> {
+fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {
     match fs::read(path) {
-        Ok(file) => Ok(RecordCopy::decode_file(key.as_bytes(), file.into())),
+        Ok(file) => Ok(RecordCopy::decode_file(key, file.into())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
         Err(error) if is_file_unreadable(&error) => Ok(RecordCopy::Damaged),
         Err(error) => Err(error),

@@ -2,7 +2,10 @@
 //!
 //! Any copy can be out of date. A lookup therefore asks every shard that can hold one, and takes the highest version.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::SystemTime,
+};
 
 use futures_util::future::join_all;
 use tercet::{Bytes, NodeId};
@@ -13,7 +16,6 @@ use crate::{
     error::{Backoff, retry_operation},
     member::{abandon_if_suspect, get_member},
     placement::{CANDIDATE_COUNT, rank_shards},
-    record::read_clock_version,
 };
 
 /// The number of shards that store a record which differs from an earlier one. It outlasts the restore of all but one.
@@ -42,7 +44,7 @@ impl Client {
 
     pub(crate) async fn look_up_record(&self, key: Digest) -> Result<RecordLookup> {
         // The clock orders a record after those on shards that are not listed now.
-        let now = read_clock_version();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let (holder_ids, copies): (Vec<_>, Vec<_>) =
             self.read_copies(key).await?.into_iter().filter(|(_, copy)| *copy != RecordCopy::Absent).unzip();
         let latest = copies.iter().filter_map(RecordCopy::as_record).max_by_key(|record| record.version);

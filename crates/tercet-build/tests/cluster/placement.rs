@@ -25,7 +25,7 @@ struct SearchCounter(AtomicUsize);
 
 impl Interceptor for &'static SearchCounter {
     fn before_call(&self, info: &mut CallInfo) -> Result<(), String> {
-        let is_counted = !["subscribe", "read_fingerprints", "write_inventory"].contains(&info.method());
+        let is_counted = !["subscribe", "read_fingerprints"].contains(&info.method());
         self.0.fetch_add(is_counted.into(), Ordering::Relaxed);
         Ok(())
     }
@@ -181,47 +181,37 @@ async fn files_are_found_after_shards_join_and_after_a_restore() {
 
 #[tokio::test]
 async fn shard_that_is_down_affects_only_the_keys_that_it_can_hold() {
-    let Fixture { cluster, directory, .. } = &Fixture::start_shards(8).await;
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
     let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
     let stored_texts =
         [|rank| rank == 0, |rank| rank >= 3].map(|rule| select_texts(&uris, "old", rule).next().unwrap());
     join_all(stored_texts.iter().map(|text| store_text(&writer, text))).await;
     let earlier_client = CountedClient::connect(cluster, &uris).await;
     earlier_client.wait_for_inventories().await;
-    // The stored inventory ends with the list of fingerprints.
-    let has_misplaced_file = |index| {
-        let path = directory.path().join(format!("shard-{index}/shard-{}.inventory", uris[0].node_id()));
-        fs::read(path).is_ok_and(|content| !content.ends_with(b"[]}"))
-    };
-    wait_until(|| (1..8).any(has_misplaced_file)).await;
     cluster.shards[0].send_signal(Signal::KILL).unwrap();
 
-    let check_client = async |client: &Client, prefix| {
-        let read_stored_text = async |text: &String| {
-            let digests = [hash_text(text)];
-            let (blobs, record) = tokio::join!(client.find_blobs(&digests), client.read_record(digests[0]));
-            assert!(blobs.is_err_and(|error| error.is_transient()) && record.is_err_and(|error| error.is_transient()));
-        };
-        let use_other_keys = async {
-            for text in select_texts(&uris, prefix, |rank| rank >= 3).take(10) {
-                let digest = hash_text(&text);
-                assert!(matches!(client.confirm_blobs(&[digest]).await, Err(BuildError::Missing(_))));
-                assert_eq!(client.read_record(digest).await.unwrap(), None);
-                store_text(client, &text).await;
-                client.write_record(digest, "replacement".into()).await.unwrap();
-                assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "replacement");
-            }
-            for text in select_texts(&uris, prefix, |rank| rank == 0).take(3) {
-                let job = create_job(&format!("printf '{text}'"), Vec::new(), &[]);
-                let digest = client.execute_job(&job).await.unwrap().result.stdout.digest;
-                assert_eq!(client.download_bytes(digest).await.unwrap(), text);
-            }
-        };
-        tokio::join!(join_all(stored_texts.iter().map(&read_stored_text)), use_other_keys);
+    let client = &earlier_client.client;
+    let read_stored_text = async |text: &String| {
+        let digests = [hash_text(text)];
+        let (blobs, record) = tokio::join!(client.find_blobs(&digests), client.read_record(digests[0]));
+        assert!(blobs.is_err_and(|error| error.is_transient()) && record.is_err_and(|error| error.is_transient()));
     };
-    tokio::join!(check_client(&earlier_client.client, "earlier"), async {
-        check_client(&connect_client(cluster).await, "later").await
-    });
+    let use_other_keys = async {
+        for text in select_texts(&uris, "new", |rank| rank >= 3).take(10) {
+            let digest = hash_text(&text);
+            assert!(matches!(client.confirm_blobs(&[digest]).await, Err(BuildError::Missing(_))));
+            assert_eq!(client.read_record(digest).await.unwrap(), None);
+            store_text(client, &text).await;
+            client.write_record(digest, "replacement".into()).await.unwrap();
+            assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "replacement");
+        }
+        for text in select_texts(&uris, "new", |rank| rank == 0).take(3) {
+            let job = create_job(&format!("printf '{text}'"), Vec::new(), &[]);
+            let digest = client.execute_job(&job).await.unwrap().result.stdout.digest;
+            assert_eq!(client.download_bytes(digest).await.unwrap(), text);
+        }
+    };
+    tokio::join!(join_all(stored_texts.iter().map(&read_stored_text)), use_other_keys);
 }
 
 #[tokio::test]
@@ -326,7 +316,7 @@ async fn files_go_beyond_candidates_whose_disks_refuse_them() {
 }
 
 #[tokio::test]
-async fn client_that_starts_while_a_shard_is_down_knows_its_latest_misplaced_file() {
+async fn client_that_starts_while_a_shard_is_down_does_not_report_its_files_as_missing() {
     let Fixture { client, cluster, directory: _directory } = Fixture::start_shards(8).await;
     drop(client);
     let uris = load_shard_uris(&cluster);
@@ -353,4 +343,17 @@ async fn upload_during_which_shards_join_ends_on_a_candidate() {
         writer.shutdown().await.unwrap();
     });
     assert_ne!(blob.unwrap().shard, Some(uris[0].node_id()));
+}
+
+#[tokio::test]
+async fn client_that_was_paused_forgets_what_a_dead_shard_held() {
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
+    let uris = load_shard_uris(cluster);
+    let reader = CountedClient::connect(cluster, &uris).await;
+    reader.wait_for_inventories().await;
+    // Blocking the runtime pauses the client. Meanwhile, shards can leave and return, and the first take any blob.
+    cluster.shards[0].send_signal(Signal::KILL).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    let digest = hash_text(&select_texts(&uris, "text", |rank| rank >= 3).next().unwrap());
+    assert!(reader.client.find_blobs(&[digest]).await.is_err_and(|error| error.is_transient()));
 }
