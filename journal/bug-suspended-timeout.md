@@ -14,7 +14,8 @@ or if it has bytes on a link that has delivered some since the last report. A pa
 **Cost.** A session with waiting transfers sends a report every 2 s instead of one for each wait. The wire format changed.
 
 **What failed.** A report first restarted the timeout, so a stall before a wait did not count. It also came only every 7.5 s, which
-[failed queued transfers in a partition](bug-queued-in-partition.md).
+[failed queued transfers in a partition](bug-queued-in-partition.md). The bytes of a stream that had timed out counted as delivered, which excused the others on a dead path
+(`take_no_timeout_of_another_stream_for_a_delivery`).
 
 **Tests.** `time_out_a_stream_without_data_while_another_transfer_is_queued`, `count_the_time_before_and_after_a_wait` and `time_out_a_stream_whose_link_delivers_only_messages` in
 `stream/tests/waiting.rs`.

@@ -158,17 +158,18 @@ impl LinkHandle<'_> {
         };
     }
 
+    /// Counts the channel's bytes in flight as delivered. Its receiver closes it instead of acknowledging the last ones.
+    pub fn record_completion(&mut self, channel: ChannelId) {
+        let Some((link, transport)) = self.get_mut() else { return };
+        let byte_count = link.sender.record_completion(channel);
+        transport.transfers[Direction::Outgoing].record_delivery(transport.now, link.key, byte_count);
+    }
+
     /// Discards the channel, including bytes that were not delivered.
     pub fn close_channel(&mut self, key: ChannelKey) {
         let Some((link, transport)) = self.schedule() else { return };
         match key {
-            ChannelKey::Send(channel) => {
-                // The receiver closes a complete channel instead of acknowledging its last bytes.
-                let backlog = link.sender.channel_backlog(channel);
-                let scheduler = &mut transport.transfers[Direction::Outgoing];
-                scheduler.record_delivery(transport.now, link.key, backlog.unacknowledged - backlog.unsent);
-                link.sender.close(channel);
-            }
+            ChannelKey::Send(channel) => link.sender.close(channel),
             ChannelKey::Recv(channel) => transport.reassembly_bytes -= link.receiver.close(channel),
         }
     }

@@ -183,10 +183,7 @@ impl Link {
         match *frame {
             Frame::Ping(_) if path == PathKind::Connection => self.connection.activity_mut().is_packet_due = true,
             Frame::Ping(token) => self.acks.record_ping(token),
-            Frame::Pong(token) => {
-                self.handle_pong(transport, path, token);
-                self.liveness.reset_probe_interval(self.min_round_trip());
-            }
+            Frame::Pong(token) => self.handle_pong(transport, path, token),
             Frame::DeferAck => {
                 let deferral = self.compute_ack_deferral() * 7 / 8;
                 self.acks.defer_until(transport.now + deferral);

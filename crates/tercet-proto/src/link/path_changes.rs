@@ -6,7 +6,7 @@ use super::mapped_addresses::Route;
 use super::recovery::Recovery;
 use super::{Link, LinkEvent, Transport};
 use crate::packet::{PathKind, Source};
-use crate::timers::{PROBE_INTERVAL, RENEWAL_COUNT};
+use crate::timers::RENEWAL_COUNT;
 use crate::{ConnectionId, PeerDescription, log_limited};
 
 impl Link {
@@ -125,7 +125,7 @@ impl Link {
     }
 
     pub(super) fn handle_pong(&mut self, transport: &mut Transport, path: PathKind, token: u64) {
-        self.liveness.set_probe_interval(PROBE_INTERVAL);
+        self.liveness.reset_probe_interval(self.min_round_trip());
         let was_proven = self.datagram.is_proven() && self.silence.is_none();
         if !self.datagram.handle_pong(transport, token) {
             return;

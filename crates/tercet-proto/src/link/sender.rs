@@ -122,12 +122,17 @@ impl Sender {
     }
 
     pub fn close(&mut self, channel: ChannelId) {
-        if let Some(stream) = self.update_stream(channel, std::mem::take) {
+        if self.update_stream(channel, std::mem::take).is_some() {
             self.streams.channels.remove(&channel);
-            // The receiver closes a complete channel instead of acknowledging its last bytes.
-            let backlog = stream.channel.backlog();
-            self.streams.delivered_bytes += (backlog.unacknowledged - backlog.unsent) as u64;
         }
+    }
+
+    /// Counts the channel's bytes in flight as delivered, and returns their number.
+    pub(super) fn record_completion(&mut self, channel: ChannelId) -> usize {
+        let backlog = self.channel_backlog(channel);
+        let byte_count @ 1.. = backlog.unacknowledged - backlog.unsent else { return 0 };
+        self.streams.delivered_bytes += byte_count as u64;
+        byte_count
     }
 
     pub fn stream_backlog(&self) -> Backlog {

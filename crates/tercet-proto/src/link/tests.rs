@@ -15,6 +15,10 @@ impl Link {
         }
     }
 
+    pub fn lose_stream_output(&mut self) {
+        while self.sender.take_stream_segment(PathKind::Connection, usize::MAX).is_some() {}
+    }
+
     /// Returns the next bytes to send, and treats them as acknowledged.
     pub fn take_output(&mut self) -> Option<(ChannelId, Bytes)> {
         let sender = &mut self.sender;

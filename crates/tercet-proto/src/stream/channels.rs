@@ -153,6 +153,9 @@ impl<T: 'static> Channels<T> {
 
     fn end(&mut self, context: &mut StreamContext, key: ChannelKey, error: StreamError) {
         let Some(((id, owner), progress_at)) = self.owners.remove(&key).zip(self.progress.remove(key)) else { return };
+        if let (Send(channel), StreamError::Stopped) = (key, &error) {
+            context.link.record_completion(channel);
+        }
         context.link.close_channel(key);
         let (mut unread, mut payload) = (None, None);
         match key {

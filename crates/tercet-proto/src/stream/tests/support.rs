@@ -100,6 +100,11 @@ impl End {
         peer.apply(|streams, context| streams.open(context, RecvPayload(length), terms, ()));
     }
 
+    /// Sends the bytes of streams and payloads, which are neither delivered nor acknowledged.
+    pub fn lose_output(&mut self) {
+        self.link.apply(|link| link.get_mut().unwrap().0.lose_stream_output());
+    }
+
     fn advance(&mut self) {
         self.apply(|streams, context| {
             streams.advance(context);

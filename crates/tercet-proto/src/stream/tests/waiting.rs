@@ -133,6 +133,18 @@ fn time_out_a_stream_whose_link_delivers_only_messages() {
 }
 
 #[test]
+fn take_no_timeout_of_another_stream_for_a_delivery() {
+    let mut pair = Pair::new(&Config::default());
+    for timeout in [20 * SECOND, TIMEOUT] {
+        let (writer, reader) = pair.open_stream(timeout);
+        assert_eq!((pair.sender.write(writer, 1000), pair.receiver.read(reader)), (1000, Pending));
+    }
+    pair.sender.lose_output();
+    pair.advance_time(TIMEOUT);
+    assert_eq!((pair.sender.errors.len(), pair.receiver.errors.len()), (2, 2));
+}
+
+#[test]
 fn receive_a_result_while_arguments_wait_for_the_memory_that_it_holds() {
     for (length, unsent_bytes) in [(320 * KIB, 0), (800 * KIB, 0), (400 * KIB, 100 * KIB)] {
         let mut pair = Pair::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
