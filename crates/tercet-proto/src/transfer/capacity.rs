@@ -31,13 +31,17 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
+    pub fn new(estimate: f64) -> Self {
+        Self { estimate, past_estimate: estimate / (1.0 + INITIAL_GROWTH) }
+    }
+
     /// Keeps the bytes in flight from growing with the round trip. A long one would otherwise overflow the link's queue for
     /// as long as the first feedback takes.
     pub fn restart(&mut self, previous_round_trip: Duration, round_trip: Duration) {
         let window = (2.0 * self.estimate * previous_round_trip.as_secs_f64()).max(INITIAL_WINDOW_BYTES);
         let estimate = (window / round_trip.as_secs_f64()).max(MIN_RATE);
         if estimate < self.estimate {
-            *self = Self { estimate, past_estimate: estimate / (1.0 + INITIAL_GROWTH) };
+            *self = Self::new(estimate);
         }
     }
 

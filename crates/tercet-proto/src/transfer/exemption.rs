@@ -1,12 +1,13 @@
 //! Transfers that do not share the bottleneck of the others.
 //!
 //! The node's rate converges on a remote link if all current peers are behind it. A transfer that joins a lasting schedule
-//! therefore gets a slow start of its own. That ends once its path shows a queue, unless it is much faster than the schedule.
+//! therefore gets a slow start of its own. That ends once its path shows a queue, and raises the rate if it was much faster.
 
 use std::time::Duration;
 
 use crate::Time;
 use crate::config::KIB;
+use crate::timers::TIMER_GRANULARITY;
 
 /// An exemption that fails has briefly lengthened the link's queue, so a node risks one in this time, and a few at once.
 pub(super) const EXEMPTION_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,8 +40,9 @@ impl Exemption {
         previous < SUCCESS_BYTES && self.delivered_bytes >= SUCCESS_BYTES
     }
 
-    /// Whether its throughput far exceeds the `rate` of the whole schedule.
-    pub fn is_fast(&self, now: Time, rate: f64) -> bool {
-        self.delivered_bytes as f64 > MIN_SPEED_RATIO * rate * (now - self.started_at).as_secs_f64()
+    /// Returns its throughput, if that far exceeds the `rate` of the whole schedule.
+    pub fn find_higher_rate(&self, now: Time, rate: f64) -> Option<f64> {
+        let throughput = self.delivered_bytes as f64 / (now - self.started_at).max(TIMER_GRANULARITY).as_secs_f64();
+        (throughput > MIN_SPEED_RATIO * rate).then_some(throughput)
     }
 }

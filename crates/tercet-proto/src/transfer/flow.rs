@@ -72,6 +72,7 @@ impl Flow {
             self.active_at = now;
         } else if elapsed >= IDLE_TIMEOUT && self.charged_bytes == 0 {
             (self.started_at, self.passed_over_at, self.active_at, self.transferred_bytes) = (now, now, now, 0);
+            self.exemption = None;
         } else if let milliseconds @ 1.. = elapsed.as_millis() as u64 {
             self.transferred_bytes =
                 self.transferred_bytes.saturating_sub(milliseconds * TRICKLE_BYTES_PER_MILLISECOND);

@@ -112,6 +112,11 @@ impl Pacer {
         self.congested_until = now + CONGESTION_PERIOD;
     }
 
+    pub fn raise_rate(&mut self, now: Time, rate: f64) {
+        self.controller.raise_rate(rate);
+        self.free_at = self.free_at.min(now);
+    }
+
     pub fn admit_exemption(&mut self, now: Time) -> bool {
         self.congested_until - self.congested_since > EXEMPTION_AGE
             && now - self.congested_until < EXEMPTION_AGE

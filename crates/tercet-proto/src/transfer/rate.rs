@@ -129,6 +129,13 @@ impl RateController {
         self.updated_at = self.updated_at + duration;
     }
 
+    /// Discards what was learned about a bottleneck that a transfer of `rate` has not shared.
+    pub fn raise_rate(&mut self, rate: f64) {
+        let Self { updated_at, sampled_at, .. } = *self;
+        *self =
+            Self { rate, capacity: Capacity::new(rate), throughput: rate, updated_at, sampled_at, ..Self::default() };
+    }
+
     /// Adjusts the rate if a period has ended.
     pub fn update_rate(&mut self, now: Time) {
         let (delay, round_trip) = self.observations.find_delays().unwrap_or(self.delays);

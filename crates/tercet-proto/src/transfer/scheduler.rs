@@ -248,8 +248,11 @@ impl TransferScheduler {
             return false;
         };
         let has_queue = round_trip > flow.round_trip + queue_depth / 2;
-        flow.exemption.take_if(|exemption| has_queue && !exemption.is_fast(now, rate));
-        flow.exemption.is_some()
+        let Some(exemption) = flow.exemption.take_if(|_| has_queue) else { return flow.exemption.is_some() };
+        if let Some(rate) = exemption.find_higher_rate(now, rate) {
+            self.update_pacer(now, |pacer| pacer.raise_rate(now, rate));
+        }
+        false
     }
 
     pub(super) fn find_queue_delay(&mut self, now: Time, round_trip: Duration) -> Duration {

@@ -308,3 +308,20 @@ fn slow_peers_do_not_delay_the_first_transfer_of_a_fast_one() {
     });
     assert!(durations[1] < 3 * durations[0], "slow peers have delayed a fast one: {durations:?}");
 }
+
+#[test]
+fn long_transfer_that_joins_slow_peers_leaves_the_link_to_a_short_one() {
+    let load = Load::new(10, create_link(100, 100, [0, 0]));
+    let load = load.update_peers(|index, link| link.bottleneck = create_link(1, 100, [0, 0]).filter(|_| index > 0));
+    let duration = run_simulation(async {
+        let (_nodes, stores, _) = load.connect_center().await;
+        let _slow_uploads = Vec::from_iter(stores[2..].iter().map(|store| store.upload(create_stream(u64::MAX))));
+        sleep(2 * WARMUP).await;
+        let _fast_upload = stores[1].upload(create_stream(u64::MAX));
+        sleep(WARMUP).await;
+        let start = Instant::now();
+        stores[0].upload(slice_content(0, 2_000_000).into()).await.unwrap();
+        start.elapsed()
+    });
+    assert!(duration < 1000 * MILLISECOND, "duration={duration:?}");
+}
