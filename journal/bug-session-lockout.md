@@ -9,6 +9,7 @@
   with only the share for first messages, 9 succeeded; with more refusals and fewer probes as well, 3 (at 0.7% of a core); with 8
   tokens for each source, 200. Workers that had a session spent those on pings, and 26 of their gifts failed. With 4 tokens for a
   source that built the queue and 32 for a later one, no gift of either kind failed.
+  [Stalled gifts](bug-stalled-gifts.md) has the later changes to the tokens.
 - **Cost:** The busy callers of such a host see packet loss, and may take it for suspect.
 - **Test:** `tests/promises/starvation.rs`: `first_messages_keep_a_share_of_a_socket_that_keeps_lagging`,
   `busy_source_loses_its_old_datagrams_in_a_socket_that_keeps_lagging`.

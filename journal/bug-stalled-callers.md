@@ -7,7 +7,7 @@
   a stalled job's. That adds at most one thread for each caller, and it ends when the pool no longer needs it.
 - **Limit:** An explicit `max_handler_threads` stays strict, since a program may rely on it for mutual exclusion. No scheduler can
   then isolate callers: N threads admit N callers with one call each, all of them can stall later, and a running handler is never
-  aborted.
+  aborted. `test_stalled_callers_leave_a_thread_of_an_explicit_limit` is expected to fail.
 - **Rejected:** Failing the streams of the caller with the most threads, which ends healthy, quiet uploads. Reserving threads for
   first calls, which only raises the number of stalled callers from 4 to 17.
 - **Cost:** More than 64 `def` methods can be in progress by default.

@@ -1,4 +1,4 @@
-# A starved host delayed the first calls of gifts
+# A starved host delays the first calls of gifts (partly open)
 
 - **Found by:** a model that reviewed the journal.
 - **Symptom:** With 1.4% of a core and 400 calling clients, 112 to 154 of 200 confirmed gifts waited over 5 s for their first
@@ -19,11 +19,16 @@
 | More time for calls | 0, 1 | 1.3, 1.6 | 37,458; 30,309 |
 | An unanswered round lasts 4 s; a free datagram after the last token | 0, 4, 13 | 2.3 to 2.7 | 35,968 to 42,635 |
 | That datagram is borrowed; staggered tokens; the limit counts bytes | 0, 0 | 1.6, 1.5 | 43,913; 57,155 |
+| A read of at most 2 s; one long slice an iteration; a large datagram costs a busy source two tokens | 1, 5, 0, 0, 0 | 1.0 to 2.2 | 29,201 to 52,614 |
 
 - **Failed attempt:** Callers held small calls while an acknowledgement was overdue. They still sent five datagrams a second, mostly
   retransmissions and pings: a starved host answers too late to echo a timestamp, so they never learn its round trip. 2 and 37 gifts waited.
   Without a time limit on the read, a host with 0.5% of a core earned tokens faster than it served them, and an iteration grew to 30 s.
   With a limit of 1 s, not 2, one with 1.4% fell behind its socket again: 0, 0, 11 and 27 gifts waited.
 - **Cost:** On such a host, an iteration can delay timers by 2.5 s.
+- **Open:** In 2 of those last 5 runs, and in 1 of 3 with unknown workers, up to 5 gifts waited 5.0 to 7.6 s. No handoff or call of a gift failed.
+  A lone call started up to 2 s after its datagram was read: it waits behind a whole quantum of each session that also counts as new.
+  Demoting those has cost goodput before ([overload](overload.md)). `serve_a_lone_call_before_the_backlogs_of_other_new_sessions` is
+  expected to fail.
 - **Test:** `src/driver/intake.rs`: `light_source_at_the_onset_keeps_the_first_datagram_after_each_answer`,
   `iteration_after_a_discard_admits_few_young_datagrams_of_busy_sources`.

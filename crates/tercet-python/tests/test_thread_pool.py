@@ -239,6 +239,20 @@ async def test_stalled_callers_do_not_exceed_an_explicit_thread_limit(client: te
             assert len(store.callers) == 2
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=(tercet.NotExecutedError, tercet.OutcomeUnknownError),
+    reason="an explicit `max_handler_threads` allows no additional thread",
+)
+async def test_stalled_callers_leave_a_thread_of_an_explicit_limit(client: tercet.Node) -> None:
+    async with tercet.Node("127.0.0.1:0", max_handler_threads=2) as host:
+        store = Store()
+        uri = host.publish("store", host.host(store))
+        async with stall_uploads(uri, [1, 1]):
+            await wait_until(lambda: len(store.callers) == 2)
+            await (await client.connect(uri)).append(value=0).timeout(3)
+
+
 async def test_additional_threads_do_not_keep_a_caller_from_its_second_one(
     host: tercet.Node, client: tercet.Node
 ) -> None:

@@ -72,4 +72,23 @@ mod tests {
         }
         assert_eq!(queue.select(now, |key| keys[key]), Some(busy));
     }
+
+    /// A host that discards datagrams receives the backlogs of hundreds of sessions at once, and each counts as new.
+    #[test]
+    #[should_panic(expected = "a lone call has waited")]
+    fn serve_a_lone_call_before_the_backlogs_of_other_new_sessions() {
+        const CALL_DURATION: Duration = Duration::from_micros(5);
+        let (mut call_counts, mut queue, mut now) =
+            (SlotMap::<SessionKey, _>::default(), RunQueue::default(), Time::ZERO);
+        (0..200).for_each(|_| queue.push(call_counts.insert(20), false));
+        let light = call_counts.insert(1);
+        queue.push(light, false);
+        while let Some(key) = queue.select(now, |key| call_counts[key] > 0).filter(|&key| key != light) {
+            (call_counts[key], now) = (call_counts[key] - 1, now + CALL_DURATION);
+        }
+        assert!(
+            now - Time::ZERO <= 400 * CALL_DURATION,
+            "a lone call has waited for more than two calls of each session"
+        );
+    }
 }
