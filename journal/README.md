@@ -21,6 +21,7 @@ fix and test.
 | [call-heuristics](call-heuristics.md) | Three of thirteen heuristics of calls and gifts earned nothing. |
 | [lying-givers](lying-givers.md) | Only a callee's proof lets a recipient send a call again. |
 | [late-timeouts](late-timeouts.md) | A timeout that the program sets is a fixed deadline. A starved driver bounds its reads by time, and waits for one slow pass. |
+| [inherent-limits](inherent-limits.md) | Snapshots, a suspect caller's results, leaked URIs and idle holders have limits that no fix removes. |
 | [drain](drain.md) | Givers report checkpoints of count and expiry, so a drain waits only for valid certificates. |
 
 ## Sessions and transport
@@ -120,4 +121,5 @@ fix and test.
 | [shared-cores](shared-cores.md) | A call costs several times more when thousands of processes share the cores. |
 | [baseline](baseline.md), [figures-of-version-2](figures-of-version-2.md), [cost-of-the-new-core](cost-of-the-new-core.md) | Figures of earlier versions on one machine. |
 | [cost-of-version-4](cost-of-version-4.md) | On one machine, the job p99 fell by 17% at peak and 43% for wide jobs. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | On one machine, release 0.3.0 is as fast as 0.2.0 at peak and in a stampede. |
 | [fleet](fleet.md), [fleet-of-version-3](fleet-of-version-3.md), [fleet-of-version-4](fleet-of-version-4.md) | A fleet shows extra round trips and full links, which loopback hides. |

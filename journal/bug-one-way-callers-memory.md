@@ -11,3 +11,7 @@ for memory.
 wait proves nothing, since messages can queue behind bulk data; a connection that carries nothing is closed.
 
 **Tests.** `discard_the_excess_results_of_a_caller_that_receives_nothing`.
+
+**Open.** During those 5 s the host still held 1,335 MiB with a limit of 1,024. A result's size is known only once its handler has
+returned, and discarding a healthy caller's result would be worse. `keep_the_first_results_of_all_sessions_within_the_limit` is
+expected to fail.

@@ -118,6 +118,26 @@ fn discard_the_excess_results_of_a_caller_that_receives_nothing() {
     assert_eq!(network.events[CALLER].iter().filter(|event| matches!(event, Event::CallEnded { .. })).count(), 20);
 }
 
+/// A known bug (`journal/bug-one-way-callers-memory.md`).
+#[test]
+#[should_panic(expected = "the results exceed max_buffered_bytes")]
+fn keep_the_first_results_of_all_sessions_within_the_limit() {
+    let mut network = create_network(Config { max_buffered_bytes: MIB, ..Config::default() });
+    for caller in [CALLER, CALLEE] {
+        let reference = network.obtain_reference(caller, HOST);
+        network.endpoints[caller].reference(reference).start_call(create_call(vec![0])).unwrap();
+    }
+    let requests = network.start_concurrent_handlers(SECOND);
+    assert_eq!(requests.len(), 2);
+    network.isolated = Some(HOST);
+    for request in requests {
+        let result = OutgoingMessage { payload: vec![0; 700 * KIB], ..OutgoingMessage::default() };
+        network.endpoints[HOST].request(request.id).finish(Ok(result));
+    }
+    network.run_for(SECOND);
+    assert!(network.endpoints[HOST].statistics().buffered_bytes <= MIB, "the results exceed max_buffered_bytes");
+}
+
 #[test]
 fn limit_the_results_with_attachments_of_a_suspect_caller() {
     for (payload_bytes, reference_count, stream_count) in [(30 * KIB, 1, 0), (30 * KIB, 0, 1), (0, 200, 0)] {
