@@ -153,3 +153,41 @@ async fn messages_are_independent_of_chunk_boundaries() {
         assert_eq!(lines.try_collect::<Vec<_>>().await.unwrap(), Vec::from_iter(create_lines()), "{chunk_length}");
     }
 }
+
+#[tercet::interface]
+trait JobList {
+    async fn list_jobs(&self) -> MessageStream<String> {
+        MessageStream::from_stream(stream::repeat(Ok("j".repeat(100))))
+    }
+
+    async fn relay_jobs(&self, upstream: JobListRef) -> MessageStream<String> {
+        let messages = upstream.list_jobs().await.unwrap();
+        MessageStream::from_stream(messages.map_err(|error| error.to_string()))
+    }
+}
+
+impl JobList for () {}
+
+/// Reads five messages a second for two minutes, and then more than any window holds.
+async fn read_jobs_slowly(is_relayed: bool) {
+    let node = Node::builder().start().await.unwrap();
+    let [source, relay] = [(); 2].map(|()| JobListRef::new(&node, ()));
+    let mut messages = if is_relayed { relay.relay_jobs(source).await } else { source.list_jobs().await }.unwrap();
+    for index in 0..200_000 {
+        messages.next_message().await.expect("the stream of a reader that makes progress has failed").unwrap();
+        if index < 600 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_reader_keeps_its_stream() {
+    read_jobs_slowly(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no progress within its timeout")]
+async fn slow_reader_keeps_the_stream_behind_a_relay() {
+    read_jobs_slowly(true).await;
+}
