@@ -233,7 +233,7 @@ impl Senders {
     /// Returns the newest result if an unresponsive peer holds too much. One payload may exceed the peer's limit by itself.
     pub fn find_excess_result(&self, context: &StreamContext) -> Option<(ChannelId, LimitError)> {
         context.link.is_unresponsive().then_some(())?;
-        let total = if self.payloads.len() > 1 { self.usage().payloads } else { 0 };
+        let total = if self.payloads.len() > 1 && context.link.is_suspect() { self.usage().payloads } else { 0 };
         let result = Limit::BufferedBytesPerPeer.check(total, context.link.config().max_buffered_bytes_per_peer);
         let error = result.and_then(|()| context.account.check_retention()).err()?;
         Some((*self.payloads.iter().rfind(|(_, kind)| **kind == PayloadKind::Result)?.0, error))

@@ -95,27 +95,35 @@ fn give_a_free_handler_to_the_calls_before_a_gift_first() {
 }
 
 #[test]
-fn discard_the_excess_results_of_a_caller_that_receives_nothing() {
-    let mut network = create_network(Config { max_buffered_bytes_per_peer: MIB / 4, ..Config::default() });
-    let reference = network.obtain_reference(CALLER, HOST);
-    network.start_calls(reference, 20, 0);
-    let requests = network.start_concurrent_handlers(2 * SECOND);
-    assert_eq!(requests.len(), 20);
-    network.unreachable = Some(CALLER);
-    // Half of the results precede the moment at which the host can tell.
-    for requests in requests.chunks(10) {
-        for request in requests {
-            let result = OutgoingMessage { payload: vec![0; 200 * KIB], ..OutgoingMessage::default() };
-            network.endpoints[HOST].request(request.id).finish(Ok(result));
+fn discard_the_results_of_a_caller_that_receives_nothing_only_if_memory_is_short() {
+    for (max_buffered_bytes, keeps_results) in [(MIB, false), (1024 * MIB, true)] {
+        let config = Config { max_buffered_bytes_per_peer: MIB / 4, max_buffered_bytes, ..Config::default() };
+        let mut network = create_network(config);
+        let reference = network.obtain_reference(CALLER, HOST);
+        network.start_calls(reference, 20, 0);
+        let requests = network.start_concurrent_handlers(2 * SECOND);
+        assert_eq!(requests.len(), 20);
+        network.unreachable = Some(CALLER);
+        // Half of the results precede the moment at which the host can tell.
+        for requests in requests.chunks(10) {
+            for request in requests {
+                let result = OutgoingMessage { payload: vec![0; 200 * KIB], ..OutgoingMessage::default() };
+                network.endpoints[HOST].request(request.id).finish(Ok(result));
+            }
+            network.run_for(7 * SECOND);
+            let statistics = network.endpoints[HOST].statistics();
+            assert_eq!(statistics.counters.peers_suspected, 0);
+            assert!(statistics.buffered_bytes < max_buffered_bytes, "buffered_bytes = {}", statistics.buffered_bytes);
         }
-        network.run_for(7 * SECOND);
-        let statistics = network.endpoints[HOST].statistics();
-        assert_eq!(statistics.counters.peers_suspected, 0);
-        assert!(statistics.buffered_bytes < MIB / 2, "buffered_bytes = {}", statistics.buffered_bytes);
+        network.unreachable = None;
+        network.run_for(10 * SECOND);
+        let successes = network.events[CALLER].iter().filter_map(|event| match event {
+            Event::CallEnded { result, .. } => Some(result.is_ok()),
+            _ => None,
+        });
+        let successes = Vec::from_iter(successes);
+        assert_eq!((successes.len(), !successes.contains(&false)), (20, keeps_results));
     }
-    network.unreachable = None;
-    network.run_for(5 * SECOND);
-    assert_eq!(network.events[CALLER].iter().filter(|event| matches!(event, Event::CallEnded { .. })).count(), 20);
 }
 
 /// A known bug (`journal/bug-one-way-callers-memory.md`).

@@ -134,7 +134,8 @@ fn admit_large_reply(
         return Ok(());
     }
     let multiple = match call.schedule {
-        _ if context.link.is_unresponsive() => 1,
+        _ if context.link.is_suspect() => 1,
+        _ if context.link.is_unresponsive() && context.peer.account.check_retention().is_err() => 1,
         Schedule::Forced => 2,
         _ => return Ok(()),
     };
