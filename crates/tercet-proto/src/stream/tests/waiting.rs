@@ -206,6 +206,29 @@ fn receive_arguments_while_arguments_to_other_peers_fill_the_node() {
     assert!(is_received_beside(Category::SendStreams, PayloadKind::Arguments));
 }
 
+/// A known limit (`journal/bug-arguments-behind-results.md`).
+#[test]
+#[should_panic(expected = "results have overtaken the arguments")]
+fn receive_arguments_while_later_results_keep_the_node_full() {
+    let config = Config { max_buffered_bytes: 16 * MIB, ..Config::default() };
+    let (mut pair, quota) = (Pair::new(&config), Quota::new(&config));
+    let mut other_accounts = [(); 14].map(|()| MemoryAccount::new(&quota));
+    other_accounts.iter_mut().for_each(|account| account.set(Category::RecvStreams, MIB));
+    pair.receiver.account.set_quota(&quota);
+    pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB);
+    // Each result that completes is replaced by a later one.
+    for index in 0..100 {
+        let account = &mut other_accounts[index % 14];
+        account.set(Category::RecvStreams, 0);
+        if account.admit_result(MIB).is_ok() {
+            account.set(Category::RecvStreams, MIB);
+            account.record_served_wait();
+        }
+        pair.advance_time(SECOND / 20);
+    }
+    assert!(pair.receiver.payload_lengths == [MIB], "results have overtaken the arguments");
+}
+
 /// Each end sends two arguments of `length` bytes, and has a limit of 1 MiB.
 fn exchange_arguments(length: usize) {
     let mut pair = Pair::new(&Config { max_buffered_bytes: MIB, ..Config::default() });
