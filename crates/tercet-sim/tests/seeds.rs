@@ -48,3 +48,9 @@ fn seed_reproduces_its_trace() {
         assert!(trace == tercet_sim::trace_seed(seed).0, "two traces of seed {seed} differ");
     }
 }
+
+/// The host runs a first message that it has received on a connection of its own dial, and crashes.
+#[test]
+fn report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried() {
+    tercet_sim::run_seed(3_483_347).unwrap();
+}

@@ -279,6 +279,9 @@ impl Initiator {
             let timeout = context.config.handoff_timeout;
             (self.deadline <= context.now)
                 .then(|| SessionError::HandshakeTimeout { timeout, peer: self.describe_host() })
+        } else if !self.is_before_first_message() {
+            // The other errors prove that no call was sent, but a connection that the host dialled may have carried some.
+            Some(SessionError::PortClosed(self.describe_host()))
         } else if self.candidates.addresses.is_empty() {
             Some(SessionError::NoUsableAddress)
         } else if self.candidates.is_empty() {

@@ -1,0 +1,10 @@
+# A call that had run was `NotExecuted` after its host had dialled back
+
+Found by simulator seed 3483347. A host without a usable address [dialled the recipient](bug-nat-without-udp.md), ran the two calls of its first
+message, and crashed. Both ended as `NotExecuted(NoUsableAddress)`.
+
+**Cause.** That error proves that no call was sent. The handshake still reported it once the host's connection had ended.
+
+**Fix.** A handshake that has sealed its first message fails as `PortClosed`, so the calls in that message are `OutcomeUnknown`.
+
+**Test.** `report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried`
