@@ -47,6 +47,7 @@ answer or fails, exactly as when it asked every shard.
 With equal lists, no step depends on time. One case is left: a shard that one gateway cannot reach takes a file from a gateway that
 lacks shards of every list that the first has had since. For the first gateway, that looks exactly like a dead shard, so any design
 that lets it decide a miss without that shard has this case. The documents already require equal lists within 2 s.
+`client_that_is_cut_off_from_a_shard_does_not_deny_what_a_client_with_a_shorter_list_stores_there` is expected to fail.
 
 A record's version exceeds that of every copy on a listed shard, since the lookup before the write sees them all. The first record goes to
 the candidates, and a different one to 16 shards and to each that has a copy. The copies beyond the candidates only outlast restores.

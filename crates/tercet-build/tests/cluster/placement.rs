@@ -2,13 +2,13 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicUsize, Ordering},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
     time::Duration,
 };
 
 use futures_util::{future::join_all, stream};
 use rustix::process::{Resource, Signal};
-use tercet::{ByteStream, Bytes, CallInfo, Interceptor, Node, NodeId, ReplicaSet, Uri};
+use tercet::{ByteStream, Bytes, CallInfo, Interceptor, Node, NodeBuilder, NodeId, ReplicaSet, Uri};
 use tercet_build::{
     BuildError, Client, Digest, Key,
     cluster::{Cluster, list_uri_files},
@@ -40,11 +40,15 @@ struct CountedClient {
 
 impl CountedClient {
     async fn connect(cluster: &Cluster, shard_uris: &[Uri]) -> Self {
+        Self::connect_with(Node::builder(), cluster, shard_uris).await.0
+    }
+
+    async fn connect_with(builder: NodeBuilder, cluster: &Cluster, shard_uris: &[Uri]) -> (Self, Node) {
         let counter: &'static SearchCounter = Box::leak(Box::default());
-        let node = Node::builder().interceptor(counter).start().await.unwrap();
+        let node = builder.interceptor(counter).start().await.unwrap();
         let shards = ReplicaSet::new(&node, shard_uris.to_vec());
         let schedulers = ReplicaSet::new(&node, load_uris(&list_uri_files(&cluster.schedulers)).unwrap());
-        Self { client: Client::from_members(shards.clone(), schedulers).await, counter, shards }
+        (Self { client: Client::from_members(shards.clone(), schedulers).await, counter, shards }, node)
     }
 
     async fn replace_list(&self, shard_uris: &[Uri]) {
@@ -291,6 +295,27 @@ async fn new_blob_is_missing_while_one_of_its_candidates_is_down() {
     cluster.shards[0].send_signal(Signal::KILL).unwrap();
     let blobs = client.find_blobs(&[hash_text("new")]).await;
     assert!(blobs.is_ok_and(|blobs| blobs.is_empty()), "a shard that is down stops a build of new files");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a confirmed blob is reported as missing")]
+async fn client_that_is_cut_off_from_a_shard_does_not_deny_what_a_client_with_a_shorter_list_stores_there() {
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
+    let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
+    let shard_id = uris[0].node_id();
+    let builder = Node::builder().peer_filter(move |peer| peer != shard_id || !IS_CUT.load(Ordering::Relaxed));
+    let (reader, node) = CountedClient::connect_with(builder, cluster, &uris).await;
+    // A client that stalls discards the inventories of unreachable shards, so a busy machine needs another attempt.
+    for text in select_texts(&uris, "text", |rank| rank >= 3).take(3) {
+        reader.wait_for_inventories().await;
+        IS_CUT.store(true, Ordering::Relaxed);
+        node.evict(shard_id);
+        writer.upload_bytes(hash_text(&text), text.clone().into()).await.unwrap();
+        let blobs = reader.client.find_blobs(&[hash_text(&text)]).await;
+        assert!(!blobs.is_ok_and(|blobs| blobs.is_empty()), "a confirmed blob is reported as missing");
+        IS_CUT.store(false, Ordering::Relaxed);
+    }
 }
 
 #[tokio::test]
