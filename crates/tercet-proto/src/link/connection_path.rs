@@ -72,6 +72,8 @@ struct Slot {
     dial_failure_count: u8,
     /// The latest attempt to get a connection for bulk data failed.
     is_unavailable: bool,
+    /// When bulk data stops waiting for a dial. The kernel repeats a lost SYN only after a second.
+    bulk_wait_end: Option<Time>,
     bulk_backoff: BulkBackoff,
 
     signal: Option<ConnectionSignal>,
@@ -90,6 +92,7 @@ impl Empty for Slot {
         is_fallback: false,
         dial_failure_count: 0,
         is_unavailable: false,
+        bulk_wait_end: None,
         bulk_backoff: BulkBackoff::INITIAL,
         signal: None,
         peer_signal: None,
@@ -206,12 +209,20 @@ impl ConnectionPath {
             State::Refused(expiry) | State::Granted(expiry) => expiry,
             _ => self.slot.activity.stall_at,
         };
-        self.slot.signal_at.filter(|&deadline| deadline > now).unwrap_or(Time::MAX).min(state_deadline)
+        let deadlines = [self.slot.signal_at, self.slot.bulk_wait_end].into_iter().flatten();
+        deadlines.filter(|&deadline| deadline > now).fold(state_deadline, Time::min)
     }
 
     /// Requests, keeps or releases a slot, and chooses the signal for the peer.
     #[inline]
     pub fn update(&mut self, transport: &mut Transport, key: SessionKey, demand: Demand, round_trip: Duration) {
+        let awaits_dial = matches!(self.slot.state, State::Granted(_) | State::Dialing(_, SlotKind::BulkDial));
+        if demand == Demand::Bulk && awaits_dial && !self.slot.is_unavailable {
+            let end = *self.slot.bulk_wait_end.get_or_insert(transport.now + CONTROL_RETRY_INTERVAL + 4 * round_trip);
+            self.slot.is_unavailable = end <= transport.now;
+        } else if self.slot.bulk_wait_end.is_some() {
+            self.slot.bulk_wait_end = None;
+        }
         if self.has_failed_bulk() {
             self.slot.bulk_backoff.update(transport.now);
         }

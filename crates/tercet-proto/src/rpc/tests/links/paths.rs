@@ -228,3 +228,14 @@ fn request_one_acknowledgement_on_a_connection_that_bulk_data_avoids() {
     assert_eq!(sent_bytes[1], sent_bytes[2], "each request has caused a record");
     network.run_until(|network| network.nodes[CLIENT].stream_bytes == 17 * MIB);
 }
+
+#[test]
+fn send_bulk_data_in_datagrams_while_a_dial_is_overdue() {
+    for (sender, receiver) in [(CLIENT, HOST), (HOST, CLIENT)] {
+        let mut network = Network::create_pair(0);
+        network.nodes[HOST].tcp = Firewall::Drop;
+        network.start_stream(sender, receiver, MIB);
+        let elapsed_ms = network.run_until(|network| network.nodes[receiver].stream_bytes == MIB);
+        assert!(elapsed_ms < 500, "sender={sender} elapsed_ms={elapsed_ms}");
+    }
+}
