@@ -15,6 +15,7 @@ were then still lost for seconds, so each end also excuses the silence of a peer
 **Cost.** Each session with a queued transfer sends one more small message every 2 s.
 
 **Limit.** A transfer whose wait was never reported counts as active. It times out if the partition and the congestion after it together last its timeout.
+`queued_downloads_survive_a_partition_before_their_wait_is_reported` is expected to fail.
 
 **Tests.** `keep_a_queued_stream_during_partitions_that_are_shorter_than_its_timeout`,
 `excuse_the_silence_of_a_peer_that_returns_only_for_a_stream_that_has_waited`, and the simulator's

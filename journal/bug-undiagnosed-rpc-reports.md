@@ -11,3 +11,7 @@ The simulator excused any failure of a restricted or revocable gift. It now excu
 forbidden, and what fails after the lifetime or the revocation. After a refusal whose payload had not arrived, it took every unknown
 streaming call for refused; it now identifies that call by its length. In 45,000 seeds that exposed
 [one early expiry](bug-gift-after-paused-handshake.md).
+
+An independent checker of recorded histories reported one violation in 1 of 15 runs, each of about 50,000 calls under faults: a call started
+1.8 s after its gift's lifetime. That history was not kept, and three more runs of its seed had none. One earlier run had a violation whose
+rule is unknown. Neither is diagnosed.

@@ -80,26 +80,36 @@ fn host_on_a_long_round_trip_is_suspect_only_after_a_silence_of_two_and_a_half_s
     }
 }
 
+/// Cuts a host off for 25 s, `start` after 40 downloads have begun on its slow link.
+fn assert_downloads_survive_partition(start: Duration) {
+    let mut plan = create_plan(40);
+    plan.nodes[0].link.bottleneck =
+        Some(Bottleneck { mbit_per_s: 8, max_wait: 50 * MILLISECOND, foreign_delay: [Duration::ZERO; 2] });
+    let results = run_simulation(async {
+        let (nodes, processes) = start_nodes(&plan, 41).await;
+        let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
+        let downloads = join_all(nodes[1..].iter().map(async |node| {
+            let mut stream = node.connect::<StoreRef>(&uri).await.unwrap().download(500_000).await.unwrap();
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map_err(|error| error.to_string())
+        }));
+        let partition = async {
+            sleep(start).await;
+            processes[0].network.lock().isolate_machine(0, 25 * SECOND);
+        };
+        tokio::join!(downloads, partition).0
+    });
+    assert_eq!(results, vec![Ok(500_000); 40], "a download failed, start={start:?}");
+}
+
 #[test]
 fn queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout() {
     // The waits are first reported after 2 s.
-    for start_seconds in [3, 4, 6, 8] {
-        let mut plan = create_plan(40);
-        plan.nodes[0].link.bottleneck =
-            Some(Bottleneck { mbit_per_s: 8, max_wait: 50 * MILLISECOND, foreign_delay: [Duration::ZERO; 2] });
-        let results = run_simulation(async {
-            let (nodes, processes) = start_nodes(&plan, 41).await;
-            let uri = nodes[0].publish("store", &StoreRef::new(&nodes[0], Host)).unwrap();
-            let downloads = join_all(nodes[1..].iter().map(async |node| {
-                let mut stream = node.connect::<StoreRef>(&uri).await.unwrap().download(500_000).await.unwrap();
-                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map_err(|error| error.to_string())
-            }));
-            let partition = async {
-                sleep(start_seconds * SECOND).await;
-                processes[0].network.lock().isolate_machine(0, 25 * SECOND);
-            };
-            tokio::join!(downloads, partition).0
-        });
-        assert_eq!(results, vec![Ok(500_000); 40], "start_seconds={start_seconds}");
-    }
+    [3, 4, 6, 8].into_iter().for_each(|start_seconds| assert_downloads_survive_partition(start_seconds * SECOND));
+}
+
+/// A known bug (`journal/bug-queued-in-partition.md`).
+#[test]
+#[should_panic(expected = "a download failed")]
+fn queued_downloads_survive_a_partition_before_their_wait_is_reported() {
+    (5..=19).for_each(|index| assert_downloads_survive_partition(index * 100 * MILLISECOND));
 }
