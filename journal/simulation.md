@@ -141,7 +141,7 @@ could shift a promise's results by one call, which this target would not have no
 ## A chain with 17 revokers
 
 Seed 3099675 passed a reference along seven gifts with up to three revokers each, and the host refused the last one, as documented. The
-check did not know that limit. It now excuses a handoff whose chain has more than 16 distinct revokers, and no other.
+check did not know that limit. It now excuses a handoff whose chain, with the calls that it depends on, has more than 16 distinct revokers.
 
 ## An early expiry between clocks of 50% and 200%
 

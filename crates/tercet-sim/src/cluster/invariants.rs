@@ -221,19 +221,22 @@ fn short_pauses_leave_half_of_a_full_link() {
 
 #[test]
 fn varying_delay_fails_no_gift_on_a_full_link() {
-    let outcomes = Load::new(10, create_link(20, 5, [12, 50])).run_both_directions();
-    assert!(outcomes.iter().all(|outcome| outcome.error_count == 0), "{outcomes:?}");
+    let outcomes @ [outgoing, incoming] = &Load::new(10, create_link(20, 5, [12, 50])).run_both_directions();
+    assert_eq!(outgoing.error_count + incoming.error_count, 0, "{outcomes:?}");
+    assert!(outgoing.mbit_per_s >= 6.5 && incoming.mbit_per_s >= 8.0, "{outcomes:?}");
 }
 
 /// A known bug (`journal/bug-varying-delay-rate.md`). Without any schedule, the simulated TCP gets about 10 Mbit/s of this link.
 #[test]
-#[should_panic(expected = "expected no error and 8 Mbit/s")]
+#[should_panic(expected = "the mean outgoing rate is")]
 fn varying_delay_leaves_most_of_the_unscheduled_rate() {
-    for seed_offset in 0..10 {
+    let rates = (0..10).map(|seed_offset| {
         let mut load = Load::new(10, create_link(20, 5, [12, 50]));
         load.plan.seed += seed_offset;
-        load.assert_success(8.0);
-    }
+        run_simulation(load.run(true)).mbit_per_s
+    });
+    let mean = rates.sum::<f64>() / 10.0;
+    assert!(mean >= 8.8, "the mean outgoing rate is {mean} Mbit/s");
 }
 
 #[test]

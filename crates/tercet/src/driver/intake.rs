@@ -205,6 +205,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a light source has lost a datagram")]
+    fn light_source_at_the_onset_keeps_its_datagrams() {
+        let mut intake = Intake::default();
+        for elapsed in (0..8).map(|index| Duration::from_millis(300 * index)) {
+            assert!(admit_old_datagram(&mut intake, 1, elapsed), "a light source has lost a datagram");
+        }
+    }
+
+    #[test]
     fn iteration_after_a_discard_admits_few_young_datagrams_of_busy_sources() {
         let mut intake = Intake::default();
         while admit_old_datagram(&mut intake, 1, Duration::ZERO) {}
