@@ -5,7 +5,8 @@ failed as invalid after 13 s of its 30 s.
 
 **Cause.** The host assumed that a giver issues nothing after half a lease of silence.
 
-**Fix.** After a reset, the host keeps the giver's references for `certificate_ttl` from that moment.
+**Fix.** After a reset, the host keeps the giver's references for `certificate_ttl` from that moment, or from the end of the lease
+if that is earlier ([reclaim-after-restart](bug-reclaim-after-restart.md)).
 
 After the expiry of the lease, they stay for as long, but *dormant*: they keep their rights and their order, and no longer keep their
 objects alive. A certificate then works if anything else holds its object, as a publication or another holder does. The cost is that an

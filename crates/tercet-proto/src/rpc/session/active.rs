@@ -150,7 +150,8 @@ impl ActiveSession<'_> {
             ReferenceError::Session(SessionError::LeaseExpired { .. }) => {
                 compute_last_issue(self.context.config(), self.context.link.last_arrival())
             }
-            _ => self.context.now(),
+            // A restarted peer may answer only a final ping, which is sent after the lease.
+            _ => self.context.link.last_arrival() + self.context.config().lease_duration,
         };
         self.context.link.release();
         self.end(error, last_issue);

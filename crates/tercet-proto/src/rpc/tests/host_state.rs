@@ -341,6 +341,28 @@ fn honor_a_certificate_that_a_giver_issued_in_a_partition_before_its_lease_expir
     assert_eq!(redeem_certificate_from_partition(false, true), ReferenceState::Healthy);
 }
 
+#[test]
+fn drop_the_object_of_a_dead_holder_within_the_lease_and_one_ttl_whenever_it_restarts() {
+    let config = Config::default();
+    for restart_s in [0, 25, 45, 62, 66, 69, 75] {
+        let mut network = Network::new(&config);
+        let (_, object) = network.endpoints[HOST].create_object(Default::default());
+        let uri = network.endpoints[HOST].publish("object", object.into()).unwrap();
+        network.endpoints[HOST].reference(object).release();
+        let reference = network.endpoints[CALLER].connect(&uri);
+        network.run_for(20 * SECOND);
+        network.start_call(reference, OutgoingCall::default());
+        network.answer_requests(HOST);
+        network.endpoints[HOST].unpublish("object");
+        network.isolated = Some(CALLER);
+        network.run_for(restart_s * SECOND);
+        network.restart_node(CALLER, CALLER as u8);
+        network.isolated = None;
+        network.run_for(config.lease_duration + config.certificate_ttl + SECOND - restart_s * SECOND);
+        assert_eq!(network.endpoints[HOST].statistics().object_count, 0, "restart_s = {restart_s}");
+    }
+}
+
 /// A known limit (`journal/bug-certificate-of-cut-giver.md`).
 #[test]
 #[should_panic(expected = "Failed(InvalidCertificate)")]
