@@ -4,7 +4,8 @@ Found by a model that reviewed [bug-search-asks-every-shard.md](bug-search-asks-
 
 **Cause.** The gateway never saw the shorter list, and kept that shard's inventory from before it.
 
-**Fix.** After 2 s without a check of its list, a gateway forgets all inventories.
+**Fix.** After 2 s without a check of its list, a gateway forgets all inventories. The leases of
+[bug-cut-off-gateway.md](bug-cut-off-gateway.md) have since replaced that rule.
 
 **Cost.** Each shard then scans again, and one that is down can hold any key.
 

@@ -15,10 +15,7 @@ cannot be ordered, so they are a miss.
 
 **Cost.** A lookup costs three calls or more, and needs all of them. A result is synchronized on three disks instead of one.
 
-**Open.** The older result returns if every shard with the replacement is removed or restored. No fix is possible in the cluster: its files
-are then exactly those of a cluster in which the replacement was never written. Treating every restored file as damaged would need a mark
-that no copy preserves, which a snapshot does, and would discard the cache with each restore.
-`replaced_record_does_not_return_when_every_shard_is_restored` is expected to fail.
+For the removal or restore of every shard with the replacement, see [bug-restored-result.md](bug-restored-result.md).
 
 **Tests.** `tests/cluster/records.rs`, `slow_execution_does_not_replace_a_later_result` and
 `results_of_earlier_releases_are_found_and_can_be_replaced`.

@@ -28,6 +28,7 @@ use crate::{
 };
 
 const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
+const MAX_CACHED_VERSIONS: NonZeroUsize = NonZeroUsize::new(1 << 18).unwrap();
 const MAX_CACHED_CONTENTS: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 const MAX_CACHED_CONTENT_BYTES: usize = 4096;
 /// Keeps a call of `find` far below `max_message_bytes`.
@@ -50,6 +51,8 @@ pub struct Client {
     unreachable_shard_ids: Mutex<HashSet<NodeId>>,
     /// The shard on which each blob was last seen.
     locations: Mutex<LruCache<Digest, NodeId>>,
+    /// The highest version that was seen of each record. A lower one shows that shards were rolled back or removed.
+    record_versions: Mutex<LruCache<Digest, u64>>,
     /// Small blobs that were recently uploaded or downloaded.
     contents: Mutex<LruCache<Digest, Bytes>>,
 }
@@ -87,6 +90,7 @@ impl Client {
             schedulers,
             unreachable_shard_ids: Mutex::default(),
             locations: locations.into(),
+            record_versions: LruCache::sparse(MAX_CACHED_VERSIONS).into(),
             contents: contents.into(),
         }
     }

@@ -1,33 +1,44 @@
 //! A shard's reports of its misplaced files: those for which it is no candidate in a client's list of shards.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use tercet::{Context, Health, Node, NodeId};
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout_at},
+};
 
 use crate::{BuildError, Result, placement::is_candidate, store::Store};
 
 /// The number of distinct fingerprints. A search asks about one more shard for this many misplaced files.
 pub const FINGERPRINT_COUNT: u32 = 1 << 20;
-/// Stands among the fingerprints once the shard's disk has refused a write. Clients then write to later shards.
-pub const REFUSAL_MARK: u32 = FINGERPRINT_COUNT;
-/// A subscriber that delays a write for this long loses its subscription.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For this long after a report, the shard confirms no misplaced file that the subscriber has not acknowledged.
+const LEASE_DURATION: Duration = Duration::from_secs(3);
+/// The subscriber's lease is shorter by this, since the clocks can differ in rate.
+const CLOCK_MARGIN: Duration = Duration::from_millis(50);
+/// The longest interval between two reports.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One client's subscription to the misplaced files of one shard process.
 #[tercet::interface]
 pub trait Subscription {
-    /// Acknowledges the previous result, and returns the fingerprints of further misplaced files.
+    /// Acknowledges the previous report, and returns the next. After an error, the client must subscribe again.
     ///
-    /// The first call returns those of all such files, and each later one waits for a new one.
-    async fn read_fingerprints(&self, context: Context) -> Result<BTreeSet<u32>, BuildError>;
+    /// The first call reports all misplaced files, and each later one waits briefly for a new one.
+    async fn read_fingerprints(&self, context: Context) -> Result<Report, BuildError>;
+}
+
+/// The result of [`Subscription::read_fingerprints`].
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// Those of the misplaced files that no earlier report has had.
+    pub fingerprints: BTreeSet<u32>,
+    /// For this long from the start of the call, the reports so far include every confirmed misplaced file.
+    pub lease_duration: Duration,
 }
 
 /// Returns the fingerprint of the blob or record whose digest has `hash`.
@@ -36,13 +47,11 @@ pub fn compute_fingerprint(hash: &[u8; 32]) -> u32 {
 }
 
 /// The subscribers of one shard.
-#[derive(Clone, Default)]
-pub struct Subscribers(Arc<Mutex<Registry>>);
-
-#[derive(Default)]
-struct Registry {
-    subscribers: Vec<Weak<Subscriber>>,
-    has_refused_write: bool,
+#[derive(Clone)]
+pub struct Subscribers {
+    entries: Arc<Mutex<Vec<Arc<Subscriber>>>>,
+    /// The end of the leases that the shard's previous process has granted.
+    previous_lease_end: Instant,
 }
 
 struct Subscriber {
@@ -54,47 +63,47 @@ struct Subscriber {
 #[derive(Default)]
 struct Queue {
     unsent_fingerprints: BTreeSet<u32>,
-    /// The number of results of `read_fingerprints`. Until the first, the client asks this shard for every key.
+    /// The number of reports. Until the first, the client asks this shard for every key.
     sent_count: u64,
     acknowledged_count: u64,
+    report_time: Option<Instant>,
     is_closed: bool,
 }
 
 impl Subscribers {
+    /// `is_restart` is false only if no earlier process has had the shard's key.
+    pub fn new(is_restart: bool) -> Self {
+        let delay = if is_restart { LEASE_DURATION } else { Duration::ZERO };
+        Self { entries: Arc::default(), previous_lease_end: Instant::now() + delay }
+    }
+
     /// Creates the subscription of a client whose list is `shard_ids`.
     pub fn add_subscriber(&self, node: &Node, store: Store, shard_ids: Vec<NodeId>) -> SubscriptionRef {
         let subscriber = Arc::new(Subscriber { own_id: node.id(), shard_ids, queue: watch::Sender::default() });
-        let mut registry = self.0.lock();
-        registry.subscribers.retain(|subscriber| subscriber.strong_count() > 0);
-        registry.subscribers.push(Arc::downgrade(&subscriber));
-        subscriber
-            .queue
-            .send_modify(|queue| queue.unsent_fingerprints.extend(registry.has_refused_write.then_some(REFUSAL_MARK)));
+        self.prune_entries().push(subscriber.clone());
         SubscriptionRef::new(node, StoreSubscription { store, subscriber })
     }
 
-    /// Returns the `result` of a write, once each subscriber for which the file of `hash` is misplaced knows of it.
+    /// Returns once each client for which the file of `hash` is misplaced knows of it, or has no lease without it.
     ///
     /// The file exists by now, so the scan of any later subscriber finds it.
-    pub async fn announce_write(&self, hash: &[u8; 32], result: Result<()>) -> Result<()> {
-        self.announce_refusal(result).await?;
-        let subscribers = self.list_subscribers();
+    pub async fn announce_write(&self, hash: &[u8; 32]) {
+        let subscribers = self.prune_entries().clone();
         let recipients = subscribers.iter().filter(|subscriber| subscriber.is_misplaced(hash));
         join_all(recipients.map(|subscriber| subscriber.send_fingerprint(compute_fingerprint(hash)))).await;
-        Ok(())
-    }
-
-    /// Returns `result`. If it is a failure of the disk, every subscriber learns of that first.
-    pub async fn announce_refusal(&self, result: Result<()>) -> Result<()> {
-        if let Err(BuildError::Io(_)) = result {
-            self.0.lock().has_refused_write = true;
-            join_all(self.list_subscribers().iter().map(|subscriber| subscriber.send_fingerprint(REFUSAL_MARK))).await;
+        if Instant::now() < self.previous_lease_end {
+            sleep_until(self.previous_lease_end).await;
         }
-        result
     }
 
-    fn list_subscribers(&self) -> Vec<Arc<Subscriber>> {
-        self.0.lock().subscribers.iter().filter_map(Weak::upgrade).collect()
+    /// Returns the subscribers that still have a subscription or a lease.
+    fn prune_entries(&self) -> MutexGuard<'_, Vec<Arc<Subscriber>>> {
+        let mut entries = self.entries.lock();
+        entries.retain(|entry| {
+            let queue = entry.queue.borrow();
+            !queue.is_closed || queue.report_time.is_some_and(|time| time.elapsed() < LEASE_DURATION)
+        });
+        entries
     }
 }
 
@@ -104,19 +113,16 @@ impl Subscriber {
     }
 
     async fn send_fingerprint(&self, fingerprint: u32) {
-        let (mut receiver, mut sent_count) = (self.queue.subscribe(), 0);
+        let (mut receiver, mut sent_count, mut report_time) = (self.queue.subscribe(), 0, None);
         self.queue.send_modify(|queue| {
             queue.unsent_fingerprints.insert(fingerprint);
-            sent_count = queue.sent_count;
+            (sent_count, report_time) = (queue.sent_count, queue.report_time);
         });
-        let is_done = |queue: &Queue| sent_count == 0 || queue.acknowledged_count > sent_count || queue.is_closed;
-        if tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, receiver.wait_for(is_done)).await.is_err() {
-            self.close_queue();
+        // Any later lease comes with the fingerprint.
+        if let Some(time) = report_time {
+            _ = timeout_at(time + LEASE_DURATION, receiver.wait_for(|queue| queue.acknowledged_count > sent_count))
+                .await;
         }
-    }
-
-    fn close_queue(&self) {
-        self.queue.send_modify(|queue| queue.is_closed = true);
     }
 }
 
@@ -126,15 +132,18 @@ struct StoreSubscription {
 }
 
 impl Subscription for StoreSubscription {
-    async fn read_fingerprints(&self, context: Context) -> Result<BTreeSet<u32>> {
-        let (subscriber, queue) = (self.subscriber.clone(), &self.subscriber.queue);
+    async fn read_fingerprints(&self, context: Context) -> Result<Report> {
+        let (subscriber, queue, start) = (self.subscriber.clone(), &self.subscriber.queue, Instant::now());
         queue.send_modify(|queue| queue.acknowledged_count = queue.sent_count);
+        let report_time = queue.borrow().report_time;
         let find_fingerprints = async {
-            if queue.borrow().sent_count == 0 {
+            let Some(time) = report_time else {
                 let select_file = move |hash| subscriber.is_misplaced(&hash).then(|| compute_fingerprint(&hash));
                 return self.store.scan_files(select_file).await;
-            }
-            _ = queue.subscribe().wait_for(|queue| queue.is_closed || !queue.unsent_fingerprints.is_empty()).await;
+            };
+            let mut receiver = queue.subscribe();
+            _ = timeout_at(time + RENEWAL_INTERVAL, receiver.wait_for(|queue| !queue.unsent_fingerprints.is_empty()))
+                .await;
             Ok(BTreeSet::new())
         };
         let mut fingerprints = tokio::select! {
@@ -143,18 +152,18 @@ impl Subscription for StoreSubscription {
             // The call of a client that has died must not delay the shutdown.
             () = wait_for_drain(context.node()) => return Err(BuildError::Cancelled),
         };
-        let mut is_closed = false;
+        let now = Instant::now();
         queue.send_modify(|queue| {
             fingerprints.append(&mut queue.unsent_fingerprints);
-            (queue.sent_count, is_closed) = (queue.sent_count + 1, queue.is_closed);
+            (queue.sent_count, queue.report_time) = (queue.sent_count + 1, Some(now));
         });
-        if is_closed { Err(BuildError::Cancelled) } else { Ok(fingerprints) }
+        Ok(Report { fingerprints, lease_duration: now - start + LEASE_DURATION - CLOCK_MARGIN })
     }
 }
 
 impl Drop for StoreSubscription {
     fn drop(&mut self) {
-        self.subscriber.close_queue();
+        self.subscriber.queue.send_modify(|queue| queue.is_closed = true);
     }
 }
 

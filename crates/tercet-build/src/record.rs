@@ -1,7 +1,9 @@
 //! A record, and the format of its file.
 //!
-//! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, and the content. Releases 0.1.0
-//! and 0.2.0 stored only the content.
+//! The file holds [`MAGIC`], a BLAKE3 checksum, the version in little-endian order, its own [`FileId`], and the content.
+//! Releases 0.1.0 and 0.2.0 stored only the content.
+
+use std::{fs::File, io, os::unix::fs::MetadataExt, time::SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tercet::Bytes;
@@ -9,7 +11,10 @@ use tercet::Bytes;
 use crate::Digest;
 
 /// No Protocol Buffers message starts with a zero byte, so no earlier release's file does.
-const MAGIC: &[u8; 16] = b"\0tercet record 1";
+const MAGIC: &[u8; 16] = b"\0tercet record 2";
+
+/// A file's inode number and creation time. A rename preserves them, and a copy does not.
+pub(crate) type FileId = [u8; 16];
 
 /// A value that a later one can replace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,28 +34,32 @@ pub enum RecordCopy {
     Damaged,
     /// A file with this record.
     Intact(Record),
+    /// A copy of such a file, as from a backup. The shard can have had a later record.
+    Restored(Record),
 }
 
 impl Record {
     /// Returns the content of the file of `key`.
-    pub(crate) fn encode_file(&self, key: Digest) -> Bytes {
-        let body = [&self.version.to_le_bytes()[..], &self.content].concat();
+    pub(crate) fn encode_file(&self, key: Digest, file_id: FileId) -> Bytes {
+        let body = [&self.version.to_le_bytes()[..], &file_id, &self.content].concat();
         [&MAGIC[..], &compute_checksum(key, &body), &body].concat().into()
     }
 }
 
 impl RecordCopy {
     /// Parses the content of the file of `key`.
-    pub(crate) fn decode_file(key: Digest, file: Bytes) -> Self {
+    pub(crate) fn decode_file(key: Digest, file_id: FileId, file: Bytes) -> Self {
         let parse_record = || {
             let (checksum, body) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
-            let (version, content) = body.split_first_chunk().filter(|_| *checksum == compute_checksum(key, body))?;
-            Some(Record { version: u64::from_le_bytes(*version), content: file.slice_ref(content) })
+            let (version, rest) = body.split_first_chunk().filter(|_| *checksum == compute_checksum(key, body))?;
+            let (original_id, content) = rest.split_first_chunk()?;
+            let record = Record { version: u64::from_le_bytes(*version), content: file.slice_ref(content) };
+            Some(if *original_id == file_id { Self::Intact(record) } else { Self::Restored(record) })
         };
         // Either part of the magic number identifies the format if the other is damaged.
         match file.split_first() {
             Some((1.., rest)) if !rest.starts_with(&MAGIC[1..]) => Self::Intact(Record { version: 0, content: file }),
-            _ => parse_record().map_or(Self::Damaged, Self::Intact),
+            _ => parse_record().unwrap_or(Self::Damaged),
         }
     }
 
@@ -59,13 +68,20 @@ impl RecordCopy {
         self.as_record().is_some_and(|record| record.version > 0)
     }
 
-    /// Returns the record of an intact copy.
+    /// Returns the record of an undamaged copy.
     pub(crate) fn as_record(&self) -> Option<&Record> {
         match self {
-            Self::Intact(record) => Some(record),
+            Self::Intact(record) | Self::Restored(record) => Some(record),
             Self::Absent | Self::Damaged => None,
         }
     }
+}
+
+/// Returns the ID of `file`. Not every file system has creation times.
+pub(crate) fn read_file_id(file: &File) -> io::Result<FileId> {
+    let metadata = file.metadata()?;
+    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+    Ok((creation_time.unwrap_or_default().as_nanos() << 64 | u128::from(metadata.ino())).to_le_bytes())
 }
 
 fn compute_checksum(key: Digest, body: &[u8]) -> [u8; 32] {
@@ -81,14 +97,15 @@ mod tests {
     fn every_truncation_and_flipped_bit_is_detected() {
         let [key, other_key] = [b"a", b"b"].map(|name| Digest::hash_bytes(HashFunction::Sha256, name));
         let record = Record { version: 7, content: "content".into() };
-        let file = record.encode_file(key);
-        assert_eq!(RecordCopy::decode_file(key, file.clone()), RecordCopy::Intact(record));
-        assert_eq!(RecordCopy::decode_file(other_key, file.clone()), RecordCopy::Damaged);
+        let file_id = [1; 16];
+        let file = record.encode_file(key, file_id);
+        assert_eq!(RecordCopy::decode_file(key, file_id, file.clone()), RecordCopy::Intact(record));
+        assert_eq!(RecordCopy::decode_file(other_key, file_id, file.clone()), RecordCopy::Damaged);
         for bit in 0..file.len() * 8 {
             let mut flipped_file = file.to_vec();
             flipped_file[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(RecordCopy::decode_file(key, flipped_file.into()), RecordCopy::Damaged, "{bit}");
-            assert_eq!(RecordCopy::decode_file(key, file.slice(..bit / 8)), RecordCopy::Damaged, "{bit}");
+            assert_eq!(RecordCopy::decode_file(key, file_id, flipped_file.into()), RecordCopy::Damaged, "{bit}");
+            assert_eq!(RecordCopy::decode_file(key, file_id, file.slice(..bit / 8)), RecordCopy::Damaged, "{bit}");
         }
     }
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tercet::{ByteStream, Context, Node, NodeId, Remote};
 use tokio::sync::{Semaphore, SetOnce};
 
-pub use crate::inventory::{Subscription, SubscriptionRef};
+pub use crate::inventory::{Report, Subscription, SubscriptionRef};
 use crate::{
     Blob, BuildError, Digest, JobId, JobResult, Record, RecordCopy, Result, inventory::Subscribers, store::Store,
 };
@@ -90,15 +90,20 @@ struct JobState {
 }
 
 impl DiskShard {
-    /// Opens or creates the shard in `directory`.
+    /// Opens or creates the shard in `directory`. It confirms no write until the leases of a previous process have ended.
     pub fn open(directory: &Path) -> io::Result<Self> {
         let retention_budget = Arc::new(Semaphore::new(MAX_RETAINED_BYTES));
         Ok(Self {
             store: Store::open(directory)?,
-            subscribers: Subscribers::default(),
+            subscribers: Subscribers::new(true),
             jobs: Mutex::default(),
             retention_budget,
         })
+    }
+
+    /// Confirms writes from the start. That is correct only if no earlier process has had the node's key.
+    pub(crate) fn skip_start_delay(&mut self) {
+        self.subscribers = Subscribers::new(false);
     }
 
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.
@@ -140,7 +145,7 @@ impl Shard for DiskShard {
     }
 
     async fn check_space(&self, size: u64) -> Result<()> {
-        self.subscribers.announce_refusal(self.store.check_space(size).await).await
+        self.store.check_space(size).await
     }
 
     async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
@@ -148,8 +153,9 @@ impl Shard for DiskShard {
     }
 
     async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        let result = self.store.write_record(key, record).await;
-        self.subscribers.announce_write(&key.hash, result).await
+        self.store.write_record(key, record).await?;
+        self.subscribers.announce_write(&key.hash).await;
+        Ok(())
     }
 
     async fn discard_record(&self, key: Digest, version: u64) -> Result<()> {
@@ -220,7 +226,8 @@ async fn store_blob(
     digest: Digest,
     data: ByteStream,
 ) -> Result<Blob> {
-    subscribers.announce_write(&digest.hash, store.write_blob(digest, data).await).await?;
+    store.write_blob(digest, data).await?;
+    subscribers.announce_write(&digest.hash).await;
     Ok(Blob { digest, shard: Some(context.node().id()) })
 }
 

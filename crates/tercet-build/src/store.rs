@@ -3,11 +3,10 @@
 use std::{
     collections::{BTreeSet, HashSet},
     fs::{self, File},
-    io::{self, Seek, SeekFrom},
+    io::{self, Read, Seek, SeekFrom},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -19,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
     disk::{DiskState, check_disk, describe_stall, monitor_disk},
+    record::read_file_id,
     run_blocking,
 };
 
@@ -28,8 +28,6 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
-/// Limits a scan while writes stall. Clients ask a shard for every key until its scan has ended.
-const STALLED_SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
@@ -123,28 +121,17 @@ impl Store {
         &self,
         select_file: impl Fn([u8; 32]) -> Option<u32> + Send + 'static,
     ) -> Result<BTreeSet<u32>> {
-        let (directory, mut is_stalled) = (self.directory.clone(), self.is_stalled.subscribe());
-        let (scan_lock, token) = (self.scan_lock.clone(), CancellationToken::new());
+        let (directory, token) = (self.directory.clone(), CancellationToken::new());
         let _cancel_guard = token.clone().drop_guard();
-        let scan = async {
-            let lock = scan_lock.lock_owned().await;
-            run_blocking(move || {
-                let (_lock, mut selection) = (lock, BTreeSet::new());
-                for entry in directory.read_dir()?.take_while(|_| !token.is_cancelled()) {
-                    selection.extend(entry?.file_name().to_str().and_then(parse_hash).and_then(&select_file));
-                }
-                Ok(selection)
-            })
-            .await
-        };
-        let wait_for_stall = async {
-            _ = is_stalled.wait_for(|&is_stalled| is_stalled).await;
-            tokio::time::sleep(STALLED_SCAN_TIMEOUT).await
-        };
-        tokio::select! {
-            result = scan => result,
-            () = wait_for_stall => Err(describe_stall()),
-        }
+        let lock = self.scan_lock.clone().lock_owned().await;
+        run_blocking(move || {
+            let (_lock, mut selection) = (lock, BTreeSet::new());
+            for entry in directory.read_dir()?.take_while(|_| !token.is_cancelled()) {
+                selection.extend(entry?.file_name().to_str().and_then(parse_hash).and_then(&select_file));
+            }
+            Ok(selection)
+        })
+        .await
     }
 
     /// Verifies the whole blob `digest`, and returns its content from `offset` on.
@@ -173,7 +160,7 @@ impl Store {
     /// Stores `data` as the blob `digest`. A stream that fails, or has another digest, stores nothing.
     pub async fn write_blob(&self, digest: Digest, data: ByteStream) -> Result<()> {
         let (store, path) = (self.clone(), self.locate_file(digest));
-        let write = async move { store.write_file(path, digest.verify_stream(data), |_| Ok(true)).await };
+        let write = async move { store.write_file(path, move |_| Ok(digest.verify_stream(data)), |_| Ok(true)).await };
         match self.abandon_if_stalled(write).await {
             Err(BuildError::Corrupt(message)) => Err(BuildError::InvalidArgument(message)),
             result => result,
@@ -192,11 +179,11 @@ impl Store {
 
     /// Stores `record` under `key`, unless a later version is there.
     pub async fn write_record(&self, key: Digest, record: Record) -> Result<()> {
-        let (store, path, data) = (self.clone(), self.locate_record(key), record.encode_file(key).into());
-        let is_replaceable = move |path: &Path| {
-            Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= record.version))
-        };
-        self.abandon_if_stalled(async move { store.write_file(path, data, is_replaceable).await }).await
+        let (store, path, version) = (self.clone(), self.locate_record(key), record.version);
+        let encode_record = move |file: &File| Ok(record.encode_file(key, read_file_id(file)?).into());
+        let is_replaceable =
+            move |path: &Path| Ok(load_record(key, path)?.as_record().is_none_or(|stored| stored.version <= version));
+        self.abandon_if_stalled(async move { store.write_file(path, encode_record, is_replaceable).await }).await
     }
 
     /// Stops reporting the record of `key`, unless it has at least `version`. A full disk can still remove it.
@@ -215,19 +202,18 @@ impl Store {
         self.abandon_if_stalled(run_blocking(discard_copy)).await
     }
 
-    /// Makes `data` the durable content of `path`, unless `is_replaceable` is false for the file that is there.
+    /// Durably replaces `path` with a new file, unless `is_replaceable` is false for the file that is there.
     async fn write_file(
         &self,
         path: PathBuf,
-        data: ByteStream,
+        create_content: impl FnOnce(&File) -> io::Result<ByteStream> + Send + 'static,
         is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
     ) -> Result<()> {
         let (store, directory) = (self.clone(), self.directory.clone());
-        let upload = run_blocking(|| {
-            Ok(tempfile::Builder::new()
-                .prefix(UPLOAD_PREFIX)
-                .rand_bytes(UPLOAD_SUFFIX_LENGTH)
-                .tempfile_in(directory)?)
+        let (data, upload) = run_blocking(|| {
+            let mut builder = tempfile::Builder::new();
+            let upload = builder.prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(directory)?;
+            Ok((create_content(upload.as_file())?, upload))
         })
         .await?;
         data.write_to_file(upload.as_file().try_clone()?).await?;
@@ -306,11 +292,15 @@ fn is_upload_name(name: &str) -> bool {
 }
 
 fn load_record(key: Digest, path: &Path) -> io::Result<RecordCopy> {
-    match fs::read(path) {
-        Ok(file) => Ok(RecordCopy::decode_file(key, file.into())),
+    let decode_file = |mut file: File| {
+        let mut content = Vec::new();
+        file.read_to_end(&mut content)?;
+        Ok(RecordCopy::decode_file(key, read_file_id(&file)?, content.into()))
+    };
+    match File::open(path).and_then(decode_file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(RecordCopy::Absent),
         Err(error) if is_file_unreadable(&error) => Ok(RecordCopy::Damaged),
-        Err(error) => Err(error),
+        result => result,
     }
 }
 
@@ -326,6 +316,8 @@ fn is_file_unreadable(error: &io::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[tokio::test]
@@ -336,7 +328,7 @@ mod tests {
         let ((start_sender, start), (end_sender, end)) =
             (tokio::sync::oneshot::channel(), std::sync::mpsc::channel::<()>());
         let block_rename = move |_: &Path| Ok(start_sender.send(()).is_ok() && end.recv().is_ok());
-        let write = store.write_file(directory.path().join("other"), tercet::Bytes::new().into(), block_rename);
+        let write = store.write_file(directory.path().join("other"), |_| Ok(tercet::Bytes::new().into()), block_rename);
         let (_, search) = tokio::join!(write, async {
             let _end_sender = end_sender;
             start.await.unwrap();
@@ -358,16 +350,6 @@ mod tests {
             tokio::time::timeout(duration, futures_util::future::join_all(writes)).await.unwrap_err();
             assert_eq!(tokio::time::timeout(15 * duration, store.find_blobs(vec![digest])).await.unwrap().unwrap(), []);
         });
-    }
-
-    #[tokio::test]
-    async fn scan_that_blocks_on_a_stalled_disk_fails() {
-        let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("0".repeat(64)), "").unwrap();
-        let (store, (_sender, receiver)) = (Store::open(directory.path()).unwrap(), std::sync::mpsc::channel());
-        store.is_stalled.send_replace(true);
-        let scan = tokio::time::timeout(Duration::from_secs(30), store.scan_files(move |_| receiver.recv().ok())).await;
-        assert!(matches!(scan, Ok(Err(BuildError::Io(_)))), "{scan:?}");
     }
 
     #[tokio::test]

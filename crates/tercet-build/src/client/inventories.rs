@@ -3,10 +3,10 @@
 //! `journal/bug-search-asks-every-shard.md` shows that these include every shard with a confirmed file.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap},
     convert::Infallible,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures_util::future::join_all;
@@ -17,17 +17,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BuildError, Digest, Result,
-    inventory::{FINGERPRINT_COUNT, REFUSAL_MARK, compute_fingerprint},
+    inventory::{FINGERPRINT_COUNT, compute_fingerprint},
     member::{get_member, wait_for_member},
-    placement::{UPDATE_INTERVAL, is_candidate, list_candidates},
+    placement::{UPDATE_INTERVAL, list_candidates},
     shard::ShardRef,
 };
 
-/// A subscription without a new file ends after this long, and its shard scans again.
+/// Limits the wait for a report, of which the first needs a scan.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_hours(24);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// A client that has not checked its list for this long can have missed one, and forgets all inventories.
-const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// What a client knows about the files of each shard.
 pub struct Inventories {
@@ -39,30 +37,23 @@ pub struct Inventories {
 struct State {
     /// The list of the current subscriptions.
     shard_ids: Arc<[NodeId]>,
-    /// The time of the last check of the list. Unlike an `Instant`, it advances while the machine is suspended.
-    check_time: Option<SystemTime>,
     inventories: HashMap<NodeId, Inventory>,
-    /// The shards whose disks have ever refused a write, which a client may then have sent to a later shard.
-    refusing_ids: HashSet<NodeId>,
 }
 
-/// A shard holds only the files for which it is a candidate among those of `shard_ids` that have refused no write,
-/// and the files in `bitmap`.
+/// While `lease` lasts, a shard has confirmed only the files for which it is a candidate, and those in `bitmap`.
 struct Inventory {
-    /// A subset of each list since the shard's last report.
-    shard_ids: Arc<[NodeId]>,
+    shard: ShardRef,
     /// Has one bit for each fingerprint, or is empty if none is set.
     bitmap: Vec<u8>,
-    status: Status,
+    lease: Lease,
 }
 
-enum Status {
-    /// The shard reports each new misplaced file for as long as this reference is healthy.
-    Subscribed(ShardRef),
-    /// The shard is asked for every key as soon as it answers, until it has scanned its files.
-    Unsubscribed,
-    /// The shard answers, but cannot scan its files. It counts as unreachable.
-    Unreadable,
+#[derive(Clone, Copy)]
+struct Lease {
+    start: Instant,
+    /// Unlike `start`, its clock advances while the machine is suspended.
+    system_start: SystemTime,
+    duration: Duration,
 }
 
 impl Inventories {
@@ -82,27 +73,13 @@ impl Inventories {
         let shard_ids = self.members.list_ids();
         let keys = Vec::from_iter(digests.iter().map(|digest| (digest, list_candidates(&digest.hash, &shard_ids))));
         let state = self.state.lock();
-        let is_list_current = *shard_ids == *state.shard_ids && !state.was_paused();
-        let is_subscribed = |inventory: &Inventory| matches!(&inventory.status, Status::Subscribed(shard) if shard.state() == ReferenceState::Healthy);
-        let subscribed_ids = HashSet::<_>::from_iter(
-            state.inventories.iter().filter(|(_, entry)| is_subscribed(entry)).map(|(id, _)| *id),
-        );
+        let is_list_current = *shard_ids == *state.shard_ids;
         let select_digests = |id| {
-            let inventory = state.inventories.get(&id).filter(|inventory| {
-                let is_readable = !matches!(inventory.status, Status::Unreadable);
-                let is_scanning = !subscribed_ids.contains(&id) && is_readable && get_member(&self.members, id).is_ok();
-                is_list_current && !is_scanning
-            });
-            // A shard without a subscription can have taken any write that the shards ahead of it may have refused.
-            let rival_ids = inventory.filter(|_| !subscribed_ids.contains(&id)).map(|inventory| {
-                let is_rival =
-                    |other_id: &NodeId| subscribed_ids.contains(other_id) && !state.refusing_ids.contains(other_id);
-                Vec::from_iter(inventory.shard_ids.iter().copied().filter(is_rival).chain([id]))
-            });
+            // Any other shard can have taken any file, from a client that still reaches it.
+            let inventory = state.inventories.get(&id).filter(|inventory| is_list_current && inventory.is_current());
             let selected_keys = keys.iter().filter(|(digest, candidate_ids)| {
                 candidate_ids.contains(&id)
                     || inventory.is_none_or(|inventory| inventory.has_fingerprint(compute_fingerprint(&digest.hash)))
-                    || rival_ids.as_ref().is_some_and(|ids| is_candidate(id, &digest.hash, ids))
             });
             (id, Vec::from_iter(selected_keys.map(|(digest, _)| **digest)))
         };
@@ -118,9 +95,9 @@ impl Inventories {
     async fn follow_shards(&self) -> Infallible {
         loop {
             let shard_ids = Arc::<[NodeId]>::from(self.members.list_ids());
-            self.state.lock().replace_list(shard_ids.clone());
+            *self.state.lock() = State { shard_ids: shard_ids.clone(), inventories: HashMap::new() };
             let wait_for_change = async {
-                while *self.members.list_ids() == *shard_ids && self.state.lock().record_check() {
+                while *self.members.list_ids() == *shard_ids {
                     sleep(UPDATE_INTERVAL).await;
                 }
             };
@@ -141,10 +118,7 @@ impl Inventories {
             if let Ok(shard) = wait_for_member(&self.members, id).await {
                 let Err(error) = self.read_reports(id, shard, shard_ids).await;
                 tracing::debug!(%id, %error, "the subscription to a shard's misplaced files has ended");
-                if let Some(inventory) = self.state.lock().inventories.get_mut(&id) {
-                    let is_unreadable = matches!(error, BuildError::Io(_));
-                    inventory.status = if is_unreadable { Status::Unreadable } else { Status::Unsubscribed };
-                }
+                self.state.lock().inventories.remove(&id);
             }
             earliest_retry.await;
         }
@@ -154,14 +128,15 @@ impl Inventories {
     async fn read_reports(&self, id: NodeId, shard: ShardRef, shard_ids: &Arc<[NodeId]>) -> Result<Infallible> {
         let apply_reports = async {
             let subscription = shard.subscribe(shard_ids.to_vec()).await?.with_timeout(SUBSCRIPTION_TIMEOUT);
-            let status = Status::Subscribed(shard.clone());
-            let mut new_inventory = Some(Inventory { shard_ids: shard_ids.clone(), bitmap: Vec::new(), status });
             loop {
-                let fingerprints = subscription.read_fingerprints().cancel_on_drop().await??;
-                let mut state = self.state.lock();
-                state.inventories.extend(new_inventory.take().map(|inventory| (id, inventory)));
-                state.inventories.entry(id).and_modify(|inventory| inventory.add_fingerprints(&fingerprints));
-                state.refusing_ids.extend(fingerprints.contains(&REFUSAL_MARK).then_some(id));
+                let (start, system_start) = (Instant::now(), SystemTime::now());
+                let report = subscription.read_fingerprints().cancel_on_drop().await??;
+                let (lease, mut state) =
+                    (Lease { start, system_start, duration: report.lease_duration }, self.state.lock());
+                let create_inventory = || Inventory { shard: shard.clone(), bitmap: Vec::new(), lease };
+                let inventory = state.inventories.entry(id).or_insert_with(create_inventory);
+                inventory.add_fingerprints(&report.fingerprints);
+                inventory.lease = lease;
             }
         };
         // A suspect shard keeps its subscription, since a scan is expensive.
@@ -183,34 +158,13 @@ impl Inventories {
     }
 }
 
-impl State {
-    fn was_paused(&self) -> bool {
-        !self.check_time.is_some_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed < MAX_PAUSE))
-    }
-
-    /// Records a check of the list. Returns false if it follows a pause.
-    fn record_check(&mut self) -> bool {
-        let was_paused = self.was_paused();
-        if was_paused {
-            self.inventories.clear();
-        }
-        self.check_time = Some(SystemTime::now());
-        !was_paused
-    }
-
-    fn replace_list(&mut self, shard_ids: Arc<[NodeId]>) {
-        self.record_check();
-        self.inventories.retain(|id, _| shard_ids.binary_search(id).is_ok());
-        for inventory in self.inventories.values_mut() {
-            inventory.shard_ids =
-                inventory.shard_ids.iter().copied().filter(|id| shard_ids.binary_search(id).is_ok()).collect();
-            inventory.status = Status::Unsubscribed;
-        }
-        self.shard_ids = shard_ids;
-    }
-}
-
 impl Inventory {
+    fn is_current(&self) -> bool {
+        let Lease { start, system_start, duration } = self.lease;
+        let elapsed = start.elapsed().max(system_start.elapsed().unwrap_or_default());
+        elapsed < duration && self.shard.state() == ReferenceState::Healthy
+    }
+
     fn add_fingerprints(&mut self, fingerprints: &BTreeSet<u32>) {
         for fingerprint in fingerprints.range(..FINGERPRINT_COUNT) {
             self.bitmap.resize(FINGERPRINT_COUNT as usize / 8, 0);

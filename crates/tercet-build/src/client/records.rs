@@ -45,26 +45,42 @@ impl Client {
     pub(crate) async fn look_up_record(&self, key: Digest) -> Result<RecordLookup> {
         // The clock orders a record after those on shards that are not listed now.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        // A write that ends during the lookup need not be in it.
+        let min_version = self.record_versions.lock().get(&key).copied().unwrap_or(0);
         let (holder_ids, copies): (Vec<_>, Vec<_>) =
             self.read_copies(key).await?.into_iter().filter(|(_, copy)| *copy != RecordCopy::Absent).unzip();
         let latest = copies.iter().filter_map(RecordCopy::as_record).max_by_key(|record| record.version);
         let is_certain = |latest: &&Record| {
             // A record without a version can be the latest, if it was written after a downgrade.
             let is_superseded = |record: &Record| (1..latest.version).contains(&record.version) || record == *latest;
-            copies.iter().all(|copy| copy.as_record().is_some_and(is_superseded))
+            let is_original = |copy: &RecordCopy| matches!(copy, RecordCopy::Intact(record) if record == *latest);
+            latest.version >= min_version
+                && copies.iter().any(is_original)
+                && copies.iter().all(|copy| copy.as_record().is_some_and(is_superseded))
         };
+        let max_version = latest.map_or(0, |record| record.version).max(min_version);
+        self.cache_version(key, max_version);
         Ok(RecordLookup {
             key,
             content: latest.filter(is_certain).map(|record| record.content.clone()),
             holder_ids,
-            next_version: latest.map_or(0, |record| record.version).saturating_add(1).max(now),
+            next_version: max_version.saturating_add(1).max(now),
         })
     }
 
     /// Stores `content` in place of what `lookup` found. A record from a later lookup takes precedence over it.
     pub(crate) async fn replace_record(&self, lookup: &RecordLookup, content: Bytes) -> Result<()> {
         let record = Record { version: lookup.next_version, content };
-        retry_operation(|| self.write_copies(lookup, &record)).await
+        retry_operation(|| self.write_copies(lookup, &record)).await?;
+        self.cache_version(lookup.key, record.version);
+        Ok(())
+    }
+
+    fn cache_version(&self, key: Digest, version: u64) {
+        let mut versions = self.record_versions.lock();
+        if version > versions.peek(&key).copied().unwrap_or(0) {
+            versions.put(key, version);
+        }
     }
 
     /// Returns the answer of each shard that can hold the record of `key`.

@@ -50,7 +50,7 @@ impl Fixture {
         Self::start_commands(shard_count, tempfile::tempdir().unwrap(), ignore_signal).await
     }
 
-    async fn start_commands(shard_count: u16, directory: TempDir, create_command: fn(&str) -> Command) -> Self {
+    pub async fn start_commands(shard_count: u16, directory: TempDir, create_command: fn(&str) -> Command) -> Self {
         let [shard_count, worker_count, scheduler_count] = [shard_count, 2, 1].map(|count| count.try_into().unwrap());
         let size = ClusterSize { shard_count, worker_count, scheduler_count };
         let cluster = Cluster::start(directory.path(), size, create_command).await.unwrap();
@@ -150,5 +150,29 @@ impl BlockedJob {
 
     pub fn unblock(&self) {
         fs::remove_file(self.directory.path().join("blocked")).unwrap();
+    }
+}
+
+/// Returns the file of the record of `key` on a shard of the cluster in `directory`.
+pub fn locate_shard_record(directory: &Path, shard_index: usize, key: Digest) -> PathBuf {
+    directory.join(format!("shard-{shard_index}/sha256-{}.{}.record", hex::encode(key.hash), key.size))
+}
+
+/// The files of one record on several shards. Like a snapshot of their disks, it preserves the inodes.
+pub struct RecordSnapshot(Vec<PathBuf>);
+
+impl RecordSnapshot {
+    pub fn create(directory: &Path, shard_indices: Range<usize>, key: Digest) -> Self {
+        let paths = Vec::from_iter(shard_indices.map(|index| locate_shard_record(directory, index, key)));
+        for path in paths.iter().filter(|path| path.exists()) {
+            fs::hard_link(path, path.with_file_name("snapshot")).unwrap();
+        }
+        Self(paths)
+    }
+
+    pub fn restore_files(self) {
+        for path in self.0 {
+            fs::rename(path.with_file_name("snapshot"), &path).or_else(|_| fs::remove_file(path)).unwrap();
+        }
     }
 }

@@ -2,10 +2,11 @@ use std::time::Duration;
 
 use tercet::{Bytes, CallError, Node, ReferenceError, RejectReason, Remote, ReplicaSet};
 use tercet_build::{
-    BuildError, EntryKind, Job, JobPath, JobResult,
+    BuildError, Entry, EntryKind, Job, JobPath, JobResult,
     cluster::list_uri_files,
     role::load_uris,
     scheduler::{LeastLoadScheduler, SchedulerRef},
+    shard::ShardRef,
     worker::{Assignment, Worker, WorkerRef},
 };
 use tokio::sync::mpsc;
@@ -130,6 +131,23 @@ async fn output_can_be_behind_an_input_link() {
     );
     let outputs = client.execute_job(&job).await.unwrap().result.outputs;
     assert_eq!(outputs[0].blob().unwrap().digest, hash_text("a"));
+}
+
+#[tokio::test]
+async fn shard_keeps_a_small_result_but_not_one_beyond_its_bound() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    let mut result = client.execute_job(&create_job("true", Vec::new(), &[])).await.unwrap().result;
+    let node = Node::builder().start().await.unwrap();
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
+    // An entry is far larger in memory than in a message, so one result can exceed the bound.
+    result.outputs = vec![create_entry("a", EntryKind::Directory); (33 << 20) / size_of::<Entry>()];
+    shard.open_output(1).await.unwrap().commit(result.clone()).timeout(Duration::from_mins(5)).await.unwrap();
+    // The release of the output can still be on its way. The result would otherwise be kept for 60 s.
+    let wait_for_release = async { while shard.has_worker(1).await.unwrap().unwrap() {} };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_release).await.unwrap();
+    shard.open_output(2).await.unwrap().commit(JobResult { outputs: Vec::new(), ..result }).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(shard.has_worker(2).await.unwrap().unwrap());
 }
 
 #[tokio::test]

@@ -2,15 +2,18 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
 };
 
 use futures_util::{future::join_all, stream};
 use rustix::process::{Resource, Signal};
 use tercet::{ByteStream, Bytes, CallInfo, Interceptor, Node, NodeBuilder, NodeId, ReplicaSet, Uri};
 use tercet_build::{
-    BuildError, Client, Digest, Key,
+    Client, Digest, Key,
     cluster::{Cluster, list_uri_files},
     role::load_uris,
     shard::ShardRef,
@@ -184,7 +187,7 @@ async fn files_are_found_after_shards_join_and_after_a_restore() {
 }
 
 #[tokio::test]
-async fn shard_that_is_down_affects_only_the_keys_that_it_can_hold() {
+async fn shard_that_is_down_fails_searches_for_its_files_but_not_jobs_or_uploads() {
     let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
     let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
     let stored_texts =
@@ -202,12 +205,8 @@ async fn shard_that_is_down_affects_only_the_keys_that_it_can_hold() {
     };
     let use_other_keys = async {
         for text in select_texts(&uris, "new", |rank| rank >= 3).take(10) {
-            let digest = hash_text(&text);
-            assert!(matches!(client.confirm_blobs(&[digest]).await, Err(BuildError::Missing(_))));
-            assert_eq!(client.read_record(digest).await.unwrap(), None);
-            store_text(client, &text).await;
-            client.write_record(digest, "replacement".into()).await.unwrap();
-            assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "replacement");
+            let blob = client.upload_bytes(hash_text(&text), text.into()).await.unwrap();
+            assert_eq!(client.confirm_blobs(&[blob.digest]).await.unwrap(), [blob]);
         }
         for text in select_texts(&uris, "new", |rank| rank == 0).take(3) {
             let job = create_job(&format!("printf '{text}'"), Vec::new(), &[]);
@@ -227,7 +226,6 @@ async fn shard_that_is_down_can_hold_what_it_could_in_any_list_since() {
     reader.wait_for_inventories().await;
     // For the reader, a shard that is paused is like one that only other clients can reach.
     cluster.shards[0].send_signal(Signal::STOP).unwrap();
-    assert_eq!(reader.search_blob(digest).await.0, 0);
     reader.replace_list(&uris[..2]).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
     reader.replace_list(&uris).await;
@@ -263,7 +261,7 @@ async fn shard_that_returns_to_the_list_gets_no_blob_at_first() {
     let counted = CountedClient::connect(cluster, &uris).await;
     counted.replace_list(&uris[1..]).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    let start = std::time::Instant::now();
+    let start = Instant::now();
     counted.replace_list(&uris).await;
     for text in select_texts(&uris, "text", |rank| rank == 0) {
         let blob = counted.client.upload_bytes(hash_text(&text), text.into()).await.unwrap();
@@ -297,25 +295,58 @@ async fn new_blob_is_missing_while_one_of_its_candidates_is_down() {
     assert!(blobs.is_ok_and(|blobs| blobs.is_empty()), "a shard that is down stops a build of new files");
 }
 
+/// A client that can be cut off from the first shard, which others still reach.
+struct PartitionedClient {
+    reader: CountedClient,
+    node: Node,
+    shard_id: NodeId,
+    is_cut: Arc<AtomicBool>,
+}
+
+impl PartitionedClient {
+    async fn connect(cluster: &Cluster, shard_uris: &[Uri]) -> Self {
+        let (shard_id, is_cut) = (shard_uris[0].node_id(), Arc::new(AtomicBool::new(false)));
+        let flag = is_cut.clone();
+        let builder = Node::builder().peer_filter(move |peer| peer != shard_id || !flag.load(Ordering::Relaxed));
+        let (reader, node) = CountedClient::connect_with(builder, cluster, shard_uris).await;
+        reader.wait_for_inventories().await;
+        Self { reader, node, shard_id, is_cut }
+    }
+
+    fn start_partition(&self) -> &Client {
+        self.is_cut.store(true, Ordering::Relaxed);
+        self.node.evict(self.shard_id);
+        &self.reader.client
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "a confirmed blob is reported as missing")]
 async fn client_that_is_cut_off_from_a_shard_does_not_deny_what_a_client_with_a_shorter_list_stores_there() {
-    static IS_CUT: AtomicBool = AtomicBool::new(false);
     let Fixture { cluster, .. } = &Fixture::start_shards(8).await;
     let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
-    let shard_id = uris[0].node_id();
-    let builder = Node::builder().peer_filter(move |peer| peer != shard_id || !IS_CUT.load(Ordering::Relaxed));
-    let (reader, node) = CountedClient::connect_with(builder, cluster, &uris).await;
-    // A client that stalls discards the inventories of unreachable shards, so a busy machine needs another attempt.
-    for text in select_texts(&uris, "text", |rank| rank >= 3).take(3) {
-        reader.wait_for_inventories().await;
-        IS_CUT.store(true, Ordering::Relaxed);
-        node.evict(shard_id);
+    let partitioned = PartitionedClient::connect(cluster, &uris).await;
+    let reader = partitioned.start_partition();
+    let check_text = async |text: String| {
         writer.upload_bytes(hash_text(&text), text.clone().into()).await.unwrap();
-        let blobs = reader.client.find_blobs(&[hash_text(&text)]).await;
+        let blobs = reader.find_blobs(&[hash_text(&text)]).await;
         assert!(!blobs.is_ok_and(|blobs| blobs.is_empty()), "a confirmed blob is reported as missing");
-        IS_CUT.store(false, Ordering::Relaxed);
-    }
+    };
+    join_all(select_texts(&uris, "text", |rank| rank >= 3).take(3).map(&check_text)).await;
+}
+
+#[tokio::test]
+async fn client_that_is_cut_off_from_the_last_copy_of_a_replacement_does_not_return_the_old_record() {
+    let Fixture { client, cluster, directory } = &Fixture::start_shards(8).await;
+    let uris = load_shard_uris(cluster);
+    let key = hash_text(&select_texts(&uris, "key", |rank| rank >= 3).next().unwrap());
+    client.write_record(key, "old".into()).await.unwrap();
+    let partitioned = PartitionedClient::connect(cluster, &uris).await;
+    let reader = partitioned.start_partition();
+    let snapshot = RecordSnapshot::create(directory.path(), 1..8, key);
+    client.write_record(key, "new".into()).await.unwrap();
+    snapshot.restore_files();
+    let record = reader.read_record(key).await;
+    assert!(!record.is_ok_and(|record| record == Some("old".into())), "the replaced record has returned");
 }
 
 #[tokio::test]
@@ -381,4 +412,26 @@ async fn client_that_was_paused_forgets_what_a_dead_shard_held() {
     std::thread::sleep(Duration::from_secs(3));
     let digest = hash_text(&select_texts(&uris, "text", |rank| rank >= 3).next().unwrap());
     assert!(reader.client.find_blobs(&[digest]).await.is_err_and(|error| error.is_transient()));
+}
+
+/// The shard sees the subscription end, but a client whose packets are lost does not.
+#[tokio::test]
+async fn shard_confirms_no_misplaced_file_during_the_lease_of_a_silent_subscriber() {
+    let Fixture { cluster, .. } = &mut Fixture::start_shards(8).await;
+    let (uris, writer) = (load_shard_uris(cluster), connect_to_shards(cluster, 0..1).await);
+    let node = Node::builder().start().await.unwrap();
+    let shard: ShardRef = node.connect(&uris[0]).await.unwrap();
+    let texts = select_texts(&uris, "text", |rank| rank >= 3);
+    for (event, text) in ["silence", "release", "restart"].into_iter().zip(texts) {
+        let subscription = shard.subscribe(uris.iter().map(Uri::node_id).collect()).await.unwrap();
+        let start = Instant::now();
+        let lease_end = start + subscription.read_fingerprints().await.unwrap().unwrap().lease_duration;
+        match event {
+            "release" => drop(subscription),
+            "restart" => restart_process(&mut cluster.shards[0], Signal::KILL).await,
+            _ => {}
+        }
+        writer.upload_bytes(hash_text(&text), text.into()).await.unwrap();
+        assert!(Instant::now() >= lease_end, "{event}");
+    }
 }

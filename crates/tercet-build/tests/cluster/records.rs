@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use rustix::process::Resource;
-use tercet_build::Digest;
+use tercet_build::{Client, Digest};
 
 use crate::fixture::*;
 
@@ -12,8 +12,7 @@ fn list_keys() -> impl Iterator<Item = Digest> {
 }
 
 fn locate_record(fixture: &Fixture, shard_index: usize, key: Digest) -> PathBuf {
-    let name = format!("shard-{shard_index}/sha256-{}.{}.record", hex::encode(key.hash), key.size);
-    fixture.directory.path().join(name)
+    locate_shard_record(fixture.directory.path(), shard_index, key)
 }
 
 #[tokio::test]
@@ -84,7 +83,6 @@ async fn damaged_copy_that_cannot_be_replaced_does_not_hide_a_later_record() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replaced record has returned")]
 async fn replaced_record_does_not_return_when_every_shard_is_restored() {
     let (fixture, key) = (Fixture::start().await, hash_text("key"));
     fixture.client.write_record(key, "old".into()).await.unwrap();
@@ -93,6 +91,50 @@ async fn replaced_record_does_not_return_when_every_shard_is_restored() {
     fs::write(locate_record(&fixture, 0, key), copy).unwrap();
     let record = connect_client(&fixture.cluster).await.read_record(key).await.unwrap();
     assert!(record.is_none_or(|record| record == "new"), "the replaced record has returned");
+}
+
+/// Replaces a record, and rolls its only shard back to a snapshot. Returns a client that has read the replacement.
+async fn roll_back_replacement(fixture: &Fixture, key: Digest) -> Client {
+    fixture.client.write_record(key, "old".into()).await.unwrap();
+    let snapshot = RecordSnapshot::create(fixture.directory.path(), 0..1, key);
+    fixture.client.write_record(key, "new".into()).await.unwrap();
+    let reader = connect_client(&fixture.cluster).await;
+    assert_eq!(reader.read_record(key).await.unwrap().unwrap(), "new");
+    snapshot.restore_files();
+    reader
+}
+
+#[tokio::test]
+async fn client_that_has_seen_a_replacement_does_not_return_the_record_of_a_snapshot() {
+    let (fixture, key) = (Fixture::start().await, hash_text("key"));
+    let reader = roll_back_replacement(&fixture, key).await;
+    for client in [&fixture.client, &reader] {
+        assert_eq!(client.read_record(key).await.unwrap(), None);
+    }
+    fixture.client.write_record(key, "third".into()).await.unwrap();
+    assert_eq!(reader.read_record(key).await.unwrap().unwrap(), "third");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replaced record has returned")]
+async fn new_client_does_not_return_the_record_of_a_snapshot() {
+    let (fixture, key) = (Fixture::start().await, hash_text("key"));
+    roll_back_replacement(&fixture, key).await;
+    let record = connect_client(&fixture.cluster).await.read_record(key).await.unwrap();
+    assert!(record.is_none_or(|record| record == "new"), "the replaced record has returned");
+}
+
+#[tokio::test]
+async fn copied_record_is_found_while_a_shard_has_the_original_or_after_another_write() {
+    let (fixture, key) = (Fixture::start_shards(2).await, hash_text("key"));
+    fixture.client.write_record(key, "record".into()).await.unwrap();
+    for (shard_index, expected) in [(0, Some("record".into())), (1, None)] {
+        let (path, copy_path) = (locate_record(&fixture, shard_index, key), fixture.directory.path().join("copy"));
+        fs::copy(&path, &copy_path).and_then(|_| fs::rename(copy_path, path)).unwrap();
+        assert_eq!(fixture.client.read_record(key).await.unwrap(), expected);
+    }
+    fixture.client.write_record(key, "record".into()).await.unwrap();
+    assert_eq!(fixture.client.read_record(key).await.unwrap().unwrap(), "record");
 }
 
 #[tokio::test]
