@@ -10,8 +10,7 @@ Only the command sees the error itself.
 messages in the last MiB of standard error, and at the kernel's count of kills for memory. Such a job runs once more on another worker, and
 such a result is never cached. A false alarm thus costs time, and never fails an action.
 
-**Open.** A command that hides a refused allocation or `fork`, and exits with 0, still has that result cached. The kernel counts neither, and
-tracing every system call would break debuggers and sanitizers in tests. The count of kills has no test, since that needs a control group.
+For a command that hides the error, see [bug-hidden-refusal.md](bug-hidden-refusal.md).
 
-**Tests.** `tests/cluster/resources.rs`, where `command_that_hides_a_lack_of_memory_has_no_result` is expected to fail, and
+**Tests.** `tests/cluster/resources.rs` and
 `result_that_reports_a_lack_of_resources_on_every_worker_is_not_cached`.

@@ -15,7 +15,8 @@ also runs alone after three interruptions.
 
 **Open.** The neighbors start again at least once, since any of them can have lost a write. Letting those finish that exit with 0 would
 cache truncated outputs. `RLIMIT_FSIZE` bounds only single files and breaks sparse ones, and quotas need privileges. A command that breaks
-its worker in another way still starts five times.
+its worker in another way still starts five times. One start is not possible: a worker that finds a job's log deleted sees the same whether
+the command or a cleaner of temporary files did it, and only the repetition tells them apart. Failing at once would make a machine's failure the action's result.
 
 **Tests.** `job_that_has_filled_a_disk_does_not_start_on_a_smaller_one`, `job_that_is_interrupted_three_times_runs_alone`,
 `command_that_makes_every_worker_fail_starts_five_times` and

@@ -6,4 +6,5 @@ Found by a model that tested the operator's tools, and caused by [bug-full-worke
 
 **Fix.** If a shard's disk has refused the worker's last attempt, the job ends with `RESOURCE_EXHAUSTED`.
 
-**Test.** `command_whose_output_fits_no_shard_starts_once`.
+**Tests.** `command_whose_output_fits_no_shard_starts_once`, `action_whose_output_fits_no_shard_fails_after_one_start` and
+`output_that_a_shard_refuses_for_a_while_is_stored_without_another_start`.

@@ -45,7 +45,7 @@ pub fn write_input(path: &Path, options: &OpenOptions, content: &[u8]) -> io::Re
     Ok(())
 }
 
-/// Returns the exit code of the command of `job`, or `None` at its timeout. None of its processes is left by then.
+/// Returns once the command of `job` has exited or timed out. None of its processes is left by then.
 ///
 /// They are also killed when the future is dropped, or this process dies.
 pub async fn run_command(job: &Job, directory: &Arc<JobDirectory>) -> CommandOutcome {

@@ -3,9 +3,16 @@
 use std::{
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
-    path::Path,
+    path::{Path, PathBuf},
+    thread,
 };
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The resources that have no limit by default, and whose exhaustion only the affected process or its parent sees.
+const UNCOUNTED_RESOURCES: [Resource; 4] = [Resource::As, Resource::Data, Resource::Fsize, Resource::Cpu];
+/// The file and the line prefix of a control group's counts of refused forks and of allocations about to fail.
+const GROUP_COUNTERS: [(&str, &str); 2] = [("pids.events", "max "), ("memory.events", "oom ")];
 /// What programs print for `ENOSPC`, `EDQUOT`, `ENOMEM` and a failed `fork`, in lowercase.
 const ERROR_MESSAGES: [&str; 6] = [
     "no space left on device",
@@ -27,7 +34,55 @@ pub fn has_resource_error(path: &Path) -> io::Result<bool> {
     Ok(ERROR_MESSAGES.iter().any(|message| text.contains(message)))
 }
 
-/// Returns the number of processes that the kernel has killed for lack of memory, in any control group.
-pub fn count_memory_kills() -> Option<u64> {
-    fs::read_to_string("/proc/vmstat").ok()?.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+/// Returns whether this process, and so each command, has a limit at which the kernel refuses without counting it.
+pub fn has_uncounted_limit() -> bool {
+    let is_overcommit_off = fs::read_to_string("/proc/sys/vm/overcommit_memory").is_ok_and(|mode| mode.trim() == "2");
+    is_overcommit_off || UNCOUNTED_RESOURCES.iter().any(|&resource| getrlimit(resource).current.is_some())
+}
+
+/// Returns the kernel's counts of processes killed for memory, and of refusals in this process's control groups.
+///
+/// The counts include other processes, so a change is only a suspicion.
+pub fn read_failure_counts() -> Vec<u64> {
+    let mut counters = vec![(PathBuf::from("/proc/vmstat"), "oom_kill ")];
+    for line in fs::read_to_string("/proc/self/cgroup").unwrap_or_default().lines() {
+        // The format is `ID:CONTROLLERS:PATH`. Version 2 has no controllers there, and version 1 a mount for each.
+        let [_, controllers @ ("" | "pids"), path] = Vec::from_iter(line.splitn(3, ':'))[..] else { continue };
+        let mount_point = Path::new("/sys/fs/cgroup").join(controllers);
+        for group in Path::new(path.trim_start_matches('/')).ancestors() {
+            counters
+                .extend(GROUP_COUNTERS.map(|(file_name, prefix)| (mount_point.join(group).join(file_name), prefix)));
+        }
+    }
+    let read_count = |(path, prefix)| {
+        fs::read_to_string(path).ok()?.lines().find_map(|line| line.strip_prefix(prefix)?.parse::<u64>().ok())
+    };
+    counters.into_iter().filter_map(read_count).collect()
+}
+
+/// Detects that this user has three quarters of `RLIMIT_NPROC` in use. The kernel does not count the refusals at it.
+pub struct ProcessLimitProbe {
+    threshold: Option<u64>,
+}
+
+impl ProcessLimitProbe {
+    /// Lowers the limit of this process to the threshold, so that the kernel does the comparison.
+    pub fn start() -> io::Result<Self> {
+        let limit = getrlimit(Resource::Nproc);
+        let threshold = limit.current.map(|count| count - count / 4);
+        setrlimit(Resource::Nproc, Rlimit { current: threshold, ..limit })?;
+        Ok(Self { threshold })
+    }
+
+    pub fn is_near_limit(&self) -> bool {
+        // A probe uses up a process ID, and is needless while the whole machine has fewer threads.
+        let is_possible = |threshold| count_machine_threads().is_none_or(|count| count >= threshold);
+        self.threshold.is_some_and(is_possible)
+            && thread::Builder::new().spawn(|| ()).map(thread::JoinHandle::join).is_err()
+    }
+}
+
+fn count_machine_threads() -> Option<u64> {
+    // The format is `LOAD LOAD LOAD RUNNABLE/TOTAL LAST_ID`.
+    fs::read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(4)?.parse().ok()
 }

@@ -8,6 +8,7 @@ use std::{
     ffi::{OsStr, OsString},
     fs::{self, File},
     io::{self, Read, Write},
+    ops::Range,
     os::{fd::AsFd, unix::process::CommandExt},
     pin::pin,
     process::{Child, Command, Stdio},
@@ -17,7 +18,10 @@ use std::{
 use futures_util::FutureExt;
 use rustix::{
     io::{Errno, ioctl_fionread},
-    process::{Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper, wait, waitpid},
+    process::{
+        Pid, Resource, Rlimit, Signal, WaitOptions, getpid, getrlimit, kill_process, kill_process_group,
+        set_child_subreaper, setrlimit, wait, waitpid,
+    },
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -26,10 +30,28 @@ use tokio::{
     signal::unix::{self, SignalKind, signal},
 };
 
-use crate::{BuildError, Result, role::watch_termination};
+use crate::{BuildError, Result, resources::ProcessLimitProbe, role::watch_termination};
 
-/// Kills its own process group at the end of its standard input, which is when the supervisor has died.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read line; kill -s KILL 0";
+/// The values that identify the processes of one command.
+const MARKERS: Range<u64> = (1 << 62)..(1 << 63);
+const PROCESS_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Acts at the end of its standard input, which is when the supervisor has died, perhaps together with the worker.
+///
+/// It kills each process whose soft `RLIMIT_LOCKS` is `$0`, until it finds no new one, and then its own process group.
+const WATCHDOG_SCRIPT: &str = r#"
+    trap '' HUP INT TERM
+    read line
+    until [ "${paths-none}" = "$previous_paths" ]; do
+        previous_paths=${paths-none}
+        paths=$(grep -ls "^Max file locks  *$0 " /proc/[0-9]*/limits)
+        for path in $paths; do
+            path=${path#/proc/}
+            kill -s KILL "${path%/limits}" 2>/dev/null
+        done
+    done
+    kill -s KILL 0
+"#;
 
 /// What a supervisor reads from its standard input, as one line of JSON.
 #[derive(Serialize, Deserialize)]
@@ -43,10 +65,19 @@ pub struct CommandRequest {
     pub timeout: Duration,
 }
 
-/// What a supervisor prints as JSON once no process of the command is left: the exit code, or `None` after a timeout.
+/// How a command has ended.
+#[derive(Serialize, Deserialize)]
+pub struct CommandExit {
+    /// `None` after a timeout.
+    pub code: Option<i32>,
+    /// Whether a `fork` may have failed at `RLIMIT_NPROC`.
+    pub was_near_process_limit: bool,
+}
+
+/// What a supervisor prints as JSON once no process of the command is left.
 ///
 /// The error is [`BuildError::Io`] only if the command has not started.
-pub type CommandOutcome = Result<Option<i32>>;
+pub type CommandOutcome = Result<CommandExit>;
 
 /// The main function of a supervisor.
 pub async fn supervise_command() -> anyhow::Result<()> {
@@ -83,18 +114,20 @@ async fn wait_for_exit(
     mut child_signals: unix::Signal,
     [mut stdout_log, mut stderr_log]: [Log; 2],
     timeout: Duration,
-) -> io::Result<Option<i32>> {
+) -> io::Result<CommandExit> {
     let mut timeout = pin!(tokio::time::sleep(timeout));
-    let mut has_timed_out = false;
+    let (probe, mut has_timed_out, mut was_near_process_limit) = (ProcessLimitProbe::start()?, false, false);
     // The exit is checked after the timeout too, because this process may have been paused for both.
-    let exit_code = loop {
-        match tree.reap_children(command_id)? {
-            None if !has_timed_out => {}
-            exit_code => break exit_code,
+    let code = loop {
+        let code = tree.reap_children(command_id)?;
+        was_near_process_limit = was_near_process_limit || probe.is_near_limit();
+        if code.is_some() || has_timed_out {
+            break code;
         }
         tokio::select! {
             () = &mut timeout => has_timed_out = true,
             _ = child_signals.recv() => {}
+            () = tokio::time::sleep(PROCESS_SAMPLE_INTERVAL) => {}
             Err(error) = stdout_log.copy_continuously() => return Err(error),
             Err(error) = stderr_log.copy_continuously() => return Err(error),
         }
@@ -102,7 +135,7 @@ async fn wait_for_exit(
     drop(tree);
     stdout_log.copy_remainder()?;
     stderr_log.copy_remainder()?;
-    Ok(exit_code)
+    Ok(CommandExit { code, was_near_process_limit })
 }
 
 /// Copies a pipe to a file. A command that had the file itself would truncate it by opening `/dev/stderr`.
@@ -144,9 +177,16 @@ struct ProcessTree {
 
 impl ProcessTree {
     fn start() -> io::Result<Self> {
-        let mut watchdog = Command::new("/bin/sh");
-        watchdog.args(["-c", WATCHDOG_SCRIPT]).env_clear().stdin(Stdio::piped()).stdout(Stdio::null());
-        Ok(Self { watchdog: Some(watchdog.process_group(0).spawn()?) })
+        let (mut watchdog, marker) = (Command::new("/bin/sh"), rand::random_range(MARKERS));
+        watchdog
+            .args(["-c", WATCHDOG_SCRIPT, &marker.to_string()])
+            .env_clear()
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null());
+        let tree = Self { watchdog: Some(watchdog.process_group(0).spawn()?) };
+        // Linux does not enforce this limit, and every descendant inherits it. Below a lower hard limit, there is no marker.
+        _ = setrlimit(Resource::Locks, Rlimit { current: Some(marker), ..getrlimit(Resource::Locks) });
+        Ok(tree)
     }
 
     fn spawn_command(&self, request: &CommandRequest, stdout: Stdio, stderr: Stdio) -> Result<Pid> {

@@ -26,7 +26,7 @@ use crate::{
     input_list::unpack_inputs,
     job_directory::{JobDirectory, remove_tree},
     member::abandon_if_suspect,
-    resources::count_memory_kills,
+    resources::{has_uncounted_limit, read_failure_counts},
     run_transfers,
     scheduler::GiverRef,
     shard::{OutputRef, ShardRef, open_blob},
@@ -85,6 +85,12 @@ impl CommandWorker {
         _ = remove_tree(directory);
         fs::create_dir_all(directory)?;
         adopt_orphans()?;
+        if has_uncounted_limit() {
+            tracing::warn!(
+                "no result of this worker is cached, and each job runs twice, since a command can hide a failure at \
+                 ulimit -v, -d, -f or -t, or with vm.overcommit_memory = 2; use a control group instead"
+            );
+        }
         Ok(Self {
             directory: directory.canonicalize()?,
             slots: Semaphore::new(slot_count.get().into()),
@@ -107,16 +113,16 @@ impl CommandWorker {
             let directory = JobDirectory::create(&self.directory, job.clone()).await?;
             try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
             *started_directory.lock() = Some(directory.clone());
-            let memory_kill_count = count_memory_kills();
-            let exit_code = run_command(&job, &directory).await.inspect_err(|error| {
+            let (failure_counts, has_limit) = (read_failure_counts(), has_uncounted_limit());
+            let exit = run_command(&job, &directory).await.inspect_err(|error| {
                 if let BuildError::Io(_) = error {
                     *started_directory.lock() = None;
                 }
             })?;
-            let has_memory_kill = count_memory_kills() != memory_kill_count;
+            let has_counted_failure = read_failure_counts() != failure_counts;
             self.check_disk().await?;
-            let mut result = directory.describe_result(exit_code).await?;
-            result.has_resource_failure |= has_memory_kill;
+            let mut result = directory.describe_result(exit.code).await?;
+            result.has_resource_failure |= has_counted_failure || has_limit || exit.was_near_process_limit;
             Ok((result, directory))
         };
         let run_job = async {

@@ -19,6 +19,7 @@ use bazel_remote_apis::{
 };
 use futures_util::{TryStreamExt, stream};
 use prost::Message;
+use rustix::process::Resource;
 use tercet_build::{Digest, HashFunction, gateway::serve_gateway};
 use tonic::{Code, Streaming, transport::Channel};
 
@@ -344,4 +345,29 @@ async fn result_that_is_not_cached_still_replaces_the_old_one() {
     gateway.update_action_result(action.clone(), Default::default()).await;
     assert_eq!(get_code(read_response(gateway.start_action(action.clone(), true).await).await), Code::Ok);
     assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
+}
+
+#[tokio::test]
+async fn result_of_a_command_that_hides_a_lack_of_memory_is_not_cached() {
+    let gateway = GatewayFixture::start().await;
+    for name in ["worker-0", "worker-1"] {
+        limit_node(&gateway.fixture.directory.path().join(name), Resource::Data, 1 << 30);
+    }
+    let command = create_shell_command("dd if=/dev/zero bs=1500M count=1 2>/dev/null | wc -c");
+    let action = gateway.upload_action(command, Default::default()).await;
+    read_response(gateway.start_action(action.clone(), false).await).await;
+    assert_eq!(gateway.get_action_result(action).await, Err(Code::NotFound));
+}
+
+#[tokio::test]
+async fn action_whose_output_fits_no_shard_fails_after_one_start() {
+    let (gateway, blocked) = (GatewayFixture::start().await, BlockedJob::new());
+    let command = api::Command { arguments: blocked.job.arguments.clone(), ..Default::default() };
+    let action = gateway.upload_action(command, Default::default()).await;
+    let (response, ()) = tokio::join!(read_response(gateway.start_action(action, false).await), async {
+        blocked.wait_for_start().await;
+        fs::rename(gateway.locate_shard(), gateway.fixture.directory.path().join("moved")).unwrap();
+        blocked.unblock();
+    });
+    assert_eq!((get_code(response), blocked.list_starts().len()), (Code::ResourceExhausted, 1));
 }

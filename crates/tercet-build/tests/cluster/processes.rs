@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use tercet_build::Job;
 
 use crate::fixture::*;
@@ -109,7 +109,6 @@ async fn command_can_synchronize_its_standard_output() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the daemon has outlived its job")]
 async fn daemon_ends_when_its_supervisor_and_worker_are_killed() {
     let Fixture { client, directory, .. } = &Fixture::start().await;
     let pid_path = directory.path().join("pid");
@@ -118,10 +117,6 @@ async fn daemon_ends_when_its_supervisor_and_worker_are_killed() {
     let mut job = create_daemon_job(&pid_path, script);
     job.arguments[2].insert_str(0, &format!("[ ! -e {pid_path:?} ] || exit 0; "));
     client.execute_job(&job).await.unwrap();
-    let has_survived = is_running(&pid_path);
-    if has_survived {
-        let pid = fs::read_to_string(&pid_path).unwrap().trim().parse().unwrap();
-        kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
-    }
-    assert!(!has_survived, "the daemon has outlived its job");
+    assert!(pid_path.exists());
+    wait_until(|| !is_running(&pid_path)).await;
 }

@@ -1,5 +1,6 @@
 //! What a command does when its machine lacks a resource is not its result.
 
+use futures_util::future::join_all;
 use rustix::process::Resource;
 use tercet::{Node, ReplicaSet, Uri};
 use tercet_build::{
@@ -9,6 +10,7 @@ use tercet_build::{
     scheduler::{LeastLoadScheduler, SchedulerRef},
     worker::{Assignment, Worker, WorkerRef},
 };
+use tokio::process::Command;
 
 use crate::fixture::*;
 
@@ -69,6 +71,30 @@ async fn command_that_hides_a_lack_of_memory_has_no_result() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the result can be cached")]
+async fn command_that_hides_a_lack_of_descriptors_reports_a_lack_of_resources() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    for name in ["worker-0", "worker-1"] {
+        limit_node(&directory.path().join(name), Resource::Nofile, 200);
+    }
+    let job = create_job("echo a > in; paste $(yes in | head -n 300) 2>/dev/null | wc -c", Vec::new(), &[]);
+    let result = client.execute_job(&job).await.unwrap().result;
+    assert!(result.has_resource_failure || result.stdout.digest == hash_text("600\n"), "the result can be cached");
+}
+
+#[tokio::test]
+async fn command_that_hides_a_lack_of_memory_runs_on_a_worker_without_a_limit() {
+    let Fixture { client, directory, .. } = &Fixture::start().await;
+    limit_node(&directory.path().join("worker-0"), Resource::As, 16 << 30);
+    // The job reaches each worker while the other has the load of its neighbors.
+    let job = create_job("sleep 1; [ $(ulimit -v) = unlimited ] || exit 0; printf correct", Vec::new(), &[]);
+    for execution in join_all([0; 4].map(|_| client.execute_job(&job))).await {
+        let result = execution.unwrap().result;
+        assert_eq!((result.stdout.digest, result.has_resource_failure), (hash_text("correct"), false));
+    }
+}
+
+#[tokio::test]
 async fn job_waits_while_no_worker_can_start_a_process() {
     let directory = tempfile::tempdir().unwrap();
     let (program, Fixture { client, .. }) = (directory.path().join("program"), &Fixture::start().await);
@@ -98,6 +124,21 @@ async fn command_whose_output_fits_no_shard_starts_once() {
         result = client.execute_job(&blocked.job) => assert!(matches!(result, Err(BuildError::OutputRefused(_))), "{result:?}"),
         () = wait_for_second_start => panic!("the command has started again"),
     }
+}
+
+#[tokio::test]
+async fn output_that_a_shard_refuses_for_a_while_is_stored_without_another_start() {
+    let (Fixture { client, directory, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
+    let (shard_directory, moved_directory) = (directory.path().join("shard-0"), directory.path().join("moved"));
+    std::fs::rename(&shard_directory, &moved_directory).unwrap();
+    blocked.unblock();
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), async {
+        blocked.wait_for_start().await;
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        std::fs::rename(&moved_directory, &shard_directory).unwrap();
+    });
+    assert_eq!(client.download_bytes(execution.unwrap().result.stdout.digest).await.unwrap(), "done");
+    assert_eq!(blocked.list_starts().len(), 1);
 }
 
 #[tokio::test]
@@ -132,4 +173,70 @@ async fn job_that_is_interrupted_three_times_runs_alone() {
             neighbor.unblock();
         });
     assert!(first.is_ok() && second.is_ok());
+}
+
+/// Some containers and distributions forbid them.
+fn has_user_namespaces() -> bool {
+    let status = std::process::Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
+    status.is_ok_and(|status| status.success())
+}
+
+/// Returns the command of a node. A worker starts through `script`, which gets its command line as `"$@"`.
+fn wrap_worker(role: &str, script: &str) -> Command {
+    if role != "worker" {
+        return create_command(role);
+    }
+    let mut command = Command::new("sh");
+    command.args(["-ec", script, "sh", env!("CARGO_BIN_EXE_tercet-build"), role]).env("RUST_LOG", "error");
+    command
+}
+
+#[tokio::test]
+async fn command_runs_again_if_the_kernel_counts_a_failure_meanwhile() {
+    // Each worker has a mount namespace, in which its commands can write the counters.
+    const SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
+        mount -t tmpfs tmpfs /sys/fs/cgroup; cd /sys/fs/cgroup; mkdir -p slice/service pids/service
+        printf "8:pids:/service\n0::/slice/service\n" > groups; mount --bind groups /proc/$$/cgroup
+        echo oom_kill 0 > vmstat; mount --bind vmstat /proc/vmstat
+        echo max 0 | tee slice/pids.events slice/service/pids.events > pids/service/pids.events
+        printf "max 0\noom 0\n" > slice/memory.events
+        exec "$@"' sh "$@""#;
+    if !has_user_namespaces() {
+        return eprintln!("skipped: this user cannot create a user namespace");
+    }
+    let Fixture { client, directory, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
+    let cases = [
+        // This counts reclaims, which fail no allocation.
+        ("slice/memory.events", r"max 1\noom 0", 1),
+        ("slice/memory.events", r"max 1\noom 1", 2),
+        ("vmstat", "oom_kill 1", 2),
+        ("slice/pids.events", "max 1", 2),
+        ("slice/service/pids.events", "max 1", 2),
+        ("pids/service/pids.events", "max 1", 2),
+    ];
+    for (index, (path, content, attempt_count)) in cases.into_iter().enumerate() {
+        let marker = directory.path().join(format!("first-{index}"));
+        let script = format!("mkdir {marker:?} || exit 0; printf '{content}' > /sys/fs/cgroup/{path}");
+        let execution = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap();
+        assert_eq!((execution.result.exit_code, execution.attempt_count), (0, Some(attempt_count)), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
+    // A user namespace has a count of its own. The limit does not apply to root, so only the real user ID changes.
+    const SCRIPT: &str = r#"set -- unshare --map-root-user prlimit --nproc=400 env TOKIO_WORKER_THREADS=2 "$@"
+        [ $(id -u) != 0 ] || set -- setpriv --ruid=65534 "$@"
+        exec "$@""#;
+    if !has_user_namespaces() {
+        return eprintln!("skipped: this user cannot create a user namespace");
+    }
+    let Fixture { client, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
+    for (process_count, expected) in [(10, false), (500, true)] {
+        let script = format!("(for index in $(seq {process_count}); do sleep 90 & done) 2>/dev/null || true");
+        let result = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap().result;
+        assert_eq!((result.exit_code, result.has_resource_failure), (0, expected));
+    }
 }
