@@ -41,19 +41,34 @@ impl Save {
         self.0.get().is_ok_and(|is_replaced| *is_replaced.lock())
     }
 
+    /// Returns false if the file was already replaced.
+    fn _try_stop(this: &Bound<'_, Self>) -> bool {
+        this.as_super().get().cancel_wait();
+        !this.get()._is_replaced()
+    }
+
     fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         static AWAIT_SAVE: LazyImport = LazyImport::new();
         let awaiter = Awaiter(this.as_super().clone().unbind());
-        call_python(AWAIT_SAVE.import(this.py(), "tercet._event_loop", "await_save")?, (this, awaiter))
+        call_python(AWAIT_SAVE.import(this.py(), "tercet._save", "await_save")?, (this, awaiter))
+    }
+
+    /// Part of the coroutine protocol, for asyncio tasks.
+    #[pyo3(signature = (_value, /))]
+    fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        static ADAPT_TASK: LazyImport = LazyImport::new();
+        if this.py().version_info() < (3, 12) {
+            call_python(ADAPT_TASK.import(this.py(), "tercet._save", "adapt_task_to_wait_for")?, (this,))?;
+        }
+        this.as_super().get().resume_task(this.py())
     }
 
     /// Part of the coroutine protocol. The task has no other work, so it ends with the outcome.
     #[pyo3(signature = (*exception))]
     fn throw<'py>(this: &Bound<'py, Self>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
-        let (operation, error) = (this.as_super().get(), extract_thrown_exception(exception)?);
-        operation.cancel_wait();
-        match error.is_instance_of::<CancelledError>(this.py()) && this.get()._is_replaced() {
-            true => operation.resume_task(this.py()),
+        let error = extract_thrown_exception(exception)?;
+        match !Self::_try_stop(this) && error.is_instance_of::<CancelledError>(this.py()) {
+            true => this.as_super().get().resume_task(this.py()),
             false => Err(error),
         }
     }

@@ -1,6 +1,7 @@
 """The outcome of a `save` that is cancelled around the replacement of its file."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -65,3 +66,57 @@ def test_close_after_the_replacement_lets_save_succeed(tmp_path: Path) -> None:
         replace_file()
         stream.close()
         assert save.wait() == 4
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_timeout_around_wait_for_matches_the_file(tmp_path: Path, is_replaced: bool) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    loop, length = asyncio.get_running_loop(), None
+
+    def expire_timeout() -> None:
+        timeout.reschedule(0)
+        if is_replaced:
+            loop.call_soon(replace_file)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as timeout:
+            loop.call_later(0.01, expire_timeout)
+            length = await asyncio.wait_for(save, 30)
+    await asyncio.sleep(0.01)  # The cancellation has ended with its timeout.
+    assert (timeout.expired(), length) == (True, 4 if is_replaced else None)
+    assert (tmp_path / "file").exists() == is_replaced
+
+
+async def test_cancellation_of_wait_for_after_the_replacement_arrives_at_the_next_wait(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    lengths = []
+
+    async def save_and_sleep() -> None:
+        lengths.append(await asyncio.wait_for(save, 30))
+        await asyncio.sleep(10)
+
+    task = asyncio.create_task(save_and_sleep())
+    await asyncio.sleep(0.01)
+    replace_file()
+    task.cancel("reason")
+    with pytest.raises(asyncio.CancelledError, match="reason"):
+        await task
+    assert (lengths, task.cancelling()) == ([4], 1)
+
+
+async def test_wait_for_in_the_clean_up_of_a_cancelled_task_repeats_no_cancellation(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+
+    async def save_after_cancellation() -> int:
+        try:
+            await asyncio.Event().wait()
+        except asyncio.CancelledError:
+            asyncio.get_running_loop().call_later(0.01, replace_file)
+            length = await asyncio.wait_for(save, 30)
+            await asyncio.sleep(0.01)
+        return length
+
+    task = asyncio.create_task(save_after_cancellation())
+    await asyncio.sleep(0)
+    task.cancel()
+    assert await task == 4

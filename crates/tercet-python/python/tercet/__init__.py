@@ -9,6 +9,7 @@ Whatever takes time returns an `Operation`. In asyncio code, await it; elsewhere
         await worker.assign(job_id=7, shard=shard)  # The worker now calls the shard directly.
 """
 
+from tercet import _save  # noqa: F401 (native code must not run an import, whose lock a forked child could inherit)
 from tercet._errors import (
     ApplicationError,
     BrokenReferenceError,

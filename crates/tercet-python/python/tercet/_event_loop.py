@@ -6,11 +6,9 @@ resumes the tasks that the tokens name. One wake-up therefore serves any number 
 
 import asyncio
 import weakref
-from collections.abc import Generator
-from functools import partial
-from typing import Any, Protocol
+from typing import Protocol
 
-from tercet._native import Notifier, Save
+from tercet._native import Notifier
 
 
 class CloseListener(Protocol):
@@ -67,28 +65,3 @@ def get_driver() -> _Driver:
                 _drivers.pop(other_loop, None)
         driver = _drivers[loop] = _Driver(loop)
     return driver
-
-
-def await_save(save: Save, awaiter: Generator[Any, None, int]) -> Generator[Any, None, int]:
-    """Defers a cancellation that arrives after `save` has replaced its file until the task's next suspension."""
-    task = asyncio.current_task()
-    assert task is not None
-    earlier_count, repeat_cancellation = task.cancelling(), None
-    try:
-        while True:
-            try:
-                return (yield from awaiter)
-            except asyncio.CancelledError as error:
-                if not save._is_replaced:
-                    raise
-                earlier_count = min(earlier_count, task.cancelling() - 1)
-                repeat_cancellation = partial(_repeat_cancellation, task, earlier_count, *error.args[:1])
-    finally:
-        if repeat_cancellation and not task.get_loop().is_closed():
-            task.get_loop().call_soon(repeat_cancellation)
-
-
-def _repeat_cancellation(task: asyncio.Task[Any], earlier_count: int, message: object = None) -> None:
-    """An `asyncio.timeout` that has ended meanwhile has withdrawn its request."""
-    if task.cancelling() > earlier_count and task.cancel(message):
-        task.uncancel()
