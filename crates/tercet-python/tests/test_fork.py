@@ -63,14 +63,29 @@ def test_inherited_objects_raise_and_keep_working_in_the_parent() -> None:
 
 def test_children_exit_through_with_statements_while_the_parent_is_busy() -> None:
     lines = list_output_lines("""
+        import collections, threading
+
+        def replace_finished_calls():
+            expected = 0
+            while calls:
+                assert calls.popleft().wait() == expected
+                if len(exit_codes) < 10:
+                    calls.append(echo.echo(value=expected + 200))
+                expected += 1
+
         with host, tercet.Node() as client, client.connect(uri).wait() as echo:
+            calls = collections.deque(echo.echo(value=index) for index in range(200))
+            exit_codes = []
+            thread = threading.Thread(target=replace_finished_calls, daemon=True)
+            thread.start()
             for _ in range(10):
-                calls = [echo.echo(value=index) for index in range(200)]
                 if os.fork() == 0:
                     sys.exit(7)
-                print(os.waitstatus_to_exitcode(os.wait()[1]), calls[-1].wait(), flush=True)
+                exit_codes.append(os.waitstatus_to_exitcode(os.wait()[1]))
+            thread.join()
+            print(*exit_codes, sep="\\n")
     """)
-    assert lines == 10 * ["7 199"]
+    assert lines == 10 * ["7"]
 
 
 def test_child_exits_through_an_async_with_statement() -> None:
