@@ -170,6 +170,11 @@ impl Request {
         }
     }
 
+    /// Whether another session's gift waits for the call.
+    fn is_delaying_gift(&self) -> bool {
+        self.context.get().is_ok_and(tercet::Context::is_delaying_gift)
+    }
+
     /// Returns an operation if the handler must not proceed yet, because too many results wait for its caller. Ask
     /// again after it. The recipient of a gift does not wait for its giver's results.
     fn wait_for_result_memory(&self) -> std::io::Result<Option<Operation>> {

@@ -269,3 +269,51 @@ async def test_additional_threads_do_not_keep_a_caller_from_its_second_one(
         finally:
             await pipes[1][0].finish()
     assert await asyncio.gather(*uploads) == [0, 0]
+
+
+@pytest.mark.parametrize("other_caller_count", [0, 20])
+async def test_call_ahead_of_a_gift_does_not_wait_for_its_givers_threads(
+    host: tercet.Node, client: tercet.Node, other_caller_count: int
+) -> None:
+    store = Store()
+    uri = host.publish("store", host.host(store))
+    pipes = [tercet.ByteStream.pipe() for _ in range(60)]
+    uploads = [(await client.connect(uri)).put(data=stream) for _, stream in pipes]
+    await wait_until(lambda: len(store.callers) == 48)
+    async with stall_uploads(uri, other_caller_count * [1]), tercet.Node() as worker:
+        try:
+            await wait_until(lambda: len(store.callers) == 48 + other_caller_count)
+            given = await client.connect(uri)
+            for value in range(100):
+                given.append(value=value).detach()
+            await asyncio.sleep(0.1)  # The first call waits before the gift exists.
+            gift = worker.redeem(await given.issue_certificate(worker.id))
+            await gift.append(value=100).timeout(20)
+            assert (store.values, store.callers.count(client.id)) == (list(range(101)), 48)
+        finally:
+            for writer, _ in pipes:
+                await writer.finish()
+    assert await asyncio.gather(*uploads) == 60 * [0]
+
+
+def test_additional_threads_are_limited() -> None:
+    process = run_script("""
+        import threading
+        from tercet._thread_pool import record_stall
+        starts, may_return = threading.Semaphore(0), threading.Event()
+
+        def stall_job():
+            record_stall()
+            starts.release()
+            may_return.wait()
+
+        for caller in range(1100):
+            host._executor.submit(str(caller), stall_job, lambda: False)
+        for _ in range(1024):
+            starts.acquire()
+        print(sum(thread.name == "tercet-handler" for thread in threading.enumerate()))
+        may_return.set()
+        for _ in range(1024, 1100):
+            starts.acquire()
+    """)
+    assert (process.stdout, process.stderr) == ("1024\n", "")

@@ -74,9 +74,11 @@ class Dispatcher:
         hosted = self._objects.get(request.object_key)
         try:
             if hosted:
-                self._executor.submit(request.caller, partial(hosted.run_blocking_method, request))
+                job = partial(hosted.run_blocking_method, request)
+                self._executor.submit(request.caller, job, request.is_delaying_gift)
             elif request.object_key is None:  # Otherwise the node has stopped.
-                self._builtin_executor.submit(request.caller, partial(run_builtin_method, request))
+                job = partial(run_builtin_method, request)
+                self._builtin_executor.submit(request.caller, job, request.is_delaying_gift)
         except RuntimeError as error:  # The program is exiting, or the process has too many threads.
             request.record_failure(f"cannot start a handler thread: {error}")
             request.send_reply()

@@ -29,7 +29,7 @@ class Node:
         config: Path of a TOML configuration file, or a dictionary with the same keys and values.
         max_handler_threads: Number of `def` methods that can run at the same time. One caller gets at most 3/4 of
             the threads that the others leave free. Default: 64, and one more for each caller that would otherwise wait
-            for methods that have waited 1 s for peers.
+            for methods that have waited 1 s for peers, up to 1,024 in all.
         name: The node's name in logs and `tercet top`.
         allowed_peers: IDs of the only nodes with which this one has sessions, whichever dials. Default: any node.
     """

@@ -6,21 +6,31 @@ import os
 import queue
 import sys
 import threading
+import time
 import weakref
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 from tercet._native import start_stall_detection
 
-_Job = Callable[[], object]
-
 # A caller gets a thread only while it has fewer than this many for each free one: at most 3/4 of what others leave.
 _THREADS_PER_FREE_THREAD = 3
+# Replacements of stalled threads let a pool grow to this size.
+_MAX_TOTAL_THREAD_COUNT = 1024
+# A caller's jobs for which gifts wait count as those of another caller, whose name has this suffix.
+_GIFT_SUFFIX = "/gifts"
+_GIFT_CHECK_INTERVAL_SECONDS = 0.5
 
 _logger = logging.getLogger("tercet")
 # In a thread of a pool: its `scheduler`, and whether its job `is_stalled`.
 _thread_state = threading.local()
+
+
+class _Job(NamedTuple):
+    run: Callable[[], object]
+    is_delaying_gift: Callable[[], bool]
 
 
 class ThreadPool:
@@ -36,11 +46,11 @@ class ThreadPool:
         weakref.finalize(self, self._scheduler.admitted_jobs.put, None).atexit = False
         _open_pools.add(self)
 
-    def submit(self, caller: str, job: _Job) -> None:
+    def submit(self, caller: str, job: Callable[[], object], is_delaying_gift: Callable[[], bool]) -> None:
         """Queues `job` behind the other jobs of `caller`. Raises `RuntimeError` if it will never run."""
         if self not in _open_pools:
             raise RuntimeError("the thread pool is shut down")
-        self._scheduler.add_job(caller, job)
+        self._scheduler.add_job(caller, _Job(job, is_delaying_gift))
 
     def shutdown(self, *, wait: bool) -> None:
         """Refuses later jobs and, if `wait` is true, waits for earlier ones."""
@@ -64,13 +74,19 @@ class _Scheduler:
         # Admitted jobs in place of stalled ones. They leave the turns for the other threads unchanged.
         self._replacement_count = 0
         self._thread_count = 0
+        self._is_watching_gifts = False
 
     def add_job(self, caller: str, job: _Job) -> None:
         with self._condition:
             if self._thread_count == 0:
                 self._start_thread()
-            self._waiting_jobs.setdefault(caller, deque()).append(job)
+            jobs = self._waiting_jobs.setdefault(caller, deque())
+            jobs.append(job)
             self._admit_jobs()
+            if jobs:
+                self._promote_jobs(caller, 1)
+                self._admit_jobs()
+                self._start_gift_watcher()
 
     def wait_until_idle(self) -> None:
         with self._condition:
@@ -80,6 +96,33 @@ class _Scheduler:
         with self._condition:
             self._stalled_count += 1
             self._admit_jobs()
+
+    def _promote_jobs(self, caller: str, job_count: int) -> None:
+        """Gives a second share to those of the last `job_count` waiting jobs of `caller` for which a gift waits."""
+        jobs = self._waiting_jobs[caller]
+        for job in reversed([jobs.pop() for _ in range(job_count)]):
+            key = caller + _GIFT_SUFFIX if job.is_delaying_gift() else caller
+            self._waiting_jobs.setdefault(key, deque()).append(job)
+        if not jobs:
+            del self._waiting_jobs[caller]
+
+    def _start_gift_watcher(self) -> None:
+        if not self._is_watching_gifts:
+            with suppress(RuntimeError):  # The next job that has to wait tries again.
+                threading.Thread(target=self._watch_gifts, name="tercet-gifts", daemon=True).start()
+                self._is_watching_gifts = True
+
+    def _watch_gifts(self) -> None:
+        """Runs while jobs wait, since a gift can follow its job at any time."""
+        while True:
+            time.sleep(_GIFT_CHECK_INTERVAL_SECONDS)
+            with self._condition:
+                for caller in [caller for caller in self._waiting_jobs if not caller.endswith(_GIFT_SUFFIX)]:
+                    self._promote_jobs(caller, len(self._waiting_jobs[caller]))
+                self._admit_jobs()
+                if not self._waiting_jobs:
+                    self._is_watching_gifts = False
+                    return
 
     def _admit_jobs(self) -> None:
         while choice := self._choose_caller():
@@ -99,7 +142,7 @@ class _Scheduler:
         """Returns the next caller, and whether its job replaces a stalled one."""
         if free_count := self._max_thread_count - self._admitted_count + self._replacement_count:
             max_count, is_replacement = _THREADS_PER_FREE_THREAD * free_count, False
-        elif self._replacement_count < self._stalled_count:
+        elif self._replacement_count < min(self._stalled_count, _MAX_TOTAL_THREAD_COUNT - self._max_thread_count):
             max_count, is_replacement = 1, True
         else:
             return None
@@ -118,7 +161,7 @@ class _Scheduler:
             if self._replaces_stalled_threads:
                 start_stall_detection()
             try:
-                job()
+                job.run()
             except BaseException:
                 with suppress(BaseException):  # A log handler may be what has failed.
                     _logger.exception("a handler thread could not report the outcome of a call")
