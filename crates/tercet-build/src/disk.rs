@@ -4,8 +4,10 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::RangeInclusive,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
@@ -28,9 +30,42 @@ pub enum DiskState {
     Stalled(BuildError),
 }
 
+/// A directory whose path can come to name another, as when its disk is unmounted.
+pub struct OpenDirectory {
+    pub path: PathBuf,
+    /// The device and the inode.
+    id: (u64, u64),
+    /// Keeps those numbers from being reused.
+    _file: File,
+}
+
+impl OpenDirectory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        Ok(Self {
+            path: path.into(),
+            id: file.metadata().map(|metadata| (metadata.dev(), metadata.ino()))?,
+            _file: file,
+        })
+    }
+
+    /// Fails unless `path` still names the directory that was opened.
+    pub fn check_identity(&self) -> io::Result<()> {
+        let metadata = self.path.metadata()?;
+        match (metadata.dev(), metadata.ino()) == self.id {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("{:?} has been unmounted or replaced", self.path))),
+        }
+    }
+
+    async fn run_probe(self: Arc<Self>, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
+        run_probe(self.path.clone(), move |path| self.check_identity().and_then(|()| probe(path))).await
+    }
+}
+
 /// Fails unless a file can be written in `directory` in time, and its file system has `required_bytes` free.
-pub async fn check_disk(directory: PathBuf, required_bytes: u64) -> Result<()> {
-    limit_probe(run_probe(directory, move |directory| write_probe(directory, required_bytes).map(drop))).await
+pub async fn check_disk(directory: Arc<OpenDirectory>, required_bytes: u64) -> Result<()> {
+    limit_probe(directory.run_probe(move |path| write_probe(path, required_bytes).map(drop))).await
 }
 
 /// Fails unless a command can write a file in `directory` in time. This process's descriptor limit does not affect it.
@@ -54,10 +89,9 @@ pub async fn check_reserve(directory: PathBuf, required_bytes: u64) -> Result<()
 }
 
 /// Writes and synchronizes a file in `directory` every [`PROBE_INTERVAL`], and reports each outcome. It never returns.
-pub async fn monitor_disk(directory: PathBuf, report_state: impl Fn(DiskState)) {
-    let start_probe = |directory| run_probe(directory, |directory| write_probe(directory, 0)?.sync_all());
+pub async fn monitor_disk(directory: Arc<OpenDirectory>, report_state: impl Fn(DiskState)) {
     loop {
-        report_probe(start_probe(directory.clone()), &report_state).await;
+        report_probe(directory.clone().run_probe(|path| write_probe(path, 0)?.sync_all()), &report_state).await;
         tokio::time::sleep(PROBE_INTERVAL).await;
     }
 }

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
-    disk::{DiskState, check_disk, describe_stall, monitor_disk},
+    disk::{DiskState, OpenDirectory, check_disk, describe_stall, monitor_disk},
     record::read_file_id,
     run_blocking,
 };
@@ -35,7 +35,7 @@ static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect
 /// Stores blobs and records. Whatever it has confirmed survives a power loss.
 #[derive(Clone)]
 pub struct Store {
-    directory: Arc<Path>,
+    directory: Arc<OpenDirectory>,
     /// The files whose directory entries are not yet durable.
     unsynced_paths: Arc<Mutex<Vec<PathBuf>>>,
     /// Orders renames with removals. No search takes it, because a stalled disk blocks its holder.
@@ -68,7 +68,7 @@ impl Store {
             }
         }
         Ok(Self {
-            directory: directory.into(),
+            directory: OpenDirectory::open(directory)?.into(),
             unsynced_paths: Arc::default(),
             rename_lock: Arc::default(),
             damaged_paths: Arc::default(),
@@ -86,18 +86,18 @@ impl Store {
                 DiskState::Failed(error) | DiskState::Stalled(error) => Some(format!("cannot store blobs: {error}")),
             });
         };
-        monitor_disk(self.directory.to_path_buf(), report_state).await
+        monitor_disk(self.directory.clone(), report_state).await
     }
 
     /// Fails unless the disk can take `size` more bytes.
     pub async fn check_space(&self, size: u64) -> Result<()> {
-        self.abandon_if_stalled(check_disk(self.directory.to_path_buf(), size)).await
+        self.abandon_if_stalled(check_disk(self.directory.clone(), size)).await
     }
 
     /// Returns those of `digests` that are stored durably.
     pub async fn find_blobs(&self, digests: Vec<Digest>) -> Result<Vec<Digest>> {
         let store = self.clone();
-        run_blocking(move || {
+        self.access_files(move || {
             let mut found_digests = Vec::new();
             for digest in digests {
                 if store.inspect_blob(digest)?.is_some()
@@ -124,9 +124,9 @@ impl Store {
         let (directory, token) = (self.directory.clone(), CancellationToken::new());
         let _cancel_guard = token.clone().drop_guard();
         let lock = self.scan_lock.clone().lock_owned().await;
-        run_blocking(move || {
+        self.access_files(move || {
             let (_lock, mut selection) = (lock, BTreeSet::new());
-            for entry in directory.read_dir()?.take_while(|_| !token.is_cancelled()) {
+            for entry in directory.path.read_dir()?.take_while(|_| !token.is_cancelled()) {
                 selection.extend(entry?.file_name().to_str().and_then(parse_hash).and_then(&select_file));
             }
             Ok(selection)
@@ -139,7 +139,7 @@ impl Store {
     /// A corrupt or unreadable blob is reported as missing, so that the client uploads or builds it again.
     pub async fn read_blob(&self, digest: Digest, offset: u64) -> Result<ByteStream> {
         let (store, path) = (self.clone(), self.locate_file(digest));
-        run_blocking(move || {
+        self.access_files(move || {
             let Some(inode) = store.inspect_blob(digest)? else { return Err(BuildError::Missing(vec![digest])) };
             match File::open(&path).and_then(|file| Ok((Digest::hash_reader(digest.function, &file)?, file))) {
                 Ok((actual_digest, mut file)) if actual_digest == digest => {
@@ -170,7 +170,7 @@ impl Store {
     /// Returns the record of `key`.
     pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
-        run_blocking(move || match load_record(key, &path)? {
+        self.access_files(move || match load_record(key, &path)? {
             copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
             copy => Ok(copy),
         })
@@ -199,7 +199,8 @@ impl Store {
             }
             Ok(())
         };
-        self.abandon_if_stalled(run_blocking(discard_copy)).await
+        let store = self.clone();
+        self.abandon_if_stalled(async move { store.access_files(discard_copy).await }).await
     }
 
     /// Durably replaces `path` with a new file, unless `is_replaceable` is false for the file that is there.
@@ -210,14 +211,16 @@ impl Store {
         is_replaceable: impl FnOnce(&Path) -> io::Result<bool> + Send + 'static,
     ) -> Result<()> {
         let (store, directory) = (self.clone(), self.directory.clone());
-        let (data, upload) = run_blocking(|| {
-            let mut builder = tempfile::Builder::new();
-            let upload = builder.prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(directory)?;
-            Ok((create_content(upload.as_file())?, upload))
-        })
-        .await?;
+        let (data, upload) = self
+            .access_files(move || {
+                let mut builder = tempfile::Builder::new();
+                let upload =
+                    builder.prefix(UPLOAD_PREFIX).rand_bytes(UPLOAD_SUFFIX_LENGTH).tempfile_in(&directory.path)?;
+                Ok((create_content(upload.as_file())?, upload))
+            })
+            .await?;
         data.write_to_file(upload.as_file().try_clone()?).await?;
-        run_blocking(move || {
+        self.access_files(move || {
             upload.as_file().sync_all()?;
             let lock = store.rename_lock.lock();
             store.unsynced_paths.lock().push(path.clone());
@@ -263,8 +266,26 @@ impl Store {
         }
     }
 
+    /// Runs `operation`, unless the path names another directory before or after it. There, every file would be absent.
+    async fn access_files<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let directory = self.directory.clone();
+        // The files of a failed disk count as damaged, so that other shards take them.
+        let check_directory =
+            move || directory.check_identity().or_else(|error| is_media_error(&error).then_some(()).ok_or(error));
+        run_blocking(move || {
+            check_directory()?;
+            let result = operation();
+            check_directory()?;
+            result
+        })
+        .await
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        File::open(&self.directory.path)?.sync_all()
     }
 
     fn locate_file(&self, digest: Digest) -> PathBuf {
@@ -272,7 +293,7 @@ impl Store {
             HashFunction::Blake3 => "",
             HashFunction::Sha256 => SHA256_PREFIX,
         };
-        self.directory.join(format!("{prefix}{}", hex::encode(digest.hash)))
+        self.directory.path.join(format!("{prefix}{}", hex::encode(digest.hash)))
     }
 
     fn locate_record(&self, key: Digest) -> PathBuf {

@@ -4,12 +4,12 @@ use std::{fs, net::TcpListener, os::unix::fs::MetadataExt, path::Path, process::
 
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
-use tercet::{Bytes, Node, ReplicaSet};
+use tercet::{Bytes, Health, Node, ReplicaSet};
 use tercet_build::{
-    BuildError, Client,
+    BuildError, Client, Record,
     cluster::list_uri_files,
     role::{load_uris, watch_members},
-    shard::ShardRef,
+    shard::{DiskShard, ShardRef},
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -56,6 +56,43 @@ async fn shard_that_cannot_inspect_its_files_does_not_report_them_as_missing() {
     let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
     replace_with_file(&directory.path().join("shard-0"));
     assert!(matches!(shard.find(vec![digest]).await.unwrap(), Err(BuildError::Io(_))));
+}
+
+#[tokio::test]
+async fn shard_whose_directory_is_replaced_neither_denies_nor_confirms_files() {
+    let Fixture { client, cluster, directory } = &Fixture::start().await;
+    let digest = upload_input(client, "input", "content").await.blob().unwrap().digest;
+    client.write_record(digest, "record".into()).await.unwrap();
+    let node = Node::builder().start().await.unwrap();
+    let shard: ShardRef = node.connect(&load_uris(&list_uri_files(&cluster.shards)).unwrap()[0]).await.unwrap();
+    // Unmounting a disk also leaves an empty directory.
+    let (path, moved_path) = (directory.path().join("shard-0"), directory.path().join("moved"));
+    fs::rename(&path, &moved_path).and_then(|()| fs::create_dir(&path)).unwrap();
+    let subscription = shard.subscribe(Vec::new()).await.unwrap();
+    let results = [
+        shard.find(vec![digest]).await.unwrap().map(drop),
+        shard.get(digest, 0).await.unwrap().map(drop),
+        shard.read_record(digest).await.unwrap().map(drop),
+        subscription.read_fingerprints().await.unwrap().map(drop),
+        shard.check_space(1).await.unwrap(),
+        shard.put(hash_text("new"), Bytes::from("new").into()).await.unwrap().map(drop),
+        shard.write_record(digest, Record { version: u64::MAX, content: "new".into() }).await.unwrap(),
+    ];
+    assert!(results.iter().all(|result| matches!(result, Err(BuildError::Io(_)))), "{results:?}");
+
+    fs::rename(moved_path, path).unwrap();
+    assert_eq!(client.download_bytes(digest).await.unwrap(), "content");
+    assert_eq!(client.read_record(digest).await.unwrap().unwrap(), "record");
+}
+
+#[tokio::test]
+async fn shard_whose_directory_is_replaced_fails_its_health_check() {
+    let (directory, node) = (tempfile::tempdir().unwrap(), Node::builder().start().await.unwrap());
+    let (path, other_path) = (directory.path().join("shard"), directory.path().join("other"));
+    let shard = DiskShard::open(&path).unwrap();
+    fs::create_dir(&other_path).and_then(|()| fs::rename(other_path, path)).unwrap();
+    shard.spawn_disk_monitor(node.clone());
+    wait_until(|| node.check_health() != Health::Serving).await;
 }
 
 #[tokio::test]
