@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
 
@@ -16,7 +17,7 @@ use crate::{
     error::Backoff,
     history::GiftRevoker,
     input_list::list_input_shards,
-    member::{abandon_if_suspect, wait_for_member},
+    member::{abandon_if_suspect, get_member, wait_for_member},
     placement::{MemberChooser, SHARD_JOIN_DELAY},
     shard::{OutputRef, ShardRef},
     worker::{Assignment, WorkerRef},
@@ -45,6 +46,8 @@ pub trait Giver {
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>, BuildError>;
     /// Returns a writable reference for the job's result and remaining outputs, on any healthy shard.
     async fn give_output(&self) -> Result<Gift<OutputRef>, BuildError>;
+    /// Like [`Self::give_output`], after a disk has refused an output. It prefers a shard that has `size` bytes free.
+    async fn give_output_with_space(&self, size: u64) -> Result<Gift<OutputRef>, BuildError>;
     /// Returns whether the job has been cancelled or reassigned.
     async fn is_revoked(&self) -> Result<bool, BuildError>;
 }
@@ -169,7 +172,7 @@ struct Attempt {
     job_id: JobId,
     worker_id: NodeId,
     input_shard_ids: BTreeSet<NodeId>,
-    /// The shards of the outputs given so far. The worker asks for another only after a failure.
+    /// The shards that were tried for the outputs. The worker asks for another only after a failure.
     output_shard_ids: Mutex<Vec<NodeId>>,
     /// `None` once the gifts are revoked.
     revokers: Mutex<Option<Vec<GiftRevoker>>>,
@@ -182,6 +185,11 @@ impl Attempt {
         let gift = Gift::new(reference, shard_id, self.worker_id);
         self.revokers.lock().as_mut().ok_or(BuildError::Cancelled)?.push(GiftRevoker::new(&gift, revoker));
         Ok(gift)
+    }
+
+    fn open_output(&self, shard_id: NodeId, shard: &ShardRef) -> Result<Gift<OutputRef>> {
+        // The reference is passed on before the shard has created its object.
+        self.create_gift(&shard.open_output(self.job_id).pipeline(), Grant::new(), shard_id)
     }
 
     fn revoke_gifts(&self) {
@@ -213,8 +221,24 @@ impl Giver for Attempt {
         let avoided_ids = self.output_shard_ids.lock().clone();
         let shard = self.shards.choose_by_load(&avoided_ids).await?;
         self.output_shard_ids.lock().push(shard.id);
-        // The reference is passed on before the shard has created its object.
-        self.create_gift(&shard.reference.open_output(self.job_id).pipeline(), Grant::new(), shard.id)
+        self.open_output(shard.id, &shard.reference)
+    }
+
+    async fn give_output_with_space(&self, size: u64) -> Result<Gift<OutputRef>> {
+        let mut ids = self.shards.members.list_ids();
+        ids.shuffle(&mut rand::rng());
+        for id in ids {
+            if self.shards.has_joined(id)
+                && !self.output_shard_ids.lock().contains(&id)
+                && let Ok(shard) = get_member(&self.shards.members, id)
+            {
+                self.output_shard_ids.lock().push(id);
+                if abandon_if_suspect(&shard, shard.check_space(size)).await.is_ok() {
+                    return self.open_output(id, &shard);
+                }
+            }
+        }
+        self.give_output().await
     }
 
     async fn is_revoked(&self) -> Result<bool> {

@@ -40,6 +40,8 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the measurement of a job's files, which blocks on a stalled disk.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Limits the search for a shard with space, in which each disk that has just stalled takes 15 s.
+const SPACE_SEARCH_TIMEOUT: Duration = Duration::from_mins(5);
 
 /// Runs jobs.
 #[tercet::interface(concurrent)]
@@ -192,11 +194,16 @@ impl Worker for CommandWorker {
                 self.produce_outputs(job, inputs, &giver, required_bytes, is_exclusive).await?;
             let (mut current_output, mut backoff) = (first_output.clone(), Backoff::default());
             while let Err(error) = upload_outputs(&mut result, &directory, &current_output, &giver).await {
-                match error {
-                    BuildError::OutputRefused(_) => backoff.wait_after_any(error).await?,
-                    _ => backoff.wait_after(error).await?,
-                }
-                current_output = giver.give_output().await??.accept();
+                let gift = if let BuildError::OutputRefused(_) = error {
+                    backoff.wait_after_any(error).await?;
+                    let blobs = result.outputs.iter().filter_map(Entry::blob).chain([result.stdout, result.stderr]);
+                    let size = blobs.filter(|blob| blob.shard.is_none()).map(|blob| blob.digest.size).max();
+                    giver.give_output_with_space(size.unwrap_or(0)).timeout(SPACE_SEARCH_TIMEOUT).await??
+                } else {
+                    backoff.wait_after(error).await?;
+                    giver.give_output().await??
+                };
+                current_output = gift.accept();
                 *output.lock() = current_output.clone();
             }
             Ok(result)

@@ -1,10 +1,15 @@
 //! What a command does when its machine lacks a resource is not its result.
 
-use futures_util::future::join_all;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use futures_util::future::{join_all, try_join_all};
 use rustix::process::Resource;
-use tercet::{Node, ReplicaSet, Uri};
+use tercet::{ByteStream, Context, Node, ReplicaSet, Uri};
 use tercet_build::{
-    BuildError, JobResult,
+    Blob, BuildError, Digest, JobId, JobResult,
     cluster::list_uri_files,
     role::{load_uris, watch_members},
     scheduler::{LeastLoadScheduler, SchedulerRef},
@@ -139,6 +144,55 @@ async fn output_that_a_shard_refuses_for_a_while_is_stored_without_another_start
     });
     assert_eq!(client.download_bytes(execution.unwrap().result.stdout.digest).await.unwrap(), "done");
     assert_eq!(blocked.list_starts().len(), 1);
+}
+
+/// The methods of a shard that a job without inputs needs.
+#[tercet::interface(concurrent)]
+trait OutputShard {
+    async fn put(&self, digest: Digest, data: ByteStream) -> Result<Blob, BuildError>;
+    async fn check_space(&self, size: u64) -> Result<(), BuildError>;
+    async fn open_output(&self, context: Context, job_id: JobId) -> OutputShardRef;
+}
+
+/// Counts the uploads that it refuses.
+#[derive(Clone, Default)]
+struct FullShard(Arc<AtomicUsize>);
+
+impl OutputShard for FullShard {
+    async fn put(&self, digest: Digest, _: ByteStream) -> Result<Blob, BuildError> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        self.check_space(digest.size).await.map(|()| Blob { digest, shard: None })
+    }
+
+    async fn check_space(&self, _: u64) -> Result<(), BuildError> {
+        Err(BuildError::Io("the disk is full".into()))
+    }
+
+    async fn open_output(&self, context: Context, _: JobId) -> OutputShardRef {
+        OutputShardRef::new(context.node(), self.clone())
+    }
+}
+
+#[tokio::test]
+async fn refused_output_goes_directly_to_a_shard_with_space() {
+    let (Fixture { cluster, .. }, full_shard) = (&Fixture::start().await, FullShard::default());
+    let nodes = try_join_all([0; 13].map(|_| Node::bind("127.0.0.1:0"))).await.unwrap();
+    let mut uris = load_uris(&list_uri_files(&cluster.shards)).unwrap();
+    for node in &nodes[1..] {
+        uris.push(node.publish("shard", &OutputShardRef::new(node, full_shard.clone())).unwrap());
+    }
+    let shards = ReplicaSet::new(&nodes[0], uris.clone());
+    shards.get_handle(uris[0].node_id()).unwrap().ready().await.unwrap();
+    let workers = watch_members(&nodes[0], list_uri_files(&cluster.workers)).unwrap();
+    let scheduler = SchedulerRef::new(&nodes[0], LeastLoadScheduler::new(shards, workers));
+    for job_id in 0..8 {
+        let job = create_job(&format!("echo {job_id}"), Vec::new(), &[]);
+        let execution = scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap().unwrap();
+        assert_eq!(execution.result.stdout.shard, Some(uris[0].node_id()));
+    }
+    // Each job tries its home twice, and one other shard. A node that is briefly suspect can add some.
+    let refusal_count = full_shard.0.load(Ordering::Relaxed);
+    assert!(refusal_count <= 8 * 3 + 12, "{refusal_count}");
 }
 
 #[tokio::test]
