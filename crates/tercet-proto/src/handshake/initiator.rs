@@ -164,6 +164,8 @@ impl Initiator {
         if self.is_before_first_message() {
             Arc::make_mut(&mut self.request).write_payload(context.now, early_bytes);
             ticket = context.shared.node.lock_tickets(Side::Initiator).take(context.now, self.request.host);
+        } else {
+            Arc::make_mut(&mut self.request).is_allowed = true;
         }
         let request = self.request.clone();
         let Some(ticket) = ticket else {

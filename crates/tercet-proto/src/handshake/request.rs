@@ -26,6 +26,8 @@ pub(super) struct Request {
     pub payload: Vec<u8>,
     /// The offset of the message channel's first byte.
     early_start: usize,
+    /// A first message has passed the peer filter. It may have run calls, which a later refusal would deny.
+    pub is_allowed: bool,
 }
 
 /// The result of an initiator's job.
@@ -41,7 +43,7 @@ pub(crate) enum Step {
 
 impl Request {
     pub fn new(node: Arc<LocalNode>, id: SessionId, host: NodeId, credential: Credential) -> Self {
-        Self { node, id, host, credential, payload: Vec::new(), early_start: 0 }
+        Self { node, id, host, credential, payload: Vec::new(), early_start: 0, is_allowed: false }
     }
 
     /// Includes as many of `early_bytes` as the first message and its continuations can carry.
@@ -90,7 +92,7 @@ impl Request {
     }
 
     fn seal_message(&self, secret: &Secret, ephemeral: Ephemeral, key: Option<KeyPair>, ticket_expiry: Time) -> Step {
-        if !self.node.allows_peer(self.host) {
+        if !self.is_allowed && !self.node.allows_peer(self.host) {
             return Step::PeerNotAllowed;
         }
         let (initiator, mode) = (self.node.key.id(), if key.is_some() { Mode::Full } else { Mode::Resumed });

@@ -213,3 +213,22 @@ fn prove_nothing_about_a_pipelined_call_that_an_earlier_copy_has_run() {
         );
     }
 }
+
+#[test]
+fn report_no_refusal_by_the_own_filter_of_a_call_that_a_resumed_first_message_has_run() {
+    let mut network = Network::new(&Config::default());
+    let earlier_reference = network.obtain_reference(CALLEE, HOST);
+    network.endpoints[CALLEE].reference(earlier_reference).release();
+    network.run_for(2 * Config::default().session_linger);
+    let reference = network.obtain_reference(CALLER, HOST);
+    let certificate = network.issue_certificate(reference);
+    let gift = network.endpoints[CALLEE].redeem(certificate);
+    network.endpoints[CALLEE].reference(gift).start_call(OutgoingCall::default()).unwrap();
+    network.poll_endpoint(CALLEE);
+    network.cut = Some([CALLEE, HOST]);
+    assert!(network.take_request(HOST).is_some());
+    // The host rejects the ticket of the retransmission, so the recipient seals another first message.
+    network.endpoints[CALLEE].set_peer_filter(PeerFilter::new(|_| false));
+    evict_recipient_and_heal(&mut network);
+    wait_for_unknown_outcome(network);
+}
