@@ -8,7 +8,8 @@
 //!
 //! What a node sends may wait for its peers' memory, and its running calls may wait for results. A complete result leaves
 //! the account at once, so results break such a cycle: they may use the reserve, and one at a time may exceed the limit.
-//! Arguments stay until they have run, so they get only the reserve, and only on a node that is sending.
+//! Arguments stay until they have run, so they get only the reserve, and only on a node that is sending or in place of
+//! incoming results. Later results leave room for one such argument at a time.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -48,6 +49,15 @@ pub(crate) struct Overdraft(Quota);
 impl Drop for Overdraft {
     fn drop(&mut self) {
         self.0.root().has_overdraft.store(false, Relaxed);
+    }
+}
+
+/// The room that incoming results leave for one waiting argument, until it is dropped.
+pub(crate) struct Reservation(Quota);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.root().reserved_bytes.store(0, Relaxed);
     }
 }
 
@@ -99,13 +109,19 @@ impl MemoryAccount {
     /// Checks that the node has room for `byte_count` more bytes of this session.
     #[inline]
     pub fn check(&self, byte_count: usize) -> Result<(), LimitError> {
-        self.check_with_reserve(byte_count, 1)
+        self.check_with_reserve(byte_count, self.maximum() / RESERVE_DIVISOR)
     }
 
-    /// Like [`Self::check`], for a result while the session receives no other payload.
+    /// Like [`Self::check`], for a result. It leaves room for a [`Reservation`].
+    pub fn check_result(&self, byte_count: usize) -> Result<(), LimitError> {
+        let reserved_bytes = self.get_reserved_bytes() + self.maximum() / GUARANTEE_DIVISOR;
+        self.check_with_reserve(byte_count, reserved_bytes.max(self.maximum() / RESERVE_DIVISOR))
+    }
+
+    /// Like [`Self::check_result`], while the session receives no other payload.
     pub fn admit_result(&self, byte_count: usize) -> Result<Option<Overdraft>, LimitError> {
-        match self.check(byte_count) {
-            Err(_) if self.fits_reserve(byte_count) => Ok(None),
+        match self.check_result(byte_count) {
+            Err(_) if self.fits_reserve(byte_count + self.get_reserved_bytes()) => Ok(None),
             Err(_) if !self.quota.root().has_overdraft.swap(true, Relaxed) => Ok(Some(Overdraft(self.quota.clone()))),
             result => result.map(|()| None),
         }
@@ -117,9 +133,37 @@ impl MemoryAccount {
         if is_sending && self.fits_reserve(byte_count) { Ok(()) } else { self.check(byte_count) }
     }
 
+    /// Returns whether arguments that fail [`Self::check`] may take the memory that incoming results have freed. If only
+    /// such results are in their way, `reservation` becomes or stays the node's one, unless another session has that.
+    pub fn admit_arguments_beside_results(&self, byte_count: usize, reservation: &mut Option<Reservation>) -> bool {
+        let root = self.quota.root();
+        let spare_bytes = self.maximum() - self.maximum() / RESERVE_DIVISOR + root.result_bytes.load(Relaxed);
+        if self.quota.count_unavailable(Resource::Bytes, 0) + self.total() + byte_count > spare_bytes {
+            *reservation = None;
+            return false;
+        }
+        if self.fits_reserve(byte_count + if reservation.is_some() { 0 } else { self.get_reserved_bytes() }) {
+            return true;
+        }
+        let required_bytes = byte_count + self.quota.compute_headroom(Resource::Bytes, 0);
+        if reservation.is_some() {
+            root.reserved_bytes.store(required_bytes, Relaxed);
+        } else if root.reserved_bytes.compare_exchange(0, required_bytes, Relaxed, Relaxed).is_ok() {
+            *reservation = Some(Reservation(self.quota.clone()));
+        }
+        false
+    }
+
+    /// Changes the session's part of the node's incoming results from `before` to `after` bytes.
+    pub fn update_result_bytes(&self, before: usize, after: usize) {
+        if before != after {
+            self.quota.root().result_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
     /// Checks that a suspect peer may keep what it holds. It yields while streams still have memory.
     pub fn check_retention(&self) -> Result<(), LimitError> {
-        self.check_with_reserve(0, 3)
+        self.check_with_reserve(0, self.maximum() / RESERVE_DIVISOR * 3)
     }
 
     /// Checks that the session is within its guaranteed share, or the node within its limit.
@@ -161,17 +205,21 @@ impl MemoryAccount {
     }
 
     #[inline]
-    fn check_with_reserve(&self, byte_count: usize, reserve_count: usize) -> Result<(), LimitError> {
+    fn check_with_reserve(&self, byte_count: usize, reserve_bytes: usize) -> Result<(), LimitError> {
         let requested = self.total().saturating_add(byte_count);
         if requested <= GRANULE_BYTES || requested <= self.compute_guarantee() {
             return Ok(());
         }
-        self.quota.check(Resource::Bytes, requested.saturating_add(self.maximum() / RESERVE_DIVISOR * reserve_count))
+        self.quota.check(Resource::Bytes, requested.saturating_add(reserve_bytes))
     }
 
     /// Whether `byte_count` more bytes leave only the guaranteed shares free.
     fn fits_reserve(&self, byte_count: usize) -> bool {
         self.quota.check(Resource::Bytes, byte_count.saturating_add(self.maximum() / GUARANTEE_DIVISOR)).is_ok()
+    }
+
+    fn get_reserved_bytes(&self) -> usize {
+        self.quota.root().reserved_bytes.load(Relaxed)
     }
 
     fn maximum(&self) -> usize {

@@ -8,7 +8,7 @@ mod quota;
 
 use std::time::Duration;
 
-pub(crate) use self::account::{Category, MemoryAccount, Overdraft};
+pub(crate) use self::account::{Category, MemoryAccount, Overdraft, Reservation};
 pub(crate) use self::quota::{Permit, Quota, Resource};
 
 /// Freeing memory wakes nobody, so a session that waits for node-wide memory checks again after this long.

@@ -70,6 +70,10 @@ pub(super) struct Root {
     pub sender_count: AtomicIsize,
     /// A session receives a result beyond the limit.
     pub has_overdraft: AtomicBool,
+    /// The memory of the incoming results that were granted credit.
+    pub result_bytes: AtomicUsize,
+    /// What results leave free for a waiting argument, or 0.
+    pub reserved_bytes: AtomicUsize,
 }
 
 impl Quota {
@@ -80,8 +84,17 @@ impl Quota {
             (Limit::BufferedBytes, config.max_buffered_bytes),
             (Limit::Sessions, config.max_sessions),
         ];
-        let (promised_bytes, served_wait_count, sender_count, has_overdraft) = Default::default();
-        let root = Root { limits, promised_bytes, served_wait_count, sender_count, has_overdraft };
+        let (promised_bytes, served_wait_count, sender_count, has_overdraft, result_bytes, reserved_bytes) =
+            Default::default();
+        let root = Root {
+            limits,
+            promised_bytes,
+            served_wait_count,
+            sender_count,
+            has_overdraft,
+            result_bytes,
+            reserved_bytes,
+        };
         Self::create_branch(Position::Root(Box::new(root)))
     }
 
@@ -121,14 +134,22 @@ impl Quota {
     /// Checks that this branch may hold `amount` more.
     pub(super) fn check(&self, resource: Resource, amount: usize) -> Result<(), LimitError> {
         let (limit, maximum) = self.root().limits[resource as usize];
+        limit.check(self.count_unavailable(resource, amount).saturating_add(amount), maximum)
+    }
+
+    /// Returns what the whole node holds, plus the headroom of this branch.
+    pub(super) fn count_unavailable(&self, resource: Resource, amount: usize) -> usize {
+        self.find_root().0.usage(resource) + self.compute_headroom(resource, amount)
+    }
+
+    /// Returns what this branch must leave free if it takes `amount` more.
+    pub(super) fn compute_headroom(&self, resource: Resource, amount: usize) -> usize {
         let headrooms = self.iterate_ancestors().map(|quota| match quota.0.position {
             Position::Root(_) => 0,
             Position::Child { depth, .. } => (2 * quota.usage(resource) / THRESHOLDS[usize::from(depth)])
                 .max(if matches!(resource, Resource::References) { quota.compute_reserve(amount) } else { 0 }),
         });
-        // What the whole node holds, plus what this branch must leave free.
-        let unavailable = self.find_root().0.usage(resource) + headrooms.fold(0, usize::max);
-        limit.check(unavailable.saturating_add(amount), maximum)
+        headrooms.fold(0, usize::max)
     }
 
     /// Checks that the whole node is within its limit.

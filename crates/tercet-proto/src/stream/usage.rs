@@ -13,6 +13,8 @@ pub(super) struct Usage {
     pub buffered: usize,
     /// A payload is one allocation, so it counts in full until its channel ends.
     pub payloads: usize,
+    /// The part of `payloads` that incoming results were granted.
+    pub results: usize,
     /// The bytes that no `Credit` frame covers, which use the initial credit.
     pub uncredited: usize,
     /// The bytes that sources are about to write, or that the peer is about to deliver.

@@ -3,6 +3,7 @@
 mod payload;
 
 use std::collections::VecDeque;
+use std::mem::replace;
 use std::task::Poll;
 
 use bytes::Bytes;
@@ -58,6 +59,7 @@ struct Receiver {
     /// Present from the first read on.
     window: Option<Window>,
     is_credit_queued: bool,
+    is_granted_result: bool,
 }
 
 impl Receivers {
@@ -81,7 +83,9 @@ impl Receivers {
         self.channels.usage()
     }
 
-    pub fn update_account(&self, context: &mut StreamContext) {
+    pub fn update_account(&mut self, context: &mut StreamContext) {
+        let result_bytes = self.usage().results;
+        context.account.update_result_bytes(replace(&mut self.payloads.result_bytes, result_bytes), result_bytes);
         context.account.set(Category::RecvStreams, self.usage().count_bytes());
     }
 
@@ -237,13 +241,15 @@ impl Metered for Receiver {
         let expected = (self.length.unwrap_or(self.compute_admitted_end()) - self.received) as usize;
         if let Some(payload) = &self.payload {
             let uncredited = self.initial_end.unwrap_or(0) as usize;
-            return Usage { payloads: payload.capacity(), uncredited, expected, ..Usage::default() };
+            let results = if self.is_granted_result { payload.capacity() } else { 0 };
+            return Usage { payloads: payload.capacity(), results, uncredited, expected, ..Usage::default() };
         }
         let limit = self.length.unwrap_or(u64::MAX).min(self.limit);
         Usage {
             stream_count: 1,
             buffered: (self.received - self.consumed) as usize,
             payloads: 0,
+            results: 0,
             uncredited: self.received.saturating_sub(limit.max(self.consumed)) as usize,
             expected,
             promised: limit.saturating_sub(self.received + MIN_WINDOW_BYTES as u64) as usize,

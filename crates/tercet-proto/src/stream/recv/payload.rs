@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{Receiver, Receivers};
-use crate::memory::{Category, Overdraft, RETRY_INTERVAL};
+use crate::memory::{Category, Overdraft, RETRY_INTERVAL, Reservation};
 use crate::packet::ChannelId;
 use crate::stream::ChannelKey::Recv;
 use crate::stream::progress::ProgressTracker;
@@ -20,6 +20,10 @@ pub(super) struct PayloadQueue {
     pub blocked: BTreeSet<ChannelId>,
     wait: Option<Box<MemoryWait>>,
     overdraft: Option<Overdraft>,
+    /// That of the first blocked payload, until its memory is allocated.
+    reservation: Option<Reservation>,
+    /// What the node's total of incoming results has of this session.
+    pub result_bytes: usize,
     /// What was added to the initial credit, and until when.
     pub extra_credit: usize,
     credit_expiry: Time,
@@ -35,6 +39,7 @@ struct MemoryWait {
 
 impl PayloadQueue {
     pub fn remove(&mut self, channel: ChannelId) {
+        self.reservation.take_if(|_| self.blocked.first() == Some(&channel));
         if self.blocked.remove(&channel) && self.blocked.is_empty() {
             self.wait = None;
         }
@@ -64,9 +69,15 @@ impl PayloadQueue {
                 context.account.check_stalled_arguments(length)
             }
             0 => context.account.check(length),
+            _ if is_result => {
+                context.check_memory(allocated + length, length).and(context.account.check_result(length))
+            }
             _ => context.check_memory(allocated + length, length),
         };
-        let Err(limit) = result else {
+        let may_pass_results = allocated == 0 && !is_result;
+        let Some(limit) = result.err().filter(|_| {
+            !(may_pass_results && context.account.admit_arguments_beside_results(length, &mut self.reservation))
+        }) else {
             if self.wait.take().is_some_and(|wait| wait.limit.limit == Limit::BufferedBytes) {
                 context.account.record_served_wait();
             }
@@ -108,9 +119,10 @@ impl Receivers {
         let byte_count @ 1.. = context.take_payload_allowance(Incoming, remainder, remainder) else {
             return None;
         };
+        self.payloads.reservation = None;
         self.channels.update(channel, |receiver, _| {
             if limit == 0 {
-                receiver.payload = Some(Vec::with_capacity(length));
+                (receiver.payload, receiver.is_granted_result) = (Some(Vec::with_capacity(length)), is_result);
             }
             receiver.send_limit(context, channel, limit + byte_count as u64);
         });

@@ -180,6 +180,30 @@ fn receive_one_result_at_a_time_while_outgoing_results_fill_the_node() {
     }
 }
 
+#[test]
+fn keep_a_result_beyond_its_timeout_only_while_other_waiters_get_memory() {
+    for is_served in [true, false] {
+        let mut pair = Pair::new(&Config { max_buffered_bytes: 8 * MIB, ..Config::default() });
+        let mut other_account = MemoryAccount::new(&pair.receiver.quota);
+        other_account.set(Category::SendStreams, 8 * MIB);
+        let overdraft = other_account.admit_result(MIB).unwrap();
+        pair.send_result(MIB);
+        for _ in 0..6 {
+            pair.advance_time(TIMEOUT / 2);
+            if is_served {
+                other_account.record_served_wait();
+            }
+        }
+        assert_eq!((pair.receiver.account.total(), pair.receiver.payload_lengths.len()), (0, 0));
+        drop(overdraft);
+        pair.advance_time(SECOND);
+        match is_served {
+            true => assert_eq!(pair.receiver.payload_lengths, [MIB]),
+            false => assert!(pair.receiver.errors[0].to_string().contains("max_buffered_bytes = 8388608")),
+        }
+    }
+}
+
 /// Returns whether a payload of `kind` arrives at a node whose other sessions hold 7/8 of its memory as `category`.
 fn is_received_beside(category: Category, kind: PayloadKind) -> bool {
     let config = Config { max_buffered_bytes: 16 * MIB, ..Config::default() };
@@ -206,27 +230,63 @@ fn receive_arguments_while_arguments_to_other_peers_fill_the_node() {
     assert!(is_received_beside(Category::SendStreams, PayloadKind::Arguments));
 }
 
-/// A known limit (`journal/bug-arguments-behind-results.md`).
-#[test]
-#[should_panic(expected = "results have overtaken the arguments")]
-fn receive_arguments_while_later_results_keep_the_node_full() {
-    let config = Config { max_buffered_bytes: 16 * MIB, ..Config::default() };
-    let (mut pair, quota) = (Pair::new(&config), Quota::new(&config));
-    let mut other_accounts = [(); 14].map(|()| MemoryAccount::new(&quota));
-    other_accounts.iter_mut().for_each(|account| account.set(Category::RecvStreams, MIB));
-    pair.receiver.account.set_quota(&quota);
-    pair.sender.send_payload(&mut pair.receiver, PayloadKind::Arguments, 1, MIB);
-    // Each result that completes is replaced by a later one.
-    for index in 0..100 {
-        let account = &mut other_accounts[index % 14];
-        account.set(Category::RecvStreams, 0);
-        if account.admit_result(MIB).is_ok() {
-            account.set(Category::RecvStreams, MIB);
-            account.record_served_wait();
+/// Returns the sessions of one node, of which the first is idle. The others each have one result of 256 KiB under way or
+/// waiting, and together fill the node.
+fn fill_node_with_results(config: &Config, quota: &Quota) -> Vec<Pair> {
+    let mut pairs = Vec::from_iter((0..20).map(|_| Pair::new(config)));
+    pairs.iter_mut().for_each(|pair| pair.receiver.account.set_quota(quota));
+    pairs[1..].iter_mut().for_each(start_slow_result);
+    pairs
+}
+
+fn start_slow_result(pair: &mut Pair) {
+    (pair.sender.segment_budget, pair.sender.link.is_peer_congested) = (0, true);
+    pair.send_result(256 * KIB);
+    pair.exchange_frames();
+}
+
+/// Completes one result of each session that has one under way, and replaces it at once. Returns their number.
+fn replace_results(pairs: &mut [Pair]) -> usize {
+    let mut result_count = 0;
+    for index in 1..pairs.len() {
+        if pairs[index].receiver.account.total() > 0 {
+            pairs[index].sender.segment_budget = usize::MAX;
+            pairs[index].exchange_frames();
+            start_slow_result(&mut pairs[index]);
+            result_count += 1;
         }
-        pair.advance_time(SECOND / 20);
+        pairs.iter_mut().for_each(|pair| pair.advance_time(SECOND / 20));
     }
-    assert!(pair.receiver.payload_lengths == [MIB], "results have overtaken the arguments");
+    result_count
+}
+
+#[test]
+fn receive_arguments_while_later_results_keep_the_node_full() {
+    for length in [256 * KIB, MIB] {
+        let config = Config { max_buffered_bytes: 4 * MIB, ..Config::default() };
+        let mut pairs = fill_node_with_results(&config, &Quota::new(&config));
+        let Pair { sender, receiver } = &mut pairs[0];
+        sender.link.is_peer_congested = true;
+        sender.send_payload(receiver, PayloadKind::Arguments, 1, length);
+        replace_results(&mut pairs);
+        assert!(pairs[0].receiver.payload_lengths == [length], "results have overtaken the arguments");
+        replace_results(&mut pairs);
+        assert!(pairs.iter().filter(|pair| pair.receiver.account.total() > 0).count() >= 15, "the room was not freed");
+    }
+}
+
+#[test]
+fn keep_the_reserve_for_results_while_arguments_wait_for_running_calls() {
+    let config = Config { max_buffered_bytes: 16 * MIB, ..Config::default() };
+    let quota = Quota::new(&config);
+    let mut other_account = MemoryAccount::new(&quota);
+    other_account.set(Category::IncomingCalls, 14 * MIB);
+    let mut pairs = fill_node_with_results(&config, &quota);
+    let result_count = replace_results(&mut pairs);
+    let Pair { sender, receiver } = &mut pairs[0];
+    sender.send_payload(receiver, PayloadKind::Arguments, 1, MIB);
+    assert_eq!([(); 3].map(|()| replace_results(&mut pairs)), [result_count; 3]);
+    assert!(result_count >= 6 && pairs[0].receiver.payload_lengths.is_empty());
 }
 
 /// Each end sends two arguments of `length` bytes, and has a limit of 1 MiB.
