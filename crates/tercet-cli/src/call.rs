@@ -53,7 +53,8 @@ pub struct Options {
 }
 
 pub async fn call_method(client: &Client, options: &Options, format: Format) -> Result<()> {
-    let (mut transfers, mut interrupts) = (Transfers::default(), Interrupts::listen(format)?);
+    let (mut interrupts, pipe_guard) = Interrupts::listen(format)?;
+    let mut transfers = Transfers::new(pipe_guard);
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;

@@ -13,11 +13,12 @@ use tercet::{ByteStream, StreamError};
 use tokio::sync::oneshot;
 
 use crate::destination::Destination;
+use crate::interrupt::PipeGuard;
 use crate::terminal::{STANDARD_STREAM, claim_standard_input};
 
 /// The uploads and downloads of one command.
-#[derive(Default)]
 pub struct Transfers {
+    pipe_guard: PipeGuard,
     /// Drawn only if standard error is a terminal.
     progress_bars: MultiProgress,
     /// The path of each upload, and how its stream ends.
@@ -27,6 +28,10 @@ pub struct Transfers {
 }
 
 impl Transfers {
+    pub fn new(pipe_guard: PipeGuard) -> Self {
+        Self { pipe_guard, progress_bars: MultiProgress::new(), uploads: Vec::new(), input_error: Arc::default() }
+    }
+
     pub fn open_upload(&mut self, path: String) -> Result<ByteStream> {
         let bytes = self.open_input(&path)?;
         Ok(self.add_upload(path, bytes))
@@ -70,7 +75,8 @@ impl Transfers {
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "$file {path:?} is a directory");
         let progress_bar = self.add_progress_bar(path, metadata.is_file().then_some(metadata.len()));
-        Ok(show_progress(ByteStream::from_file(file), progress_bar))
+        let bytes = show_progress(ByteStream::from_file(file), progress_bar);
+        Ok(if metadata.is_file() { bytes } else { self.pipe_guard.guard_end(bytes) })
     }
 
     fn add_upload(&mut self, path: String, source: ByteStream) -> ByteStream {

@@ -25,6 +25,8 @@ pub trait Service {
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
+    /// Adds 1 for each byte, and then 100 for the end of `data` or 200 for an error.
+    async fn count_to_end(&self, data: ByteStream);
     /// Keeps `data` without reading it.
     async fn keep_stream(&self, data: ByteStream);
     async fn drop_stream(&self, data: ByteStream);
@@ -74,6 +76,18 @@ impl Service for Server {
             while let Ok(Some(chunk)) = data.chunk().await {
                 total.fetch_add(chunk.len() as u64, Ordering::SeqCst);
             }
+        });
+    }
+
+    async fn count_to_end(&self, mut data: ByteStream) {
+        let total = self.total.clone();
+        tokio::spawn(async move {
+            let mut chunk = data.chunk().await;
+            while let Ok(Some(bytes)) = chunk {
+                total.fetch_add(bytes.len() as u64, Ordering::SeqCst);
+                chunk = data.chunk().await;
+            }
+            total.fetch_add(if chunk.is_ok() { 100 } else { 200 }, Ordering::SeqCst);
         });
     }
 

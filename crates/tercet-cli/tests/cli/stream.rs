@@ -1,7 +1,7 @@
 //! Streams of `tercet call`.
 
 use std::fs::{self, File, Permissions};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::{PermissionsExt, symlink};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -139,5 +139,21 @@ fn exit_after_a_signal_while_a_pipe_is_full() {
         let child = std::cell::RefCell::new(child);
         wait_until(|| child.borrow_mut().try_wait().unwrap().is_some());
         Output::wait_for(child.into_inner()).expect_failure(5, "terminated");
+    }
+}
+
+#[test]
+fn fail_the_upload_of_a_pipe_whose_producer_ends_with_the_same_signal() {
+    for (signal, expected_total) in [(None, 104), (Some(Signal::INT), 204), (Some(Signal::TERM), 204)] {
+        let fixture = Fixture::start();
+        let mut child = fixture.spawn_command(&["call", "@service.uri", "count_to_end", r#"{"data": {"$file": "-"}}"#]);
+        let mut pipe = child.stdin.take().unwrap();
+        pipe.write_all(b"part").unwrap();
+        wait_until(|| fixture.get_total() == 4);
+        signal.into_iter().for_each(|signal| kill_process(Pid::from_child(&child), signal).unwrap());
+        drop(pipe);
+        assert_eq!(Output::wait_for(child).status == Some(0), signal.is_none());
+        wait_until(|| fixture.get_total() > 4);
+        assert_eq!(fixture.get_total(), expected_total, "signal = {signal:?}");
     }
 }
