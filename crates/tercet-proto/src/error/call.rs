@@ -131,6 +131,12 @@ define_error! {
             "the port of {0} is closed: its process has stopped, or a firewall rejects packets; the call may still run"
         )]
         7 => PortClosed(Box<crate::PeerDescription>),
+        /// A gift waited for a call of a silent giver. This is that call, or one on a callback of that giver.
+        #[error("the call held up a gift whose giver was silent for {silence:?}; it may still run")]
+        8 => SilentGiver {
+            /// Half of the host's `handoff_timeout`.
+            silence: Duration,
+        },
         /// The closure of a `ReplicaSet` ended with a call that was not executed, but another of its calls can have run.
         #[error("one call was not executed, but another call of the same attempt can have run: {0}")]
         20 => PartlyExecuted(#[source] Box<RejectReason>),

@@ -137,7 +137,12 @@ define_wire_enum! {
         /// Precedes the first `Confirm` of a host that has a name.
         26 => Name(name: String),
         /// The handler was cancelled because `timeout` has passed. Its reply must not overtake the caller's timer.
-        27 => Overdue { call: CallName, timeout: Duration },
+        27 => Overdue {
+            call: CallName,
+            timeout: Duration,
+            /// `timeout` is not the call's own, but how long a gift has waited for its silent caller.
+            is_for_gift: bool,
+        },
         /// The gift behind the placeholder waits for this host.
         28 => SilentHost { placeholder: PlaceholderNumber, host: NodeId },
         /// To a peer that has dialled the sender: this handshake of the sender cannot reach it, and needs a connection.

@@ -267,8 +267,8 @@ fn deliver_no_result_of_a_handler_that_was_cancelled_for_the_gift_of_its_silent_
     network.endpoints[HOST].request(request.id).finish(Ok(OutgoingMessage::default()));
     network.isolated = None;
     network.run_for(5 * SECOND);
-    let outcome = network.find_outcome(id);
-    assert!(matches!(outcome, Some(Err(CallError::OutcomeUnknown(_)))), "{outcome:?}");
+    let reason = UnknownReason::SilentGiver { silence: Config::default().handoff_timeout / 2 };
+    assert_eq!(network.find_outcome(id), Some(Err(CallError::OutcomeUnknown(reason))));
 }
 
 #[test]

@@ -45,12 +45,17 @@ impl Tables {
 
     /// Ends a call whose handler the host has cancelled after `timeout`. Even if the program has raised that since, the
     /// handler was told that nobody reads its result.
-    pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration) {
+    pub fn handle_overdue_call(&mut self, id: CallId, timeout: Duration, is_for_gift: bool) {
         // A frame's durations have whole microseconds.
         let timeout =
             Some(self.calls[id].timeout).filter(|own| own.as_micros() == timeout.as_micros()).unwrap_or(timeout);
         self.calls.set_drain_delay(id, false);
-        self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
+        let reason = if is_for_gift {
+            UnknownReason::SilentGiver { silence: timeout }
+        } else {
+            UnknownReason::Timeout { timeout }
+        };
+        self.abandon_call(id, reason, &StreamError::Timeout { timeout });
     }
 
     fn apply_deadline(&mut self, id: CallId) {

@@ -128,11 +128,11 @@ impl Tables {
         self.references[reference].calls.mark_all_unsent();
     }
 
-    /// Reports the awaited calls of `id` as timed out, because its peer has been silent for `timeout`.
+    /// Ends the awaited calls of the callback `id`, because its peer has been silent for `timeout`.
     pub fn expire_calls(&mut self, id: ReferenceId, timeout: Duration) {
         let list = &self.references[id].calls;
         for id in list.sent().chain(list.unsent()).filter(|&id| !self.calls[id].is_detached()).collect::<Vec<_>>() {
-            self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
+            self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &StreamError::Timeout { timeout });
         }
     }
 
@@ -141,7 +141,7 @@ impl Tables {
         let list = &self.references[id].calls;
         let is_new = |&id: &CallId| self.calls[id].is_pending() && !self.calls[id].is_detached();
         for id in list.sent().chain(list.unsent()).rev().take_while(is_new).collect::<Vec<_>>() {
-            self.abandon_call(id, UnknownReason::Timeout { timeout }, &StreamError::Timeout { timeout });
+            self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &StreamError::Timeout { timeout });
         }
     }
 

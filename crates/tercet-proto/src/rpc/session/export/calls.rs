@@ -230,7 +230,7 @@ impl Export {
                 context.fail_stream(stream, StreamError::Timeout { timeout });
             }
             if cancel_at <= context.now() && !call.flags.contains(CallFlags::CANCELLED) {
-                self.cancel_overdue_call(context, position, timeout);
+                self.cancel_overdue_call(context, position, timeout, true);
             }
         }
         Some([deadline, cancel_at])

@@ -80,12 +80,19 @@ impl Export {
         }
         self.queue.set_cancel_time(Time::MAX);
         self.request_cancellation(now, Some(cancel_at));
-        overdue.into_iter().for_each(|(position, timeout)| self.cancel_overdue_call(context, position, timeout));
+        overdue.into_iter().for_each(|(position, timeout)| self.cancel_overdue_call(context, position, timeout, false));
     }
 
     /// Cancels a handler whose caller may still be waiting, and so must not take its early result for a complete one.
-    pub(super) fn cancel_overdue_call(&mut self, context: &mut Context, position: Position, timeout: Duration) {
-        context.send(&ImportFrame::Overdue { call: CallName { reference: self.number, position }, timeout });
+    pub(super) fn cancel_overdue_call(
+        &mut self,
+        context: &mut Context,
+        position: Position,
+        timeout: Duration,
+        is_for_gift: bool,
+    ) {
+        let call = CallName { reference: self.number, position };
+        context.send(&ImportFrame::Overdue { call, timeout, is_for_gift });
         self.update_call(context, position, CallUpdate::Cancel);
     }
 

@@ -64,9 +64,9 @@ pub(in crate::rpc) fn handle_frame(context: &mut Context, frame: ImportFrame) ->
         ImportFrame::Blocked { call: CallName { reference, position }, method } => {
             tables.references[*imports.entries.get(&reference)?].calls.blocker = Some(Box::new((position, method)));
         }
-        ImportFrame::Overdue { call, timeout } => {
+        ImportFrame::Overdue { call, timeout, is_for_gift } => {
             let id = tables.references[*imports.entries.get(&call.reference)?].calls.find_sent(call.position)?;
-            tables.handle_overdue_call(id, timeout);
+            tables.handle_overdue_call(id, timeout, is_for_gift);
         }
         ImportFrame::Revoked(revoker) if tables.revokers.is_revoked(revoker) == Some(false) => {}
         ImportFrame::Revoked(revoker) => issuer::remove_revoker(context, revoker, None),
