@@ -1,22 +1,28 @@
 //! Monotonic time and timer sets.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+/// `None` of an `Option<Time>` takes the place of this reading, which is after 438 years. It must be neither the earliest nor
+/// the latest, or Rust 1.95 can miscompile `min` or `max` in `Option::map` (`journal/bug-miscompiled-deadline.md`).
+const UNUSED_NANOS: u64 = 3 << 62;
+
 /// A reading of one node's monotonic clock. Arithmetic saturates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, smart_default::SmartDefault)]
+#[derive(Clone, Copy, derive_more::Debug, PartialEq, Eq, Hash, smart_default::SmartDefault)]
+#[debug("Time({})", self.as_nanos())]
 pub struct Time(
-    /// Nanoseconds plus one, which makes an `Option<Time>` no larger.
-    #[default(NonZeroU64::MIN)]
+    /// Nanoseconds XOR `UNUSED_NANOS`, which makes an `Option<Time>` no larger.
+    #[default(Time::ZERO.0)]
     NonZeroU64,
 );
 
 impl Time {
     /// The clock's origin, which the driver chooses.
-    pub const ZERO: Self = Self(NonZeroU64::MIN);
-    pub(crate) const MAX: Self = Self(NonZeroU64::MAX);
+    pub const ZERO: Self = Self::from_nanos(0);
+    pub(crate) const MAX: Self = Self::from_nanos(u64::MAX);
 
     /// Returns the time that is `duration` earlier, and at least [`Time::ZERO`].
     #[inline]
@@ -24,21 +30,51 @@ impl Time {
     pub fn saturating_sub(self, duration: Duration) -> Self {
         Self::ZERO + (self - Self::ZERO).saturating_sub(duration)
     }
+
+    /// `UNUSED_NANOS` becomes the next nanosecond.
+    #[inline]
+    const fn from_nanos(nanos: u64) -> Self {
+        match NonZeroU64::new(nanos ^ UNUSED_NANOS) {
+            Some(bits) => Self(bits),
+            None => Self(NonZeroU64::MIN),
+        }
+    }
+
+    #[inline]
+    fn as_nanos(self) -> u64 {
+        self.0.get() ^ UNUSED_NANOS
+    }
+}
+
+impl Ord for Time {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_nanos().cmp(&other.as_nanos())
+    }
+}
+
+impl PartialOrd for Time {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Add<Duration> for Time {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+        Self::from_nanos(self.as_nanos().saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
     }
 }
 
 impl Sub for Time {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
-        Duration::from_nanos(self.0.get().saturating_sub(earlier.0.get()))
+        Duration::from_nanos(self.as_nanos().saturating_sub(earlier.as_nanos()))
     }
 }
 
@@ -109,6 +145,13 @@ impl<K: Ord + Copy> TimerSet<K> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keep_the_order_of_times_around_the_unused_reading() {
+        let times = [0, 1, UNUSED_NANOS - 1, UNUSED_NANOS, UNUSED_NANOS + 2, u64::MAX - 1, u64::MAX];
+        assert!(times.map(|nanos| Time::ZERO + Duration::from_nanos(nanos)).is_sorted_by(|left, right| left < right));
+        assert_eq!((Time::default(), Time::ZERO + Duration::MAX), (Time::ZERO, Time::MAX));
+    }
 
     #[test]
     fn expire_in_order_across_the_vector_and_the_tree() {

@@ -1,6 +1,9 @@
 //! A batch of seeds that grows with the machine. `docs/testing.md` describes how to run more.
 
+use std::hint::black_box;
 use std::num::NonZeroUsize;
+
+use tercet_proto::Time;
 
 const SEEDS_PER_THREAD: usize = 200;
 /// The seeds of this many threads reach every expected outcome.
@@ -53,4 +56,15 @@ fn seed_reproduces_its_trace() {
 #[test]
 fn report_no_call_as_unexecuted_that_a_dialled_back_connection_has_carried() {
     tercet_sim::run_seed(3_483_347).unwrap();
+}
+
+/// This package is optimized in every profile. See `journal/bug-miscompiled-deadline.md`.
+#[test]
+fn absent_deadline_stays_absent_in_optimized_code() {
+    #[inline(never)]
+    fn has_limited_deadline(deadline: Option<Time>, limit: Time) -> [bool; 2] {
+        let limited = [deadline.map(|time| time.min(limit)), deadline.map(|time| time.max(limit))];
+        limited.map(|deadline| deadline.is_some())
+    }
+    assert_eq!(has_limited_deadline(black_box(None), black_box(Time::ZERO)), [false; 2]);
 }
