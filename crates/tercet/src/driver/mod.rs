@@ -228,7 +228,8 @@ impl Driver {
         let max_duration = if is_discarding.get() { MAX_SLICE_AFTER_DISCARDS } else { MAX_READ_AFTER_STALL };
         self.dispatcher.input_duration = (read_end - now).min(max_duration);
         guard.get_or_insert_with(|| shared.lock()).handlers.overload.record_read(has_datagrams, now);
-        if due_at.is_some() {
+        // A timer that has become due during a long read must not wait for the next one.
+        if due_at.is_some() || (is_discarding.get() && self.deadline.is_some_and(|time| time <= shared.runtime.now())) {
             let (mut state, _) = shared.relock(guard.take());
             let step_count = if self.dispatcher.is_catching_up { CATCH_UP_TIMER_STEPS } else { 1 };
             (0..step_count).for_each(|_| state.endpoint.handle_timeout());

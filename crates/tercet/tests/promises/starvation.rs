@@ -164,11 +164,17 @@ async fn start_service_behind_long_run_queue() -> (StarvedPlatform, ServiceRef) 
 }
 
 /// Uses the system's clock, which the runtime's timers follow, and measures in polls of the other tasks.
-#[tokio::test]
-async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
+async fn assert_timeout_waits_for_one_pass(precedes_onset: bool) {
     const TASK_COUNT: usize = 600;
     let service = ServiceRef::new(&Node::builder().start().await.unwrap(), StarvedPlatform::default());
     let (sender, poll_count) = tokio::sync::watch::channel(0);
+    let start_call = |timeout| {
+        let (call, timer) = (service.with_timeout(timeout).wait_forever(), tokio::time::sleep(timeout));
+        let [call_poll_count, timer_poll_count] = [poll_count.clone(), poll_count.clone()];
+        let call = tokio::spawn(async move { (call.await.unwrap_err(), *call_poll_count.borrow()).1 });
+        (call, tokio::spawn(async move { (timer.await, *timer_poll_count.borrow()).1 }))
+    };
+    let early_call = precedes_onset.then(|| start_call(Duration::from_secs(4)));
     for index in 0..TASK_COUNT {
         let (sender, service) = (sender.clone(), service.clone());
         tokio::spawn(std::future::poll_fn(move |context| {
@@ -184,12 +190,22 @@ async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
     while *poll_count.borrow() < 8 * TASK_COUNT {
         tokio::task::yield_now().await;
     }
-    let (timeout, timer_poll_count) = (Duration::from_secs(1), poll_count.clone());
-    let (call, timer) = (service.with_timeout(timeout).wait_forever(), tokio::time::sleep(timeout));
-    let call = tokio::spawn(async move { (call.await.unwrap_err(), *poll_count.borrow()).1 });
-    let timer = tokio::spawn(async move { (timer.await, *timer_poll_count.borrow()).1 });
-    let excess = call.await.unwrap().saturating_sub(timer.await.unwrap());
-    assert!(excess <= TASK_COUNT / 4, "the call ended {excess} polls later than a plain timer");
+    let (call, timer) = early_call.unwrap_or_else(|| start_call(Duration::from_secs(1)));
+    let timer_poll_count = timer.await.unwrap();
+    let excess = call.await.unwrap().saturating_sub(timer_poll_count);
+    // On a very busy machine, an early call can be due before the node has measured two passes.
+    let is_detectable = timer_poll_count >= 6 * TASK_COUNT;
+    assert!(excess <= TASK_COUNT / 4 || !is_detectable, "the call ended {excess} polls later than a plain timer");
+}
+
+#[tokio::test]
+async fn timeout_waits_for_one_pass_over_a_long_run_queue() {
+    assert_timeout_waits_for_one_pass(false).await;
+}
+
+#[tokio::test]
+async fn timeout_of_a_call_from_before_the_starvation_waits_for_one_pass() {
+    assert_timeout_waits_for_one_pass(true).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -338,6 +354,9 @@ async fn host_with_a_lagging_socket_refuses_no_call_that_may_just_have_been_deta
 async fn timeout_does_not_wait_for_a_socket_whose_datagrams_are_discarded() {
     let (batch_duration, datagram) = (Some(Duration::from_millis(50)), Some((Duration::from_secs(2), 6)));
     let platform = StarvedPlatform { batch_duration, datagram, ..Default::default() };
-    let lateness = measure_lateness(&platform, start_service(&platform).await, TIMEOUT).await;
-    assert!(lateness <= Duration::from_secs(5), "the timeout was {lateness:?} late");
+    let service = start_service(&platform).await;
+    for timeout in (0..8).map(|index| TIMEOUT + index * Duration::from_millis(300)) {
+        let lateness = measure_lateness(&platform, service.clone(), timeout).await;
+        assert!(lateness <= Duration::from_millis(2500), "the timeout of {timeout:?} was {lateness:?} late");
+    }
 }
