@@ -1,6 +1,7 @@
 //! When a link pings its peer, when it suspects that the peer has failed, and when its lease expires.
 
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::{RoundTripEstimator, Transport};
@@ -187,11 +188,11 @@ impl Liveness {
     }
 
     /// Excludes a stall of this node from the peer's silence, and checks at once that the session survived.
-    pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+    pub fn handle_stall(&mut self, now: Time, stall: &RangeInclusive<Duration>) {
         // Until its next ping, the link may only have been idle.
-        let stall = stall.min(now - self.next_ping_at().min(self.lease_expiry()));
-        self.last_arrival = self.last_arrival + stall;
-        self.unacknowledged_since = self.unacknowledged_since.map(|since| since + stall);
+        let silence = (now - self.next_ping_at().min(self.lease_expiry())).min(*stall.end());
+        self.last_arrival = self.last_arrival + silence;
+        self.unacknowledged_since = self.unacknowledged_since.map(|since| since + silence.max(*stall.start()));
         let is_suspect = self.probe.take().is_some_and(|probe| probe.is_suspect);
         self.start_probe(now).is_suspect = is_suspect;
     }

@@ -19,9 +19,10 @@ use crate::{Address, NodeId};
 /// How the peer of one session reaches this node.
 #[derive(Clone, Copy)]
 pub(super) struct Route {
-    /// Present only if the peer has started the session.
     pub datagram_address: Option<SocketAddr>,
     pub has_connection: bool,
+    /// The peer has started the session, and so knows where to dial this node.
+    pub is_peer_initiator: bool,
 }
 
 /// The prefix of the peer's node ID, the partition and the session.
@@ -31,7 +32,7 @@ type RouteKey = (u64, u8, SessionKey);
 pub(super) struct MappedAddresses(Mutex<BTreeMap<RouteKey, Route>>);
 
 impl MappedAddresses {
-    /// Returns `advertised`, followed by the addresses of the sessions that `peer` has started.
+    /// Returns `advertised`, followed by the addresses at which sessions reach `peer`.
     pub fn extend_addresses<'a>(&self, peer: NodeId, advertised: &'a [Address]) -> Cow<'a, [Address]> {
         let mut addresses = Cow::from(advertised);
         let entries = self.lock_addresses();
@@ -48,10 +49,10 @@ impl MappedAddresses {
     /// Returns a session that can ask `peer` to dial, and whether it has a connection. It prefers one that has.
     pub fn find_session(&self, peer: NodeId) -> Option<(bool, u8, SessionKey)> {
         let entries = self.lock_addresses();
-        entries
+        let (&(_, partition, key), route) = entries
             .range(create_range(peer))
-            .map(|(&(_, partition, key), route)| (route.has_connection, partition, key))
-            .max()
+            .max_by_key(|(_, route)| (route.has_connection, route.is_peer_initiator))?;
+        Some((route.has_connection, partition, key))
     }
 
     pub(super) fn insert_route(&self, peer: NodeId, partition: u8, session: SessionKey, route: Route) {

@@ -36,6 +36,7 @@ mod tests;
 mod token_bucket;
 mod transport;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +113,8 @@ struct Unconfirmed {
 impl Link {
     /// Also emits `Established`. `sender` holds what was written during the handshake.
     pub fn new(transport: &mut Transport, key: SessionKey, mut agreement: Agreement, sender: Sender) -> Self {
+        // `take_info` adds the dialled address to the advertised ones.
+        let is_source_listed = agreement.remote.addresses.0.contains(&agreement.source.address.into());
         let (info, side) = (agreement.take_info(), agreement.side());
         let Agreement { node_id, source, dial_address, role, remote, mut secrets, ticket, .. } = agreement;
         let lease_duration = remote.lease_duration.min(transport.config.lease_duration).max(INITIAL_TIMEOUT);
@@ -124,7 +127,7 @@ impl Link {
             Address::Name { port, .. } => port == source.address.port(),
         });
         let is_mapping_dialled = || {
-            !is_source_advertised
+            !is_source_listed
                 && transport.shared.mapped_addresses.extend_addresses(node_id, &[]).contains(&source.address.into())
         };
         // The responder has dialled on request, so it must also renew the lease: nothing else restores a lost connection.
@@ -181,6 +184,7 @@ impl Link {
                 // A responder at its amplification limit cannot retransmit, so only a ping recovers from a loss.
                 if self.datagram.is_working() {
                     self.liveness.set_probe_interval(transport.compute_initial_timeout());
+                    self.share_address(transport);
                 }
             }
             Role::Responder { response, early_bytes, packet_length } => {
@@ -375,9 +379,10 @@ impl Link {
         deadlines.chain(poll_deadlines).fold(liveness_deadline.min(path_deadline), Time::min)
     }
 
-    pub fn handle_stall(&mut self, now: Time, stall: Duration) {
+    /// The length of the `stall` is a range, since the node may have been idle until its first timer was due.
+    pub fn handle_stall(&mut self, now: Time, stall: &RangeInclusive<Duration>) {
         self.liveness.handle_stall(now, stall);
-        self.clock.handle_stall(stall);
+        self.clock.handle_stall(*stall.end());
         self.recovery.handle_stall(now);
     }
 

@@ -141,8 +141,9 @@ impl Link {
 
     pub(super) fn share_address(&self, transport: &Transport) {
         if !self.is_directly_reachable {
-            let datagram_address = self.datagram.address().filter(|_| !self.is_initiator);
-            let route = Route { datagram_address, has_connection: self.connection.is_validated() };
+            let datagram_address = self.datagram.address().filter(|_| !self.is_initiator || self.datagram.is_working());
+            let (has_connection, is_peer_initiator) = (self.connection.is_validated(), !self.is_initiator);
+            let route = Route { datagram_address, has_connection, is_peer_initiator };
             transport.shared.mapped_addresses.insert_route(
                 self.node_id,
                 transport.handshakes.partition_index,

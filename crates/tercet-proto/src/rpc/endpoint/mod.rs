@@ -96,10 +96,13 @@ impl Endpoint {
         (self.0.tables.now, self.0.tables.arrival_time) = (transport.now, transport.now);
         // A timer that is this late shows that the node itself was stalled.
         let min_stall = PROBE_INTERVAL.min(compute_max_backoff(transport.config.lease_duration));
-        if elapsed > min_stall && self.0.tables.timers.next_deadline().is_some_and(|time| now - time > min_stall) {
+        if elapsed > min_stall
+            && let Some(deadline) = self.0.tables.timers.next_deadline().filter(|&time| now - time > min_stall)
+        {
+            let stall = elapsed.min(now - deadline)..=elapsed;
             transport.resumed_at = now;
             for key in self.0.sessions.list_keys() {
-                self.0.update_link(key, |link| link.schedule().map(|(link, _)| link.handle_stall(now, elapsed)));
+                self.0.update_link(key, |link| link.schedule().map(|(link, _)| link.handle_stall(now, &stall)));
             }
         }
     }

@@ -306,3 +306,18 @@ fn report_a_killed_process_whose_firewall_drops_connections() {
         assert!(matches!(network.nodes[waiter].errors[..], [SessionError::PortClosed(_)]));
     }
 }
+
+#[test]
+fn exclude_a_stall_of_the_node_from_its_wait_for_an_acknowledgement() {
+    for (node, peer) in [(HOST, CLIENT), (CLIENT, HOST)] {
+        let mut network = Network::create_pair(0);
+        network.lost_indexes = vec![0];
+        network.send_message(node, peer, 100);
+        network.run_for(1);
+        network.nodes[node].is_paused = true;
+        network.run_for(7000);
+        network.nodes[node].is_paused = false;
+        network.run_for(1);
+        assert!(!network.link(node, peer).is_unresponsive(), "node={node}");
+    }
+}

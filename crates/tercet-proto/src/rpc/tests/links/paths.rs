@@ -2,6 +2,7 @@
 
 use super::network::{CLIENT, Firewall, HOST, Network};
 use crate::config::{KIB, MIB};
+use crate::io::SessionKey;
 use crate::packet::ChannelId;
 use crate::{Config, SessionError};
 
@@ -110,30 +111,54 @@ fn call_back_within_about_a_second_after_a_nat_rebinding() {
     }
 }
 
-#[test]
-fn start_a_session_through_the_nat_mapping_of_another_and_follow_its_changes() {
+/// Returns the client's keys of the session that it has started from behind NAT, and of one that the host has then started.
+fn start_sessions_through_nat(is_listening: bool) -> (Network, [SessionKey; 2]) {
     let mut network = Network::create_star(&Config::default(), 0);
-    network.add_node(&Config::default(), false);
+    network.add_node(&Config::default(), is_listening);
     network.nodes[CLIENT].tcp = Firewall::Drop;
+    network.nodes[CLIENT].address = ([10, 0, 0, 1], 1000).into();
     network.connect(CLIENT, HOST);
     network.run_for(5);
     let first_session = network.nodes[CLIENT].keys[&HOST];
     network.connect_at(HOST, CLIENT, &[]);
     network.run_for(5);
-    network.link(HOST, CLIENT).set_may_give(true);
-    for index in 1..4 {
-        network.send_message(HOST, CLIENT, 500);
-        let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == 500 * usize::from(index));
-        assert!(elapsed_ms < 1050, "elapsed_ms={elapsed_ms}");
-        network.run_for(1300);
-        network.nodes[CLIENT].address.set_port(index);
-    }
+    let second_session = network.nodes[CLIENT].keys[&HOST];
+    (network, [first_session, second_session])
+}
 
-    network.nodes[CLIENT].transport.link(first_session).close(SessionError::Idle);
-    network.run_for(5);
-    network.connect_at(HOST, CLIENT, &[]);
-    network.run_for(5);
-    assert_eq!(network.nodes[HOST].errors, [SessionError::Idle, SessionError::NoUsableAddress]);
+#[test]
+fn start_a_session_through_the_nat_mapping_of_another_and_follow_its_changes() {
+    for is_listening in [false, true] {
+        let (mut network, _) = start_sessions_through_nat(is_listening);
+        network.link(HOST, CLIENT).set_may_give(true);
+        for index in 1..4 {
+            network.send_message(HOST, CLIENT, 500);
+            let expected_bytes = 500 * usize::from(index);
+            let elapsed_ms = network.run_until(|network| network.nodes[CLIENT].message_bytes == expected_bytes);
+            assert!(elapsed_ms < 1050, "is_listening={is_listening} elapsed_ms={elapsed_ms}");
+            network.run_for(1300);
+            network.nodes[CLIENT].address.set_port(index);
+        }
+    }
+}
+
+#[test]
+fn use_a_nat_mapping_until_its_last_session_has_closed() {
+    for is_listening in [false, true] {
+        let (mut network, [first_session, second_session]) = start_sessions_through_nat(is_listening);
+        let close_and_connect = |network: &mut Network, keys: &[SessionKey]| {
+            keys.iter().for_each(|&key| network.nodes[CLIENT].transport.link(key).close(SessionError::Idle));
+            network.run_for(5);
+            network.connect_at(HOST, CLIENT, &[]);
+            network.run_for(5);
+            std::mem::take(&mut network.nodes[HOST].errors)
+        };
+        assert_eq!(close_and_connect(&mut network, &[first_session]), [SessionError::Idle]);
+        let third_session = network.nodes[CLIENT].keys[&HOST];
+        assert_ne!(third_session, second_session);
+        let errors = close_and_connect(&mut network, &[second_session, third_session]);
+        assert_eq!(errors, [SessionError::Idle, SessionError::Idle, SessionError::NoUsableAddress]);
+    }
 }
 
 #[test]
