@@ -15,3 +15,5 @@
   the last return, which only copying later could have satisfied.
 - **Open:** The limit is half of `max_buffered_bytes`, not the session's share: 1,000 results of 2 MB for a paused caller have a peak of
   630 MiB. `test_containers_that_wait_for_their_caller_stay_within_its_share` is expected to fail.
+  A limit at the share passes that test, but fails `test_small_call_passes_results_that_exceed_their_callers_share`: the size of a
+  Python result is unknown until its method returns, so the limit also stops the caller's small calls behind 32 MiB of results.

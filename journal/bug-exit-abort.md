@@ -16,3 +16,6 @@
 - **Open:** The last case of that test is expected to fail before Python 3.14: a `__del__` that blocks for over 1 s. Any decrement of
   a reference count in PyO3 can run one, so there is no single call to guard. An unlimited wait would turn the abort into a hang, and
   `os._exit` would lose buffered files.
+  Releasing the conversion's temporary objects through the guarded call would pass that case, but leave the cause: on 3.11 the same
+  abort was reproduced with a `__del__` that the garbage collector ran when a received list was allocated. A guard further out is too
+  late, since the inner Rust frames are unwound first, without the GIL.

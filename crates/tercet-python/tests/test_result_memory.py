@@ -54,22 +54,48 @@ async def test_containers_that_wait_for_their_caller_are_limited(client: tercet.
     assert max(store.waiting_counts) <= 16, "the results must fit `max_buffered_bytes`"
 
 
+class Holder(tercet.Interceptor):
+    """Keeps the result of `get` from the node."""
+
+    def __init__(self) -> None:
+        self.is_holding, self.may_send = threading.Event(), threading.Event()
+
+    @contextlib.contextmanager
+    def around_handler(self, interface: str, method: str, context: tercet.Context) -> Iterator[None]:
+        yield
+        if method == "get":
+            self.is_holding.set()
+            self.may_send.wait()
+
+
+class LargeStore:
+    @tercet.method
+    def get(self) -> bytearray:
+        return bytearray(9 << 20)
+
+    @tercet.method
+    def get_length(self) -> int:
+        return 9 << 20
+
+
+async def test_small_call_passes_results_that_exceed_their_callers_share(client: tercet.Node) -> None:
+    tercet.set_interceptors([holder := Holder()])
+    async with tercet.Node("127.0.0.1:0", config={**CONFIG, "max_buffered_bytes": 64 << 20}) as host:
+        try:
+            uri = host.publish("store", host.host(LargeStore()))
+            download = (await client.connect(uri)).get()
+            await wait_until(holder.is_holding.is_set)
+            length = await (await client.connect(uri)).get_length().timeout(10)
+        finally:
+            holder.may_send.set()
+            tercet.set_interceptors([])
+        assert len(await download) == length
+
+
 async def test_call_ahead_of_a_gift_resumes_although_results_wait_for_its_caller(client: tercet.Node) -> None:
-    is_holding, may_send, may_reserve, entries = threading.Event(), threading.Event(), asyncio.Event(), []
+    holder, may_reserve, entries = Holder(), asyncio.Event(), []
 
-    class Holder(tercet.Interceptor):
-        @contextlib.contextmanager
-        def around_handler(self, interface: str, method: str, context: tercet.Context) -> Iterator[None]:
-            yield
-            if method == "get":
-                is_holding.set()
-                may_send.wait()
-
-    class Shard:
-        @tercet.method
-        def get(self) -> bytearray:
-            return bytearray(9 << 20)
-
+    class Shard(LargeStore):
         @tercet.method
         async def reserve(self) -> None:
             entries.append("started")
@@ -80,7 +106,7 @@ async def test_call_ahead_of_a_gift_resumes_although_results_wait_for_its_caller
         async def list_entries(self) -> list[str]:
             return entries
 
-    tercet.set_interceptors([Holder()])
+    tercet.set_interceptors([holder])
     async with tercet.Node("127.0.0.1:0", config=CONFIG) as host, tercet.Node() as worker:
         try:
             uri = host.publish("shard", host.host(Shard()))
@@ -88,14 +114,14 @@ async def test_call_ahead_of_a_gift_resumes_although_results_wait_for_its_caller
             reservation = given.reserve()
             await wait_until(lambda: entries)
             download = other.get()
-            await wait_until(is_holding.is_set)
+            await wait_until(holder.is_holding.is_set)
             may_reserve.set()
             await asyncio.sleep(0.1)
             assert entries == ["started"]
             gift = worker.redeem(await given.issue_certificate(worker.id))
             assert await gift.list_entries().timeout(10) == ["started", "reserved"]
         finally:
-            may_send.set()
+            holder.may_send.set()
             tercet.set_interceptors([])
         await asyncio.gather(reservation, download, return_exceptions=True)
 
