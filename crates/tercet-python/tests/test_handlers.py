@@ -398,3 +398,20 @@ def test_results_that_wait_for_their_caller_are_not_copied(blob: str) -> None:
         asyncio.run(main())
     """)
     assert int(process.stdout) < 300, "the growth in MiB must be less than half of the results"
+
+
+def test_annotations_can_name_what_is_not_yet_defined() -> None:
+    process = run_script("""
+        source = '''if True:
+            class Store:
+                @tercet.method
+                def get(self, key: Key, context: Context | None) -> list[os.Record]:
+                    return context.caller == host.id
+        '''
+        import __future__  # From 3.14 on, annotations are lazy without it.
+        exec(compile(source, "store", "exec", __future__.annotations.compiler_flag * (sys.version_info < (3, 14))))
+        store = host.host(Store())
+        [method] = store.describe().wait()["methods"]
+        print(store.get(key=1, context=2).wait(), method["parameters"], method["return_type"])
+    """)
+    assert (process.stdout, process.stderr) == ("True [{'name': 'key', 'type_name': 'Key'}] list[os.Record]\n", "")

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import re
+import sys
 import types
 import weakref
 from collections.abc import Callable
@@ -78,7 +79,7 @@ class Method:
         self.is_concurrent = is_concurrent
         if is_concurrent and not self.is_async:
             raise TypeError(f"{function.__qualname__}: concurrent=True requires async def; threads start in any order")
-        signature = inspect.signature(function)
+        signature = _read_signature(function)
         self.documentation = inspect.getdoc(function) or ""
         self.return_type = _format_annotation(signature.return_annotation)
         self.parameters: list[tuple[str, str]] = []
@@ -129,6 +130,17 @@ def get_interface(cls: type) -> Interface:
             raise TypeError(f"class {cls.__qualname__} has no method decorated with @tercet.method")
         _interfaces[cls] = Interface(methods, Description(cls.__name__, inspect.getdoc(cls) or "", methods))
     return _interfaces[cls]
+
+
+def _read_signature(function: Callable[..., Any]) -> inspect.Signature:
+    try:
+        return inspect.signature(function)
+    except Exception:
+        if sys.version_info >= (3, 14):  # It evaluates lazy annotations, whose names may not be defined yet.
+            import annotationlib
+
+            return inspect.signature(function, annotation_format=annotationlib.Format.STRING)
+        raise
 
 
 def _is_context_annotation(annotation: object, function: Callable[..., Any]) -> bool:
