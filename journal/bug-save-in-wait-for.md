@@ -13,6 +13,7 @@
 - **Cost:** Such a cancellation blocks the event loop for the rest of one `fsync` of a directory. The fix depends on the code of
   `wait_for` in 3.11, which gets only security changes.
 - **Limit:** If `wait_for` runs a coroutine of the program, that coroutine's `await` gets the true outcome. Asyncio can still discard
-  what the coroutine returns, as a cancelled `gather` does, and the package cannot finish that coroutine on its behalf.
+  what the coroutine returns, as a cancelled `gather` does, and the package cannot finish that coroutine on its behalf. Likewise, on any
+  version, a task that is cancelled just after the task that it awaits has ended gets no result; none of the package's code runs then.
 - **Test:** `crates/tercet-python/tests/test_save.py`: `test_timeout_around_wait_for_matches_the_file`,
   `test_cancellation_of_wait_for_after_the_replacement_arrives_at_the_next_wait`.

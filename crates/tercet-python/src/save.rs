@@ -36,15 +36,10 @@ pub struct Save(pub ProcessLocal<ReplacementFlag>);
 
 #[pymethods]
 impl Save {
-    #[getter]
-    fn _is_replaced(&self) -> bool {
-        self.0.get().is_ok_and(|is_replaced| *is_replaced.lock())
-    }
-
     /// Returns false if the file was already replaced.
     fn _try_stop(this: &Bound<'_, Self>) -> bool {
         this.as_super().get().cancel_wait();
-        !this.get()._is_replaced()
+        !this.get().0.get().is_ok_and(|is_replaced| *is_replaced.lock())
     }
 
     fn __await__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
@@ -56,19 +51,18 @@ impl Save {
     /// Part of the coroutine protocol, for asyncio tasks.
     #[pyo3(signature = (_value, /))]
     fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        static ADAPT_TASK: LazyImport = LazyImport::new();
-        if this.py().version_info() < (3, 12) {
-            call_python(ADAPT_TASK.import(this.py(), "tercet._save", "adapt_task_to_wait_for")?, (this,))?;
-        }
-        this.as_super().get().resume_task(this.py())
+        static PREPARE_WAKEUP: LazyImport = LazyImport::new();
+        let wakeup = this.as_super().get().resume_task(this.py())?;
+        call_python(PREPARE_WAKEUP.import(this.py(), "tercet._save", "prepare_wakeup")?, (this, wakeup))
     }
 
-    /// Part of the coroutine protocol. The task has no other work, so it ends with the outcome.
+    /// Part of the coroutine protocol. A task that is cancelled before its first step has no other work, so it ends
+    /// with the outcome.
     #[pyo3(signature = (*exception))]
     fn throw<'py>(this: &Bound<'py, Self>, exception: &Bound<'py, PyTuple>) -> PyResult<Bound<'py, PyAny>> {
         let error = extract_thrown_exception(exception)?;
         match !Self::_try_stop(this) && error.is_instance_of::<CancelledError>(this.py()) {
-            true => this.as_super().get().resume_task(this.py()),
+            true => Self::send(this, exception),
             false => Err(error),
         }
     }

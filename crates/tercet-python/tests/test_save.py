@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import pytest
@@ -74,9 +74,9 @@ async def test_timeout_around_wait_for_matches_the_file(tmp_path: Path, is_repla
     loop, length = asyncio.get_running_loop(), None
 
     def expire_timeout() -> None:
-        timeout.reschedule(0)
         if is_replaced:
-            loop.call_soon(replace_file)
+            replace_file()
+        timeout.reschedule(0)
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(None) as timeout:
@@ -117,6 +117,53 @@ async def test_wait_for_in_the_clean_up_of_a_cancelled_task_repeats_no_cancellat
         return length
 
     task = asyncio.create_task(save_after_cancellation())
+    await asyncio.sleep(0)
+    task.cancel()
+    assert await task == 4
+
+
+async def await_in_task(work: Awaitable[int], depth: int) -> int:
+    """Awaits `work` through `depth` nested tasks, each of which passes a cancellation to the next."""
+    return await (asyncio.create_task(await_in_task(work, depth - 1)) if depth else work)
+
+
+@pytest.mark.parametrize("depth", [0, 1, 2])
+@pytest.mark.parametrize("has_own_task", [False, True])
+async def test_cancellation_after_the_replacement_returns_to_the_task_that_passed_it_on(
+    tmp_path: Path, has_own_task: bool, depth: int
+) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    lengths = []
+
+    async def save_and_sleep() -> None:
+        lengths.append(await await_in_task(asyncio.create_task(save) if has_own_task else save, depth))
+        await asyncio.sleep(1)
+
+    task = asyncio.create_task(save_and_sleep())
+    await asyncio.sleep(0.01)
+    for _ in range(depth + 1):
+        await asyncio.sleep(0)
+    replace_file()
+    task.cancel("reason")
+    with pytest.raises(asyncio.CancelledError, match="reason"):
+        await task
+    assert (lengths, task.cancelling()) == ([4], 1)
+
+
+async def test_cancelled_task_that_cancels_a_save_is_not_cancelled_again(tmp_path: Path) -> None:
+    _, save, replace_file = start_save(tmp_path / "file")
+    save_task = asyncio.create_task(save)
+
+    async def stop_save_after_cancellation() -> int:
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Event().wait()
+        replace_file()
+        save_task.cancel()
+        length = await save_task
+        await asyncio.sleep(0.01)
+        return length
+
+    task = asyncio.create_task(stop_save_after_cancellation())
     await asyncio.sleep(0)
     task.cancel()
     assert await task == 4

@@ -1,9 +1,9 @@
-"""Gives a task the outcome of a `save` that its cancellation can no longer stop."""
+"""Gives a task the outcome of a `save` that its cancellation can no longer stop, and then repeats the cancellation."""
 
 import asyncio
 import sys
 import weakref
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from functools import partial
 from typing import Any, cast
 
@@ -12,49 +12,80 @@ from tercet._native import Save
 _WAIT_FOR_CODE = asyncio.tasks.wait_for.__code__
 
 
-def await_save(save: Save, awaiter: Generator[Any, None, int]) -> Generator[Any, None, int]:
-    """Defers a cancellation that arrives after `save` has replaced its file until the task's next suspension."""
-    task = asyncio.current_task()
-    assert task is not None
-    earlier_count, repeat_cancellation = task.cancelling(), None
-    try:
-        while True:
-            try:
-                return (yield from awaiter)
-            except asyncio.CancelledError as error:
-                if not save._is_replaced:
-                    raise
-                earlier_count = min(earlier_count, task.cancelling() - 1)
-                repeat_cancellation = partial(_repeat_cancellation, task, earlier_count, *error.args[:1])
-    finally:
-        if repeat_cancellation and not task.get_loop().is_closed():
-            task.get_loop().call_soon(repeat_cancellation)
+class _Cancellation:
+    """The latest request to cancel `task`, which has not raised `CancelledError` in it."""
+
+    def __init__(self, task: asyncio.Task[Any], message: object) -> None:
+        self._task, self._message, self._earlier_count = task, message, task.cancelling() - 1
+        self._origins: list[_Cancellation] = []
+
+    def record_origins(self) -> None:
+        """Finds the tasks that await this one and have passed the request on. It must run within their `cancel`."""
+        for waiter in asyncio.all_tasks(self._task.get_loop()):
+            if waiter.cancelling() and getattr(waiter, "_fut_waiter", None) is self._task:
+                self._origins.append(_Cancellation(waiter, self._message))
+                self._origins[-1].record_origins()
+
+    def repeat_request(self, _: object = None) -> None:
+        """An `asyncio.timeout` that has ended meanwhile has withdrawn its request."""
+        if self._task.cancelling() <= self._earlier_count or self._task.cancelled():
+            return
+        if self._task.done():
+            for origin in self._origins:
+                self._task.get_loop().call_soon(origin.repeat_request)  # After its task has got the result.
+        else:
+            self._task.uncancel()
+            self._task.cancel(self._message)
 
 
-def adapt_task_to_wait_for(save: Save) -> None:
-    """Python 3.11 runs `wait_for(save)` as a task, whose result a cancellation discards unless the task is done."""
-    task = asyncio.current_task()
-    if task is not None and task.get_coro() is cast(object, save):
-        task.done = partial(_is_task_done, weakref.ref(task), save)  # type: ignore[method-assign]
+def await_save(save: Save, awaiter: Iterator[asyncio.Future[None]]) -> Generator[Any, None, int]:
+    while True:
+        try:
+            wakeup = next(awaiter)
+        except StopIteration as stop:
+            return cast(int, stop.value)
+        try:
+            yield prepare_wakeup(save, wakeup)
+        except BaseException:
+            save._try_stop()
+            raise
 
 
-def _is_task_done(task_reference: weakref.ref[asyncio.Task[int]], save: Save) -> bool:
+def prepare_wakeup(save: Save, wakeup: asyncio.Future[None]) -> asyncio.Future[None]:
+    """Lets `save` decide on the cancellations of the current task while that waits for `wakeup`."""
+    if task := asyncio.current_task():
+        wakeup.cancel = partial(_cancel_wakeup, save, task, weakref.ref(wakeup))  # type: ignore[method-assign]
+        if sys.version_info < (3, 12) and task.get_coro() is cast(object, save):
+            # `wait_for` runs `save` as a task, whose result a cancellation discards unless the task is done.
+            task.done = partial(_is_task_done, save, weakref.ref(task))  # type: ignore[method-assign]
+    return wakeup
+
+
+def _cancel_wakeup(
+    save: Save, task: asyncio.Task[Any], wakeup_reference: weakref.ref[asyncio.Future[None]], msg: object = None
+) -> bool:
+    """Replaces `Future.cancel`, which `Task.cancel` calls."""
+    wakeup = wakeup_reference()
+    assert wakeup is not None
+    if save._try_stop():
+        return type(wakeup).cancel(wakeup, msg)
+    cancellation = _Cancellation(task, msg)
+    cancellation.record_origins()
+    wakeup.add_done_callback(cancellation.repeat_request)  # It follows the callback that resumes the task.
+    return True
+
+
+def _is_task_done(save: Save, task_reference: weakref.ref[asyncio.Task[int]]) -> bool:
     """Replaces `Task.done`. For a cancelled `wait_for`, it stops `save`, or makes `Task.result` block for it."""
     task, error = task_reference(), sys.exception()
     assert task is not None
     if isinstance(error, asyncio.CancelledError) and _is_handled_by_wait_for(error) and not save._try_stop():
         task.result = save.wait  # type: ignore[method-assign]
         if caller := asyncio.current_task():
-            caller.get_loop().call_soon(_repeat_cancellation, caller, caller.cancelling() - 1, *error.args[:1])
+            caller.get_loop().call_soon(_Cancellation(caller, next(iter(error.args), None)).repeat_request)
         return True
     return type(task).done(task)
 
 
 def _is_handled_by_wait_for(error: BaseException) -> bool:
     return error.__traceback__ is not None and error.__traceback__.tb_frame.f_code is _WAIT_FOR_CODE
-
-
-def _repeat_cancellation(task: asyncio.Task[Any], earlier_count: int, message: object = None) -> None:
-    """An `asyncio.timeout` that has ended meanwhile has withdrawn its request."""
-    if task.cancelling() > earlier_count and task.cancel(message):
-        task.uncancel()
