@@ -1,10 +1,9 @@
 //! `tercet call`.
 
 use std::path::PathBuf;
-use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow};
-use tercet::{NodeId, Reference, Value};
+use tercet::{NodeId, Value};
 
 use crate::arguments::{build_arguments, check_argument_names};
 use crate::client::{Client, ClientOptions};
@@ -12,6 +11,7 @@ use crate::destination::open_destinations;
 use crate::exit::Failure;
 use crate::interrupt::Interrupts;
 use crate::result::{export_result, is_application_error};
+use crate::sequence::call_in_sequence;
 use crate::terminal::{Format, print_error_line, print_line};
 use crate::transfer::Transfers;
 
@@ -58,22 +58,22 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let prepare = async {
         let destinations = open_destinations(&options.output).await?;
         let arguments = build_arguments(options.arguments.as_ref(), &client.node, &mut transfers).await?;
-        let has_uploads = transfers.has_uploads();
+        let first_uploads = transfers.watch_uploads();
         let next_arguments = build_arguments(options.then.get(1), &client.node, &mut transfers).await?;
         let target = client.connect().await?;
         if !options.unchecked {
             check_argument_names(&target, &options.method, &arguments).await?;
         }
-        Ok((destinations, target, arguments, next_arguments, has_uploads))
+        Ok((destinations, target, arguments, next_arguments, first_uploads))
     };
-    let (destinations, target, arguments, next_arguments, has_uploads) =
+    let (destinations, target, arguments, next_arguments, first_uploads) =
         interrupts.run_step(prepare, Failure::NotExecuted).await?;
 
     let call = async {
         match options.then.first() {
             Some(next_method) => {
                 let (first, second) = ((options.method.as_str(), arguments), (next_method.as_str(), next_arguments));
-                call_pipelined(&target, first, second, client, options.unchecked, has_uploads).await
+                call_in_sequence(&target, first, second, client, options.unchecked, first_uploads).await
             }
             None => Ok(target.call_dynamic(&options.method, arguments).cancel_on_drop().await?),
         }
@@ -81,47 +81,15 @@ pub async fn call_method(client: &Client, options: &Options, format: Format) -> 
     let mut result = interrupts.run_step(call, Failure::OutcomeUnknown).await?;
 
     let deliver = async {
-        let delivery = export_result(&mut result, destinations, options.recipient, &transfers).await?;
-        let uploads = transfers.wait_for_uploads().await;
+        let delivery = export_result(&mut result, destinations, options.recipient, transfers).await?;
         print_result(&result, format, delivery.uses_standard_output)?;
         // The method's own error explains more than an upload that it has left.
-        let (upload_result, has_error) = (uploads?, delivery.has_final_error || is_application_error(&result));
+        let (upload_result, has_error) = (delivery.uploads?, delivery.has_final_error || is_application_error(&result));
         if has_error { Ok(true) } else { upload_result.map(|()| false) }
     };
     let deliver = async { deliver.await.context(Failure::IncompleteResult) };
     let has_error = interrupts.run_step(deliver, Failure::IncompleteResult).await?;
     if has_error { Err(anyhow!(Failure::ApplicationError)) } else { Ok(()) }
-}
-
-/// Returns the result of the `second` call, or that of the `first` if it is an `Err`.
-async fn call_pipelined(
-    target: &Reference,
-    first: (&str, Value),
-    second: (&str, Value),
-    client: &Client,
-    is_unchecked: bool,
-    has_uploads: bool,
-) -> Result<Value> {
-    let (first_call, reference) = target.call_dynamic_pipelined(first.0, first.1);
-    let (mut first_call, reference) = (first_call.cancel_on_drop(), client.apply_call_options(&reference));
-    let mut second_call = pin!(async {
-        if !is_unchecked {
-            check_argument_names(&reference, second.0, &second.1).await?;
-        }
-        anyhow::Ok(reference.call_dynamic(second.0, second.1).cancel_on_drop().await?)
-    });
-    let (first_result, second_result) = tokio::select! {
-        biased;
-        // Its timeout would run while the first call's uploads make progress.
-        result = &mut second_call, if !has_uploads => (first_call.await?, Some(result)),
-        result = &mut first_call => (result?, None),
-    };
-    if is_application_error(&first_result) {
-        return Ok(first_result);
-    }
-    let second_result = if let Some(result) = second_result { result } else { second_call.await };
-    // The first method has run, which the statuses of the second call's own errors would hide.
-    second_result.context("--then").context(Failure::IncompleteResult)
 }
 
 fn print_result(result: &Value, format: Format, uses_standard_error: bool) -> Result<()> {

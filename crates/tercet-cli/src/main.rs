@@ -13,6 +13,7 @@ mod messages;
 mod offline;
 mod ping;
 mod result;
+mod sequence;
 mod target;
 mod terminal;
 mod top;

@@ -38,7 +38,7 @@ pub async fn ping_object(client: &Client, options: &Options, format: Format) -> 
         let start = Instant::now();
         match target.describe().await {
             // A refusal by the host is a round trip too.
-            Ok(_) | Err(CallError::NotExecuted(RejectReason::NotGranted { .. })) => {}
+            Ok(_) | Err(CallError::NotExecuted(RejectReason::NotGranted { .. } | RejectReason::Refused(_))) => {}
             Err(error) => return Err(error.into()),
         }
         let round_trip_ms = start.elapsed().as_secs_f64() * 1e3;

@@ -11,11 +11,13 @@ use crate::messages::write_lines;
 use crate::terminal::STANDARD_STREAM;
 use crate::transfer::Transfers;
 
-/// What happened to the streams of a result.
+/// What happened to the streams of a call.
 pub struct Delivery {
     pub uses_standard_output: bool,
     /// The sender of a message stream ended it with an error.
     pub has_final_error: bool,
+    /// See [`Transfers::wait_for_uploads`].
+    pub uploads: Result<Result<()>>,
 }
 
 /// Rewrites `result` to a value that JSON can represent. Its streams go to `destinations`, in order, and its references
@@ -25,53 +27,53 @@ pub async fn export_result(
     result: &mut Value,
     mut destinations: Vec<Destination>,
     recipient: Option<NodeId>,
-    transfers: &Transfers,
+    transfers: Transfers,
 ) -> Result<Delivery> {
     let mut attachments = Vec::new();
     add_tags(result, &mut attachments);
     if destinations.is_empty() && attachments.iter().any(|value| is_message_stream(value)) {
         destinations.push(Destination::open(STANDARD_STREAM.as_ref()).await?);
     }
-    let stream_count = attachments.iter().filter(|value| !matches!(value, Value::Reference(_))).count();
-    ensure!(stream_count <= destinations.len(), "pass --output FILE for each stream in the result");
+    let (references, streams): (Vec<_>, Vec<_>) =
+        attachments.into_iter().partition(|value| matches!(value, Value::Reference(_)));
+    ensure!(streams.len() <= destinations.len(), "pass --output FILE for each stream in the result");
     let uses_standard_output = destinations.iter().any(|destination| destination.is_standard_output);
     let mut destinations = destinations.into_iter();
     // Streams are read concurrently, because a sender may not finish one before another makes progress.
-    let exports = attachments.into_iter().map(|value| {
-        let destination = if matches!(value, Value::Reference(_)) { None } else { destinations.next() };
-        export_attachment(value, destination, recipient, transfers)
+    let downloads = streams
+        .into_iter()
+        .zip(&mut destinations)
+        .map(|(value, destination)| export_stream(value, destination, &transfers));
+    let has_final_error = try_join_all(downloads).await?.contains(&true);
+    let uploads = transfers.wait_for_uploads().await;
+    // A certificate expires, so it is issued last.
+    let exports = references.into_iter().map(async |value| {
+        let Value::Reference(reference) = &*value else { unreachable!("`references` has only references") };
+        *value = tag_value(json::REFERENCE, export_reference(reference, recipient).await?);
+        anyhow::Ok(())
     });
-    let has_final_error = try_join_all(exports).await?.contains(&true);
+    try_join_all(exports).await?;
     match destinations.next() {
         Some(unused) if !is_application_error(result) => bail!("it has no stream for --output {}", unused.name),
-        _ => Ok(Delivery { uses_standard_output, has_final_error }),
+        _ => Ok(Delivery { uses_standard_output, has_final_error, uploads }),
     }
 }
 
 /// Returns whether `value` was a message stream with a final error.
-async fn export_attachment(
-    value: &mut Value,
-    destination: Option<Destination>,
-    recipient: Option<NodeId>,
-    transfers: &Transfers,
-) -> Result<bool> {
-    let path = ("path", destination.as_ref().map_or(Value::Null, |destination| destination.name.clone().into()));
+async fn export_stream(value: &mut Value, destination: Destination, transfers: &Transfers) -> Result<bool> {
+    let path = ("path", destination.name.clone().into());
     let (content, is_message_stream) = match std::mem::take(value) {
         Value::Map(mut entries) => (entries.remove(0).1, true),
         content => (content, false),
     };
-    *value = match (content, destination) {
-        (Value::Stream(frames), Some(destination)) if is_message_stream => {
-            let (count, error) = write_lines(frames, destination).await?;
-            let fields = [path, ("count", count.into())].into_iter().chain(error.map(|error| ("error", error)));
-            tag_value(json::MESSAGES, Value::from_fields(fields))
-        }
-        (Value::Stream(stream), Some(destination)) => {
-            let byte_count = transfers.download_stream(stream, destination).await?;
-            tag_value(json::STREAM, Value::from_fields([path, ("bytes", byte_count.into())]))
-        }
-        (Value::Reference(reference), _) => tag_value(json::REFERENCE, export_reference(&reference, recipient).await?),
-        _ => unreachable!("an attachment is a reference, or a stream with a destination"),
+    let Value::Stream(stream) = content else { unreachable!("an attachment is a reference or a stream") };
+    *value = if is_message_stream {
+        let (count, error) = write_lines(stream, destination).await?;
+        let fields = [path, ("count", count.into())].into_iter().chain(error.map(|error| ("error", error)));
+        tag_value(json::MESSAGES, Value::from_fields(fields))
+    } else {
+        let byte_count = transfers.download_stream(stream, destination).await?;
+        tag_value(json::STREAM, Value::from_fields([path, ("bytes", byte_count.into())]))
     };
     Ok(value.get(json::MESSAGES).is_some_and(|summary| summary.get("error").is_some()))
 }

@@ -22,6 +22,9 @@ pub trait Service {
     async fn add_to(&self, other: ServiceRef, amount: u64) -> Option<u64>;
     async fn fork(&self, total: u64) -> Result<ServiceRef, String>;
     async fn fork_with_length(&self, data: ByteStream) -> Result<ServiceRef, String>;
+    /// Returns at once. The fork's `wait_for_total` can wait for the bytes of `data`.
+    async fn fork_and_count(&self, data: ByteStream) -> ServiceRef;
+    async fn wait_for_total(&self, total: u64) -> u64;
     async fn echo(&self, value: Value) -> Value;
     async fn echo_stream(&self, data: ByteStream) -> ByteStream;
     async fn count_in_background(&self, data: ByteStream);
@@ -60,6 +63,19 @@ impl Service for Server {
 
     async fn fork_with_length(&self, mut data: ByteStream) -> Result<ServiceRef, String> {
         self.fork(tokio::io::copy(&mut data, &mut tokio::io::sink()).await.map_err(|error| error.to_string())?).await
+    }
+
+    async fn fork_and_count(&self, data: ByteStream) -> ServiceRef {
+        let fork = Self { node: self.node.clone(), total: Arc::default() };
+        fork.count_in_background(data).await;
+        ServiceRef::new(&self.node, fork)
+    }
+
+    async fn wait_for_total(&self, total: u64) -> u64 {
+        while self.total.load(Ordering::SeqCst) < total {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        total
     }
 
     async fn echo(&self, value: Value) -> Value {

@@ -163,6 +163,7 @@ fn reach_a_host_that_requires_a_key_and_metadata() {
     let command = ["call", &uri, "submit", r#"{"jobs": []}"#, "--key=client.key", "--metadata=tenant=a=b"];
     fixture.run_command(&command[..4]).expect_failure(3, "pass --key");
     fixture.run_command(&command[..5]).expect_failure(3, "no tenant");
+    assert!(fixture.run_command(&["ping", &uri, "--key=client.key"]).expect_text().contains("reply 1"));
     assert!(fixture.run_command(&command).expect_failure(1, "returned Err").stdout.contains(r#""Err": null"#));
 }
 

@@ -1,8 +1,12 @@
 //! Streams of `tercet call`.
 
 use std::fs::{self, File, Permissions};
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -73,18 +77,60 @@ fn exit_with_5_if_an_upload_fails_after_its_call() {
     fixture.call_service(&["drop_stream", FILE_ARGUMENT]).expect_json();
 }
 
+/// Runs `method` with an upload of 40 bytes that takes 4 s.
+fn call_with_slow_upload(fixture: &Fixture, method: &str, options: &[&str]) -> Output {
+    let command = ["call", "@service.uri", method, r#"{"data": {"$file": "-"}}"#, "--timeout", "3s"];
+    let mut child = fixture.spawn_command(&[&command[..], options].concat());
+    let mut input = child.stdin.take().unwrap();
+    for _ in 0..40 {
+        _ = input.write_all(b"x");
+        thread::sleep(Duration::from_millis(100));
+    }
+    drop(input);
+    Output::wait_for(child)
+}
+
 #[test]
 fn start_the_timeout_of_the_second_call_after_the_upload_of_the_first() {
     let fixture = Fixture::start();
-    let first = ["call", "@service.uri", "fork_with_length", r#"{"data": {"$file": "-"}}"#, "--timeout", "3s"];
-    let mut child = fixture.spawn_command(&[&first[..], &["--then", "add", r#"{"amount": 2}"#]].concat());
-    let mut input = child.stdin.take().unwrap();
-    for _ in 0..40 {
-        std::io::Write::write_all(&mut input, b"x").unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
-    drop(input);
-    assert_eq!(Output::wait_for(child).expect_json(), 42);
+    let output = call_with_slow_upload(&fixture, "fork_with_length", &["--then", "add", r#"{"amount": 2}"#]);
+    assert_eq!(output.expect_json(), 42);
+    let output = call_with_slow_upload(&fixture, "fork_and_count", &["--then", "wait_for_total", r#"{"total": 40}"#]);
+    assert_eq!(output.expect_json(), 40);
+    fixture.write_file("input.txt", "x");
+    let command = ["fork_and_count", FILE_ARGUMENT, "--timeout", "2s", "--then", "wait_for_total", r#"{"total": 2}"#];
+    fixture.call_service(&command).expect_failure(5, "--then");
+}
+
+#[test]
+fn start_the_timeout_of_the_second_call_after_the_large_arguments_of_the_first() {
+    let (fixture, proxy) = (Fixture::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, proxy_address) = (fixture.node.addresses()[0].to_string(), proxy.local_addr().unwrap().to_string());
+    thread::spawn(move || {
+        let (client, host) = (Arc::new(proxy.accept()?.0), Arc::new(TcpStream::connect(address)?));
+        let (reply_source, reply_destination) = (host.clone(), client.clone());
+        thread::spawn(move || io::copy(&mut &*reply_source, &mut &*reply_destination));
+        while io::copy(&mut (&*client).take(10_000), &mut &*host)? > 0 {
+            thread::sleep(Duration::from_millis(10));
+        }
+        io::Result::Ok(())
+    });
+    let uri = fixture.run_command(&["uri", "--key", "host.key", "service", &proxy_address]).expect_text();
+    fixture.write_file("config.toml", r#"paths = "tcp_only""#);
+    fixture.write_file("arguments.json", json!({ "total": 40, "padding": "x".repeat(4_000_000) }).to_string());
+    let first = ["call", uri.trim(), "fork", "@arguments.json", "--config=config.toml", "--timeout=3s", "--unchecked"];
+    assert_eq!(fixture.run_command(&[&first[..], &["--then", "add", r#"{"amount": 2}"#]].concat()).expect_json(), 42);
+}
+
+#[test]
+fn issue_a_certificate_after_the_transfers_of_its_call() {
+    let fixture = Fixture::start();
+    let node_id = fixture.run_command(&["keygen", "client.key"]).expect_text();
+    fixture.write_file("config.toml", r#"certificate_ttl = "3s""#);
+    let options = ["--config=config.toml", "--recipient", node_id.trim()];
+    let result = call_with_slow_upload(&fixture, "fork_and_count", &options).expect_json();
+    let command = ["call", result["$reference"].as_str().unwrap(), "add", r#"{"amount": 2}"#, "--key=client.key"];
+    assert_eq!(fixture.run_command(&command).expect_json(), 42);
 }
 
 #[test]
