@@ -47,6 +47,8 @@ pub(in crate::rpc) struct Call {
     pub(super) has_late_timeout: bool,
     /// Its deadline has passed while it was unsent. The host still runs it if it is detached, or a gift waits for it.
     pub(super) is_expired: bool,
+    /// `expire_new_calls` has visited it.
+    pub(super) is_interrupted: bool,
     /// Its outcome was reported, but it must still run, so a drain waits for it.
     pub delays_drain: bool,
     pub progress_at: Time,

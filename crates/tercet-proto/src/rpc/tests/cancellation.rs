@@ -405,6 +405,64 @@ fn cancel_only_the_handler_of_a_silent_giver_that_has_itself_run_for_the_timeout
 }
 
 #[test]
+fn end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once() {
+    for is_pipelined in [false, true] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        for _ in 0..60 {
+            let callback = network.endpoints[CALLER].create_object(Default::default()).1;
+            network.start_call(reference, create_gift_call(callback.into()));
+        }
+        give_and_fall_silent(&mut network, reference);
+        let start = network.now;
+        for _ in 0..60 {
+            network.run_until(|network| !network.requests[HOST].is_empty());
+            let Request { id, message, .. } = network.requests[HOST].pop_front().unwrap();
+            network.events[HOST].clear();
+            let (host, callback) = (&mut network.endpoints[HOST], message.references[0]);
+            let first_call = OutgoingCall { returns_reference: is_pipelined, ..OutgoingCall::default() };
+            let (first, promise) = host.reference(callback).start_call(first_call).unwrap();
+            let (second, _) = host.reference(promise.unwrap_or(callback)).start_call(OutgoingCall::default()).unwrap();
+            let (awaited, detached) = if is_pipelined { (second, first) } else { (first, second) };
+            host.call(detached).detach();
+            let is_end = |event: &Event| matches!(event, Event::CallEnded { call, .. } if *call == awaited);
+            network.run_until(|network| network.events[HOST].iter().any(is_end));
+            network.endpoints[HOST].request(id).finish(Ok(OutgoingMessage::default()));
+        }
+        assert!(network.now - start < 6 * SECOND, "is_pipelined={is_pipelined}: {:?}", network.now - start);
+    }
+}
+
+#[test]
+fn fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled() {
+    let mut network = Network::new(&Config::default());
+    let reference = network.obtain_reference(CALLER, HOST);
+    for _ in 0..2 {
+        let callback = network.endpoints[CALLER].create_object(Default::default()).1;
+        network.start_call(reference, create_gift_call(callback.into()));
+    }
+    give_and_fall_silent(&mut network, reference);
+    let start_upload = |network: &mut Network| {
+        let (request, host) = (network.take_request(HOST).unwrap(), &mut network.endpoints[HOST]);
+        let call = create_stream_call(host);
+        let stream = call.message.streams[0];
+        let (id, _) = host.reference(request.message.references[0]).start_call(call).unwrap();
+        host.call(id).detach();
+        (request, stream)
+    };
+    let has_failed = |network: &mut Network, stream| {
+        matches!(network.endpoints[HOST].stream(stream).poll_capacity(), Poll::Ready(Err(_)))
+    };
+    let (first_request, first_stream) = start_upload(&mut network);
+    network.run_for(SECOND);
+    network.endpoints[HOST].request(first_request.id).finish(Ok(OutgoingMessage::default()));
+    let (request, stream) = start_upload(&mut network);
+    let wait = network.run_until(|network| has_failed(network, stream));
+    assert!(wait <= 6 * SECOND && is_cancelled(&network, &request), "{wait:?}");
+    assert!(!has_failed(&mut network, first_stream));
+}
+
+#[test]
 fn end_a_wait_for_capacity_on_the_callback_of_a_silent_giver() {
     let mut network = Network::new(&Config { max_buffered_bytes_per_peer: 64 << 10, ..Config::default() });
     let reference = network.obtain_reference(CALLER, HOST);

@@ -136,12 +136,28 @@ impl Tables {
         }
     }
 
-    /// Like [`Self::expire_calls`], for only the calls since the last that is detached or has an outcome.
+    /// Like [`Self::expire_calls`], for only the calls that were made since it last ran.
     pub fn expire_new_calls(&mut self, id: ReferenceId, timeout: Duration) {
         let list = &self.references[id].calls;
-        let is_new = |&id: &CallId| self.calls[id].is_pending() && !self.calls[id].is_detached();
+        let is_new = |&id: &CallId| !self.calls[id].is_interrupted;
         for id in list.sent().chain(list.unsent()).rev().take_while(is_new).collect::<Vec<_>>() {
-            self.abandon_call(id, UnknownReason::SilentGiver { silence: timeout }, &StreamError::Timeout { timeout });
+            self.calls.entries[id].is_interrupted = true;
+            if !self.calls[id].is_detached() {
+                self.abandon_call(
+                    id,
+                    UnknownReason::SilentGiver { silence: timeout },
+                    &StreamError::Timeout { timeout },
+                );
+            }
+        }
+    }
+
+    /// Fails the streams of the calls on `id` that were made from `start` on, also of detached ones.
+    pub fn fail_streams_since(&mut self, id: ReferenceId, start: Time, error: &StreamError) {
+        let list = &self.references[id].calls;
+        for id in list.sent().chain(list.unsent()).filter(|&id| start <= self.calls[id].progress_at).collect::<Vec<_>>()
+        {
+            self.fail_call_streams(id, error);
         }
     }
 

@@ -114,7 +114,7 @@ impl Tables {
         // Fences are taken first, so that they exclude the call that carries them.
         let gifts = message.references.into_iter().map(|gift| self.fence_gift(gift)).collect();
         self.activate_reference(reference);
-        let Reference { peer, callback_of, .. } = self.references[reference];
+        let Reference { peer, callback_of, interrupted_until, .. } = self.references[reference];
         let promise = returns_reference.then(|| self.create_reference(peer, State::Promised));
         let list = &self.references[reference].calls;
         let id = self.calls.entries.insert(Call {
@@ -132,7 +132,9 @@ impl Tables {
             progress_at: self.now,
             ..Call::default()
         });
-        promise.into_iter().for_each(|promise| self.references[promise].callback_of = callback_of);
+        if let Some(promise) = promise.map(|promise| &mut self.references[promise]) {
+            (promise.callback_of, promise.interrupted_until) = (callback_of, interrupted_until);
+        }
         self.references[reference].calls.push(&mut self.calls.spare_lists, id, charge);
         self.budgets.update(peer, |usage| *usage += Usage { total_bytes: charge, unsent_bytes: charge });
         self.calls.pending_count += 1;
@@ -200,14 +202,18 @@ impl Tables {
     fn abandon_call(&mut self, id: CallId, reason: UnknownReason, stream_error: &StreamError) {
         let Some(call) = self.calls.find_pending(id) else { return };
         call.flags.set(CallFlags::CANCELLED, true);
+        self.fail_call_streams(id, stream_error);
+        self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
+    }
+
+    fn fail_call_streams(&mut self, id: CallId, stream_error: &StreamError) {
         // Arguments must arrive, since the call keeps its position. A result is of no use any more.
-        let is_answered = call.delivery == Delivery::Answered;
+        let is_answered = self.calls[id].delivery == Delivery::Answered;
         let channels = self.calls.list_channels(id).filter(|&(_, is_payload)| !is_payload || is_answered);
         let unsent_streams = self.calls[id].content.iter().flat_map(|content| content.streams.iter().copied());
         for stream in unsent_streams.chain(channels.map(|(stream, _)| stream)) {
             self.outbox.fail_stream(stream, stream_error.clone());
         }
-        self.report_outcome(id, Err(CallError::OutcomeUnknown(reason)));
     }
 
     #[inline]

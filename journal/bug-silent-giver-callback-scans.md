@@ -1,0 +1,19 @@
+# A silent giver's queued calls held up a gift for 625 ms each, or for 30 s
+
+**Found by** a model that tested the core.
+
+**Symptom.** A giver queued 60 calls whose handlers used its callback, passed the reference on, and was paused. If each
+handler called a pipelined result of the callback, or made a detached call after an awaited one, the recipient's call
+timed out. So it did behind one handler that wrote to the stream of a detached call on the callback.
+
+**Cause.** The waits on a silent giver's callbacks are ended by a periodic scan, and new calls at once if their
+reference has the scan's mark. A promise did not inherit the mark, and the search for new calls stopped at a detached
+one. Nothing ended the streams of detached calls.
+
+**Fix.** A promise inherits the mark, and each call records that it was visited. When a handler is cancelled, the
+streams of the detached calls that were made since its start fail. Failing those of all detached calls was rejected: it
+would lose the upload of a handler that has reported success, for a pause of 5 s. Each handler that waits in this way
+still costs the gift 5 s, like one that only computes.
+
+**Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once` and
+`fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled`.
