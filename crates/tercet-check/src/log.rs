@@ -93,8 +93,9 @@ impl LogReader {
         Ok(Self { bytes: fs::read(path)? })
     }
 
+    /// Returns the length without the zeros at the end, which an interrupted copy can also have.
     pub(crate) fn count_bytes(&self) -> u64 {
-        self.bytes.len() as u64
+        self.bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index as u64 + 1)
     }
 
     /// Iterates over the longest intact prefix of the records.

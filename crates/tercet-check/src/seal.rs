@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
+use crate::log::LogReader;
+
 const SEAL_FILE_NAME: &str = "sealed";
 
 /// What a seal says about one log.
@@ -26,9 +28,8 @@ impl Seal {
     pub fn write(directory: &Path, logs: &[PathBuf]) -> io::Result<()> {
         // A later power loss must not keep the mark and lose the end of a log.
         let synchronize_log = |path: &PathBuf| {
-            let file = File::open(path)?;
-            file.sync_data()?;
-            Ok((PathBuf::from(path.file_name().unwrap_or_default()), file.metadata()?.len()))
+            File::open(path)?.sync_data()?;
+            Ok((PathBuf::from(path.file_name().unwrap_or_default()), LogReader::open(path)?.count_bytes()))
         };
         let mut lengths: BTreeMap<_, _> = logs.par_iter().map(synchronize_log).collect::<io::Result<_>>()?;
         // A second seal must not hide what has been lost since the first.

@@ -188,6 +188,9 @@ fn fleet_passes_only_with_the_output_of_every_machine() {
     let mut command = Command::new(GRID);
     command.arg("report").arg(fleet.get_output(0).join("summary")).arg("--output").arg(fleet.directory.path());
     assert_exit(command.stderr(Stdio::piped()).spawn().unwrap(), 2, "another run, workload");
+
+    fs::write(fleet.get_output(0).join("summary/measurements.bin"), [2, 0xff]).unwrap();
+    assert_exit(command.spawn().unwrap(), 2, "has format version 2");
 }
 
 #[test]

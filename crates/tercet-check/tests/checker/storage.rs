@@ -103,6 +103,23 @@ fn interrupted_copy_of_a_sealed_directory_is_inconclusive() {
 }
 
 #[test]
+fn sealed_log_whose_end_is_zeros_is_inconclusive() {
+    let histories = generate_histories(&Workload::default(), 1);
+    let directory = store_histories(&histories);
+    seal_directory(directory.path()).unwrap();
+    let path = directory.path().join(format!("{}.history", histories[1].node));
+    let mut bytes = fs::read(&path).unwrap();
+    let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    // Some of these offsets lie between two records.
+    for offset in (end - 100..=end).rev() {
+        bytes[offset] = 0;
+        fs::write(&path, &bytes).unwrap();
+        let verdict = check_directory(directory.path(), &Options::default()).unwrap().verdict;
+        assert_eq!(verdict, Verdict::Inconclusive, "offset={offset}");
+    }
+}
+
+#[test]
 fn recorder_never_overwrites_a_log() {
     let directory = tempfile::tempdir().unwrap();
     Recorder::create(directory.path(), NodeName::default()).unwrap();

@@ -175,10 +175,16 @@ impl Summary {
     pub fn load(path: &Path, plan: &Plan) -> Result<(usize, Self)> {
         let read_file = || {
             let bytes = fs::read(path)?;
+            let (version, _) = postcard::take_from_bytes::<u32>(&bytes)?;
+            ensure!(
+                version == FORMAT_VERSION,
+                "it has format version {version}, not {FORMAT_VERSION}; use the tercet-grid that wrote it, or remove \
+                 its directory to score the run's logs again"
+            );
             let (header, body) = postcard::take_from_bytes::<Header>(&bytes)?;
             ensure!(
                 header == Header::new(plan, header.machine_index) && header.machine_index < plan.machines.len(),
-                "it belongs to another run, workload or version of tercet-grid"
+                "it belongs to another run, workload or baseline"
             );
             Ok((header.machine_index, postcard::from_bytes(body)?))
         };
