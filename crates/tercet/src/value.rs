@@ -1,5 +1,6 @@
 //! Arguments and results of dynamic calls.
 
+use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
@@ -8,6 +9,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::payload::MAX_SIZE_HINT;
 use crate::payload::attachment::{MarkerSeed, resolve_attachment};
 use crate::{ByteStream, Reference};
+
+thread_local! {
+    /// Counts the values in all arrays and maps that this thread has deserialized.
+    pub(crate) static ELEMENT_COUNT: Cell<u64> = const { Cell::new(0) };
+}
 
 /// Any value that a call can carry: MessagePack data, references and streams.
 ///
@@ -166,6 +172,7 @@ impl<'de> Visitor<'de> for ValueVisitor<'_> {
         while let Some(element) = sequence.next_element()? {
             elements.push(element);
         }
+        ELEMENT_COUNT.set(ELEMENT_COUNT.get() + elements.len() as u64);
         Ok(Value::Array(elements))
     }
 
@@ -178,6 +185,7 @@ impl<'de> Visitor<'de> for ValueVisitor<'_> {
             }
             entries.push((key, value));
         }
+        ELEMENT_COUNT.set(ELEMENT_COUNT.get() + 2 * entries.len() as u64);
         Ok(Value::Map(entries))
     }
 }

@@ -18,6 +18,7 @@ use super::format::{
 };
 use super::shortcut::{bypass_visitor, fills_serde_buffer};
 use crate::Bytes;
+use crate::value::ELEMENT_COUNT;
 
 /// Some collections reserve memory for a size hint, which comes from a length prefix that can be false.
 pub(crate) const MAX_SIZE_HINT: usize = 4096;
@@ -27,6 +28,8 @@ const MIN_KEPT_BYTES: usize = 4096;
 const BASE_SOME_LIMIT: usize = 65_536;
 /// One byte can encode a value that takes 32 bytes as a `Value`, or in the buffer of `tag`, `untagged` or `flatten`.
 const MAX_UNTYPED_VALUES: usize = 1 << 22;
+/// What that limit allows if all of the values are bytes.
+const MAX_ARGUMENT_ELEMENTS: u64 = MAX_UNTYPED_VALUES as u64 * 128 / 63 + 2;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -38,7 +41,14 @@ pub(crate) fn decode_payload<'a, T: DeserializeOwned>(payload: impl Into<Cow<'a,
 /// Like [`decode_payload`], for a payload that a peer has sent without being asked.
 #[inline]
 pub(crate) fn decode_arguments<T: DeserializeOwned>(payload: Vec<u8>) -> Result<T, String> {
-    run_decoder(Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) })
+    // The decoder does not see a `Value` that is built from serde's buffer. An error in its visitor would only make
+    // `untagged` choose another variant.
+    let initial_count = ELEMENT_COUNT.get();
+    let arguments = run_decoder(Decoder { is_arguments: true, ..Decoder::new(payload.into(), 0) })?;
+    if ELEMENT_COUNT.get() - initial_count > MAX_ARGUMENT_ELEMENTS {
+        return Err(describe_untyped_limit().to_string());
+    }
+    Ok(arguments)
 }
 
 /// Decodes the payload from `offset` to the end of `buffer`. A large value of bytes can keep an owned `buffer`.
@@ -71,6 +81,13 @@ fn explain_error<T: DeserializeOwned>(failed: &Decoder<'_>, offset: usize, error
 #[cold]
 fn describe_rounding(integer: impl std::fmt::Display, float_type: &str) -> Error {
     Error::custom(format_args!("{float_type} cannot represent the integer {integer} exactly"))
+}
+
+#[cold]
+fn describe_untyped_limit() -> Error {
+    Error::custom(format_args!(
+        "the payload has more than {MAX_UNTYPED_VALUES} values without a static type; use `Bytes` or a stream"
+    ))
 }
 
 /// A scalar, or the header of an array or map.
@@ -240,9 +257,7 @@ impl<'a> Decoder<'a> {
             _ => return Ok(()),
         };
         if self.untyped_value_count > MAX_UNTYPED_VALUES {
-            return Err(Error::custom(format_args!(
-                "the payload has more than {MAX_UNTYPED_VALUES} values without a static type; use `Bytes` or a stream"
-            )));
+            return Err(describe_untyped_limit());
         }
         Ok(())
     }

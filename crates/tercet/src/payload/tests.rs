@@ -282,6 +282,28 @@ fn only_untyped_values_are_limited_in_number() {
 }
 
 #[test]
+fn value_in_a_buffered_argument_has_the_limit_of_any_other() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged<T> {
+        Put { data: T },
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct Flattened<T> {
+        #[serde(flatten)]
+        fields: BTreeMap<String, T>,
+    }
+
+    assert!(decode_arguments::<Tagged<Value>>(encode(&Tagged::Put { data: vec![7_u8; 8 << 20] })).is_ok());
+    let tagged = encode(&Tagged::Put { data: vec![7_u8; 33 << 18] });
+    let halves = encode(&BTreeMap::from(["first", "second"].map(|name| (name, vec![7_u8; 33 << 17]))));
+    for error in [decode_arguments::<Tagged<Value>>(tagged).err(), decode_arguments::<Flattened<Value>>(halves).err()] {
+        assert!(error.expect("the argument was accepted").contains("more than 4194304 values"));
+    }
+}
+
+#[test]
 fn named_fields_are_not_taken_by_position() {
     #[derive(Debug, Deserialize)]
     enum Request {
