@@ -4,7 +4,7 @@
 - **Symptom:** A file of 64 MiB that was truncated during its upload arrived as 16 KiB, without an error.
 - **Cause:** The length was never compared with the position at which the reads ended.
 - **Fix:** At the end, a file whose length or modification time has changed must have grown, have been read beyond its initial
-  length, and still start with the same 512 bytes. The length alone is no evidence: files under `/sys` report 4,096 bytes. The
+  length, and still have [the bytes that were read](bug-restored-mtime.md). The length alone is no evidence: files under `/sys` report 4,096 bytes. The
   first fix checked only the position, and a model that tested it got a mix of two versions after `cp`.
 - **Cost:** `touch` during the transfer also fails the stream.
 - **Test:** `tests/api/files.rs`: `file_that_is_truncated_fails_its_stream_and_one_that_grows_does_not`.

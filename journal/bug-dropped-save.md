@@ -7,7 +7,14 @@
 - **Fix:** A job checks under a lock that its future exists before it renames or writes, and the drop takes that lock. On Linux
   the temporary file has no name until it is complete, so a killed process leaves none.
 - **Cost:** A drop can wait for one rename, or for one write of at most 1 MiB to a regular file.
-- **Inherent:** With a rename or a write delayed by 1.5 s, the drop waited for it, and a later file stayed intact. A system call cannot
-  be withdrawn, so a drop either waits or has a later effect. A drop during the rename or the directory's `fsync` leaves the complete new
-  file: restoring the earlier one could overwrite a file that another writer has confirmed meanwhile.
+- **Inherent:** A `save` that is dropped after its rename has begun leaves the complete new file. A result of `Ok` needs the rename and
+  then the directory's `fsync`, in that order. If the future is pending at any time in between, it can be dropped there. That leaves:
+  - Both system calls inside the last poll. They took 8 ms in the median and up to 35 ms (300 runs, ext4), and on a stalled disk they
+    never return. Handlers share their thread with the node, so each `save` would stop every peer's calls for that long.
+  - Restoring the earlier file on a drop. No system call renames only if the target is still a given file, so this can overwrite a
+    file that another writer has confirmed. A reader may also have seen the new file already, and have confirmed it to someone.
+
+  The drop therefore waits for a rename that is under way, and changes nothing afterwards. Python's cancellation can be delayed, so
+  [there it is exact](bug-cancelled-save-outcome.md).
 - **Test:** `tests/api/files.rs`: `dropped_save_does_not_replace_a_later_file`, `dropped_write_does_not_change_a_later_file`.
+  `save_that_is_dropped_after_its_last_job_leaves_the_earlier_file` is expected to fail.

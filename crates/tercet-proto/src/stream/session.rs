@@ -81,6 +81,24 @@ impl<T: 'static> Streams<T> {
         }
     }
 
+    pub fn record_relay_progress(&mut self, context: &mut StreamContext, id: StreamId) {
+        if let Some((channels, key @ Recv(_))) = self.find(context, id)
+            && !context.table.is_waiting(id)
+        {
+            channels.progress.record_consumption(key, context.link.now());
+        }
+    }
+
+    pub fn record_source_progress(&mut self, context: &mut StreamContext, id: StreamId) {
+        if let Some((channels, key @ Send(first_channel))) = self.find(context, id)
+            && let Some(restarted_at) = channels.progress.find_restart_time(key)
+        {
+            let (now, duration) = (context.link.now(), context.link.now() - restarted_at);
+            channels.progress.record_wait(key, now, duration);
+            context.send_frame(StreamFrame::Queued { first_channel, count: 1, is_sender: true, duration });
+        }
+    }
+
     pub fn poll_capacity(&mut self, context: &mut StreamContext, id: StreamId) -> Poll<Result<usize, StreamError>> {
         let Some((channels, Send(channel))) = self.find(context, id) else { return context.table.poll_capacity(id) };
         channels.send.poll_capacity(context, channel).map(Ok)

@@ -142,6 +142,10 @@ impl StreamTable {
         Poll::Pending
     }
 
+    pub(super) fn is_waiting(&self, id: StreamId) -> bool {
+        self.handles[id].application == Application::Waiting
+    }
+
     /// Returns whether the application was waiting.
     pub(super) fn wake(&mut self, id: StreamId) -> bool {
         let application = &mut self.handles[id].application;

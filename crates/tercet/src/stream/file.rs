@@ -1,15 +1,17 @@
 //! Streams from and to files. System calls that may block run on the blocking pool, with the chunks as their buffers.
 
 use std::fs::{File, Metadata};
+use std::future::poll_fn;
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::unix::pipe;
 use tokio::task::JoinHandle;
@@ -17,46 +19,38 @@ use tokio::task::JoinHandle;
 use super::ByteStream;
 use super::blocking::{Cancellation, run_job, spawn_job};
 use super::buffer::{BufferAllocator, MIN_READ_BYTES, ReadBuffer};
+use super::file_check::FileCheck;
+use super::relay::{REPORT_INTERVAL, Relay, Upstream};
 
 /// Each job of the blocking pool costs two switches of threads, so a write takes up to about this much.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
-const MAX_PREFIX_BYTES: usize = 512;
+/// A pipe that is writable takes this much without blocking.
+const PIPE_WRITE_BYTES: usize = 4096;
 
 pub(crate) struct FileReader {
     file: Arc<File>,
     pub(super) expected_length: Option<u64>,
-    /// Present for a regular file.
-    initial_version: Option<Version>,
-    /// The first bytes of a regular file, by which an append is told from a rewrite.
-    prefix: Vec<u8>,
+    is_regular: bool,
+    /// Present for a regular file, until its end is read.
+    check: Option<FileCheck>,
     allocator: BufferAllocator,
     read: Option<JoinHandle<io::Result<(ReadBuffer, usize)>>>,
-    end_check: Option<JoinHandle<io::Result<()>>>,
+    end_check: Option<BoxFuture<'static, io::Result<()>>>,
     /// Present while a pipe, socket or terminal has nothing to read. It is never read, so its mode does not matter.
     readiness: Option<pipe::Receiver>,
     /// Cleared if the file system cannot read without blocking.
     supports_cached_reads: bool,
 }
 
-/// Times are in seconds and nanoseconds.
-#[derive(Clone, Copy, PartialEq)]
-struct Version {
-    length: u64,
-    modified_at: (i64, i64),
-    /// A writer cannot restore this time, but a rename or a `chmod` advances it too.
-    changed_at: (i64, i64),
-}
-
 impl FileReader {
     pub(super) fn new(mut file: File) -> Self {
-        let initial_version = file.metadata().ok().filter(Metadata::is_file).as_ref().map(get_version);
-        let expected_length =
-            initial_version.and_then(|version| version.length.checked_sub(file.stream_position().ok()?));
+        let metadata = file.metadata().ok().filter(Metadata::is_file);
+        let start = metadata.as_ref().and_then(|metadata| Some((metadata, file.stream_position().ok()?)));
         Self {
             file: Arc::new(file),
-            expected_length,
-            initial_version,
-            prefix: Vec::new(),
+            expected_length: start.and_then(|(metadata, offset)| metadata.len().checked_sub(offset)),
+            is_regular: metadata.is_some(),
+            check: start.map(|(metadata, offset)| FileCheck::new(metadata, offset)),
             allocator: BufferAllocator::default(),
             read: None,
             end_check: None,
@@ -72,24 +66,20 @@ impl FileReader {
         let chunk = if self.end_check.is_some() { Bytes::new() } else { ready!(self.poll_chunk(context, max_length))? };
         if chunk.is_empty() {
             ready!(self.poll_end(context))?;
-        } else if self.is_regular() {
-            self.prefix.extend_from_slice(&chunk[..chunk.len().min(MAX_PREFIX_BYTES - self.prefix.len())]);
+        } else if let Some(check) = &mut self.check {
+            check.record_chunk(&chunk);
         }
         Poll::Ready(Ok(chunk))
     }
 
     /// Fails if the file has changed other than by an append. The length of an unchanged file can be false.
     fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let end_check = match (&mut self.end_check, self.initial_version) {
-            (Some(end_check), _) => end_check,
-            (None, Some(version)) if version != get_version(&self.file.metadata()?) => {
-                let (file, prefix) = (self.file.clone(), std::mem::take(&mut self.prefix));
-                let prefix_offset = self.expected_length.map(|expected_length| version.length - expected_length);
-                self.end_check.insert(spawn_job(move || check_append(&file, version, &prefix, prefix_offset))?)
-            }
-            _ => return Poll::Ready(Ok(())),
-        };
-        Pin::new(end_check).poll(context)?
+        if let Some(check) = self.check.take()
+            && check.is_required(&self.file.metadata()?)
+        {
+            self.end_check = Some(Box::pin(check.verify_file(self.file.clone())));
+        }
+        self.end_check.as_mut().map_or(Poll::Ready(Ok(())), |end_check| end_check.as_mut().poll(context))
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>, max_length: usize) -> Poll<io::Result<Bytes>> {
@@ -116,7 +106,7 @@ impl FileReader {
     }
 
     pub(super) fn is_regular(&self) -> bool {
-        self.initial_version.is_some()
+        self.is_regular
     }
 
     /// A read that waited on the blocking pool would keep its thread, and would outlive a dropped stream and take its bytes.
@@ -150,34 +140,6 @@ impl FileReader {
     }
 }
 
-/// Fails unless a changed `file` still has its `prefix`, and is unmodified or has grown and was read beyond its initial end.
-fn check_append(mut file: &File, initial: Version, prefix: &[u8], prefix_offset: Option<u64>) -> io::Result<()> {
-    let position = file.stream_position()?;
-    // A write changes the modification time before the length. It holds the inode's lock, which most file systems take to
-    // seek data, and XFS to read.
-    _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(position));
-    file.seek(io::SeekFrom::Start(position))?;
-    file.read_at(&mut [0], 0)?;
-    let (Version { length, modified_at, .. }, initial_length) = (get_version(&file.metadata()?), initial.length);
-    let is_unmodified = (length, modified_at) == (initial_length, initial.modified_at) && position >= length;
-    let has_grown = length > initial_length && (initial_length..=length).contains(&position);
-    let mut current_prefix = vec![0; prefix.len()];
-    let has_prefix = |offset| file.read_exact_at(&mut current_prefix, offset).is_ok() && current_prefix == prefix;
-    if (is_unmodified || has_grown) && prefix_offset.is_none_or(has_prefix) {
-        return Ok(());
-    }
-    let message = format!(
-        "the file of initially {initial_length} bytes was truncated or rewritten; it was read up to offset {position}"
-    );
-    Err(io::Error::new(io::ErrorKind::UnexpectedEof, message))
-}
-
-fn get_version(metadata: &Metadata) -> Version {
-    let (modified_at, changed_at) =
-        ((metadata.mtime(), metadata.mtime_nsec()), (metadata.ctime(), metadata.ctime_nsec()));
-    Version { length: metadata.len(), modified_at, changed_at }
-}
-
 /// Reads from the page cache on the calling thread, whose CPU cache then holds the bytes for their encryption.
 #[cfg(target_os = "linux")]
 fn read_cached_bytes(file: &File, buffer: &mut [u8]) -> io::Result<usize> {
@@ -193,29 +155,67 @@ fn read_cached_bytes(_: &File, _: &mut [u8]) -> io::Result<usize> {
 
 /// Unless `is_shared`, nobody reads `file` after a drop of the future, which then does not wait for a write.
 pub(super) async fn write_stream(mut stream: ByteStream, mut file: File, is_shared: bool) -> io::Result<(File, u64)> {
-    let mut length = 0;
-    while let Some(chunk) = stream.chunk().await? {
+    let (mut length, mut relay) = (0, Relay::default());
+    while let Some(chunk) = poll_fn(|context| relay.observe_source(|| stream.poll_chunk(context))).await? {
         let (mut batch_bytes, mut batch) = (chunk.len(), vec![chunk]);
         while batch_bytes < MAX_BATCH_BYTES
             && let Poll::Ready(Some(chunk)) =
-                std::future::poll_fn(|context| Poll::Ready(stream.poll_chunk(context))).await?
+                poll_fn(|context| Poll::Ready(relay.observe_source(|| stream.poll_chunk(context)))).await?
         {
             batch_bytes += chunk.len();
             batch.push(chunk);
         }
         length += batch_bytes as u64;
-        file = run_job(move |cancellation| write_batch(&file, &batch, is_shared, cancellation).map(|()| file)).await?;
+        let upstreams = relay.list_upstreams();
+        let job = run_job(move |cancellation| {
+            match !is_shared || file.metadata().is_ok_and(|metadata| metadata.is_file()) {
+                true => write_to_regular_file(&file, &batch, is_shared, cancellation)?,
+                false => write_to_pipe(&file, &batch, &upstreams, cancellation)?,
+            }
+            Ok(file)
+        });
+        file = job.await?;
     }
     Ok((file, length))
 }
 
-fn write_batch(mut file: &File, batch: &[Bytes], is_shared: bool, cancellation: &Cancellation) -> io::Result<()> {
-    // A drop must not wait for the reader of a pipe.
-    let is_shared_file = is_shared && file.metadata().is_ok_and(|metadata| metadata.is_file());
-    batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared_file {
+fn write_to_regular_file(
+    mut file: &File,
+    batch: &[Bytes],
+    is_shared: bool,
+    cancellation: &Cancellation,
+) -> io::Result<()> {
+    batch.iter().flat_map(|chunk| chunk.chunks(MAX_BATCH_BYTES)).try_for_each(|bytes| match is_shared {
         true => cancellation.run_effect(|| file.write_all(bytes)),
         false => cancellation.check_active().and_then(|()| file.write_all(bytes)),
     })
+}
+
+/// Also for a socket or device. The progress of its reader counts for `upstreams`, and a drop does not wait for that reader.
+fn write_to_pipe(
+    mut file: &File,
+    batch: &[Bytes],
+    upstreams: &[Upstream],
+    cancellation: &Cancellation,
+) -> io::Result<()> {
+    let timeout = Timespec::try_from(REPORT_INTERVAL).map_err(io::Error::other)?;
+    let (mut reported_at, mut unread_bytes) = (Instant::now(), None);
+    let mut parts = batch.iter().flat_map(|chunk| chunk.chunks(PIPE_WRITE_BYTES)).peekable();
+    while parts.peek().is_some() {
+        let is_writable =
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], Some(&timeout)))? > 0;
+        cancellation.check_active()?;
+        let has_progress = match parts.next_if(|_| is_writable) {
+            Some(bytes) => file.write_all(bytes).map(|()| true)?,
+            // A pipe becomes writable only once a whole page was read.
+            None => std::mem::replace(&mut unread_bytes, rustix::io::ioctl_fionread(file).ok()) != unread_bytes,
+        };
+        if has_progress && reported_at.elapsed() >= REPORT_INTERVAL {
+            reported_at = Instant::now();
+            upstreams.iter().for_each(|upstream| _ = upstream.record_progress());
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn add_path(error: io::Error, path: &Path) -> io::Error {

@@ -3,6 +3,8 @@
 mod blocking;
 mod buffer;
 mod file;
+mod file_check;
+mod relay;
 mod release;
 mod save;
 mod sender;
@@ -24,6 +26,7 @@ use tercet_proto::{StreamId, Time};
 use tokio::io::{AsyncBufRead, AsyncRead, ReadBuf};
 use tokio::task::coop;
 
+pub use self::relay::Upstream;
 pub(crate) use self::sender::spawn_sender;
 pub(crate) use self::source::Source;
 pub use self::writer::ByteWriter;
@@ -46,8 +49,9 @@ const MAX_CLOCK_READS: u32 = 256;
 /// the call with `.timeout(Duration::MAX)`.
 ///
 /// A received stream cannot be sent on as it is, because its bytes would be relayed. Pass a reference to its source, or
-/// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read. A relay
-/// reads only when its own receiver grants credit, which a slow one does rarely, so give the call that it reads from no timeout.
+/// relay it explicitly with [`ByteStream::from_stream`]. That also sends the rest of a stream that was partially read. The
+/// progress of the relay's receiver then restarts the timeout of the received stream too, as it does if one task copies to a
+/// [`pipe`](Self::pipe). If the data passes through a channel between tasks, give the call that it comes from no timeout.
 ///
 /// ```
 /// use tercet::ByteStream;
@@ -82,6 +86,8 @@ struct Inner {
     /// Whether a local source has returned any bytes.
     is_read: bool,
     progress: Progress,
+    /// The address of the waker of the latest read.
+    reader_address: usize,
 }
 
 /// When the use of a partially read chunk was last reported as progress.
@@ -122,8 +128,8 @@ impl ByteStream {
     }
 
     /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
-    /// end is read, and fails after any other change. A rewrite that keeps the first 512 bytes is not noticed if it
-    /// lengthens the file, or restores its length and modification time.
+    /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, a file whose times have
+    /// changed, or are very recent, is read a second time. A write through a memory mapping need not change them.
     pub fn from_file(file: File) -> Self {
         Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }
@@ -162,7 +168,7 @@ impl ByteStream {
     ///
     /// The file appears, or replaces an earlier one, only once it is complete and synchronized to disk. If the stream
     /// fails or this future is dropped before that, nothing is left behind. A drop never changes the file afterwards, but
-    /// one during the rename or the directory's synchronization finds the new file in place. The directory must be readable.
+    /// one after the rename has begun leaves the complete new file. The directory must be readable.
     ///
     /// Symbolic links are followed. A device, pipe, socket or link to a file descriptor is refused. A replaced file keeps
     /// its owner, group and permissions as far as this process can set them, and never gains a reader.
@@ -187,6 +193,13 @@ impl ByteStream {
     /// write that is under way. That has at most 1 MiB.
     pub async fn write_to_file(self, file: File) -> io::Result<(File, u64)> {
         file::write_stream(self, file, true).await
+    }
+
+    /// Returns `None` unless this stream was received. For the Python package.
+    #[doc(hidden)]
+    pub fn find_upstream(&self) -> Option<Upstream> {
+        let Origin::Remote(receiver) = &*self.0.origin.lock() else { return None };
+        Some(Upstream(Arc::downgrade(receiver)))
     }
 
     /// Takes ownership of the incoming stream `id`.
@@ -224,10 +237,17 @@ impl ByteStream {
             unread: Bytes::new(),
             is_read: false,
             progress: Progress::default(),
+            reader_address: 0,
         }))
     }
 
+    fn record_read(&mut self, context: &Context<'_>) {
+        self.0.reader_address = relay::get_waker_address(context);
+        self.find_upstream().inspect(|upstream| upstream.record_read(context));
+    }
+
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Bytes>>> {
+        self.record_read(context);
         if !self.0.unread.is_empty() {
             return Poll::Ready(Ok(Some(std::mem::take(&mut self.0.unread))));
         }
@@ -269,6 +289,8 @@ impl AsyncBufRead for ByteStream {
         let stream = self.get_mut();
         if stream.0.unread.is_empty() {
             stream.0.unread = ready!(stream.poll_chunk(context))?.unwrap_or_default();
+        } else if stream.0.reader_address != relay::get_waker_address(context) {
+            stream.record_read(context);
         }
         Poll::Ready(Ok(&stream.0.unread))
     }

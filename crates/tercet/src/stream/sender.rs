@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop;
 
+use super::relay::Relay;
 use super::release::ChunkReleaser;
 use super::{ByteStream, Origin, Source};
 use crate::StreamError;
@@ -33,8 +34,14 @@ pub(crate) fn spawn_sender(shared: &Arc<Shared>, id: StreamId, source: Source) {
         Source::Observed(observed) => (observed.0, Some(observed.1)),
         source => (source, None),
     };
-    let mut sender =
-        Sender { shared: shared.clone(), id, source, unsent: Bytes::new(), releaser: ChunkReleaser::default() };
+    let mut sender = Sender {
+        shared: shared.clone(),
+        id,
+        source,
+        unsent: Bytes::new(),
+        releaser: ChunkReleaser::default(),
+        relay: Relay::default(),
+    };
     if let Some(observer) = observer {
         return drop(shared.runtime.spawn(sender.run_observed(observer)));
     }
@@ -58,6 +65,7 @@ struct Sender {
     source: Source,
     unsent: Bytes,
     releaser: ChunkReleaser,
+    relay: Relay,
 }
 
 impl Sender {
@@ -74,7 +82,13 @@ impl Sender {
     async fn run(&mut self) {
         let shared = self.shared.clone();
         let mut budget = shared.gates.sources.create_budget(QUANTUM_BYTES / 2);
-        while poll_fn(|context| self.poll_send(context, &mut budget)).await == Ok(ControlFlow::Continue(())) {
+        loop {
+            let send = poll_fn(|context| {
+                let result = self.poll_send(context, &mut budget);
+                self.relay.poll_reports(context, &shared, self.id);
+                result
+            });
+            let Ok(ControlFlow::Continue(())) = send.await else { return };
             budget.acquire().await;
         }
     }
@@ -85,7 +99,7 @@ impl Sender {
         context: &mut Context<'_>,
         budget: &mut Budget<'_>,
     ) -> Poll<Result<ControlFlow<()>, StreamError>> {
-        let Self { shared, id, source, unsent, releaser } = self;
+        let Self { shared, id, source, unsent, releaser, relay } = self;
         let id = *id;
         loop {
             let progress = ready!(coop::poll_proceed(context));
@@ -99,7 +113,7 @@ impl Sender {
             if budget.is_exhausted() && capacity > 0 {
                 return Poll::Ready(Ok(ControlFlow::Continue(())));
             }
-            let Poll::Ready(chunk) = source.poll_chunk(context, capacity) else {
+            let Poll::Ready(chunk) = relay.observe_source(|| source.poll_chunk(context, capacity)) else {
                 // Only a file's read keeps its buffer while it is pending.
                 let held_bytes = if matches!(source, Source::File(_)) { capacity } else { 0 };
                 shared.update(|state| state.endpoint.stream(id).reserve_capacity(held_bytes));

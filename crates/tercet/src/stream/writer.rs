@@ -10,6 +10,8 @@ use tokio::io::AsyncWrite;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
+use super::Upstream;
+
 const MAX_QUEUED_CHUNKS: usize = 4;
 const MAX_WRITE_BYTES: usize = 64 * 1024;
 
@@ -20,15 +22,18 @@ const MAX_WRITE_BYTES: usize = 64 * 1024;
 /// [`io::ErrorKind::BrokenPipe`] once the stream has failed or its receiver has dropped it.
 #[derive(Debug)]
 pub struct ByteWriter {
-    /// `None` marks the end of the stream.
-    sender: PollSender<Option<Bytes>>,
+    /// Each chunk has the stream that its task has read last. No chunk marks the end of the stream.
+    sender: PollSender<(Option<Bytes>, Option<Upstream>)>,
     is_finished: bool,
 }
 
 pub(super) fn create_pipe() -> (ByteWriter, impl Stream<Item = io::Result<Bytes>>) {
-    let (sender, mut receiver) = mpsc::channel::<Option<Bytes>>(MAX_QUEUED_CHUNKS);
+    let (sender, mut receiver) = mpsc::channel::<(Option<Bytes>, Option<Upstream>)>(MAX_QUEUED_CHUNKS);
     let chunks = futures_util::stream::poll_fn(move |context| match ready!(receiver.poll_recv(context)) {
-        Some(chunk) => Poll::Ready(chunk.map(Ok)),
+        Some((chunk, upstream)) => {
+            upstream.inspect(|upstream| upstream.record_read(context));
+            Poll::Ready(chunk.map(Ok))
+        }
         None => Poll::Ready(Some(Err(io::Error::other("the `ByteWriter` was dropped before `shutdown`")))),
     });
     (ByteWriter { sender: PollSender::new(sender), is_finished: false }, chunks)
@@ -41,7 +46,8 @@ impl ByteWriter {
     }
 
     fn poll_send(&mut self, context: &mut Context<'_>, item: impl FnOnce() -> Option<Bytes>) -> Poll<io::Result<()>> {
-        let result = ready!(self.sender.poll_reserve(context)).and_then(|()| self.sender.send_item(item()));
+        let result = ready!(self.sender.poll_reserve(context))
+            .and_then(|()| self.sender.send_item((item(), Upstream::find_latest_read(context))));
         Poll::Ready(result.map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the `ByteStream` is closed")))
     }
 }

@@ -1,17 +1,19 @@
 //! Streams from and to files, when the file changes or the operation fails or is dropped.
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures_util::FutureExt;
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::process::{Uid, geteuid};
 use tercet::ByteStream;
+use tokio::io::AsyncReadExt;
 use tokio::runtime::Builder;
 use tokio::task::spawn_blocking;
 
@@ -59,6 +61,29 @@ fn dropped_save_does_not_replace_a_later_file() -> Result<()> {
 #[test]
 fn dropped_write_does_not_change_a_later_file() -> Result<()> {
     assert_no_effect_after_drop(async |path| create_stream().write_to_file(File::create(path)?).await.map(drop))
+}
+
+/// Lets each job of the blocking pool finish, and then drops the future instead of polling it again.
+#[test]
+#[should_panic(expected = "the dropped save has replaced the file")]
+fn save_that_is_dropped_after_its_last_job_leaves_the_earlier_file() {
+    Builder::new_current_thread().max_blocking_threads(1).build().unwrap().block_on(async {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut future = Box::pin(create_stream().save(&file));
+        loop {
+            let (sender, receiver) = mpsc::channel::<()>();
+            spawn_blocking(move || receiver.recv());
+            if future.as_mut().now_or_never().is_some() {
+                return;
+            }
+            drop(sender);
+            spawn_blocking(|| {}).await.unwrap();
+            if !fs::read(&file).unwrap().is_empty() {
+                drop(future);
+                return assert!(fs::read(&file).unwrap().is_empty(), "the dropped save has replaced the file");
+            }
+        }
+    });
 }
 
 /// Runs `operation` with the permissions of an ordinary user, also if the test runs as root.
@@ -203,7 +228,7 @@ async fn file_that_is_rewritten_while_it_is_read_fails_its_stream() -> Result<()
     for (new_length, unchanged_length) in [(100_000, 0), (100_000, 10_000), (200_000, 0)] {
         let file = tempfile::NamedTempFile::new()?;
         fs::write(&file, vec![1; 100_000])?;
-        file.as_file().set_modified(std::time::SystemTime::UNIX_EPOCH)?;
+        file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
         let mut stream = ByteStream::open(&file).await?;
         stream.chunk().await?;
         fs::write(&file, [vec![1; unchanged_length], vec![2; new_length - unchanged_length]].concat())?;
@@ -222,7 +247,7 @@ async fn append_that_is_under_way_fails_no_stream() -> Result<()> {
     for _ in 0..500 {
         _ = fs::remove_file(&path);
         let file = File::create(&path)?;
-        file.set_modified(std::time::SystemTime::UNIX_EPOCH)?;
+        file.set_modified(SystemTime::UNIX_EPOCH)?;
         let stream = ByteStream::from_file(File::open(&path)?);
         sender.send(file)?;
         let start = std::time::Instant::now();
@@ -235,14 +260,14 @@ async fn append_that_is_under_way_fails_no_stream() -> Result<()> {
 #[tokio::test]
 async fn rewrite_that_restores_the_modification_time_fails_a_stream_and_a_rename_does_not() -> Result<()> {
     for is_rewritten in [false, true] {
-        let (file, time) = (tempfile::NamedTempFile::new()?, std::time::SystemTime::UNIX_EPOCH);
+        let (file, time) = (tempfile::NamedTempFile::new()?, SystemTime::UNIX_EPOCH);
         let write_version =
             |byte| fs::write(&file, vec![byte; 100_000]).and_then(|()| file.as_file().set_modified(time));
         write_version(1)?;
         let mut stream = ByteStream::open(&file).await?;
         stream.chunk().await?;
         // The change time may advance only with the kernel's tick.
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
         match is_rewritten {
             true => write_version(2)?,
             false => fs::rename(&file, &tempfile::NamedTempFile::new()?)?,
@@ -251,3 +276,76 @@ async fn rewrite_that_restores_the_modification_time_fails_a_stream_and_a_rename
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn change_of_any_byte_that_was_read_fails_a_stream_whatever_the_metadata_shows() -> Result<()> {
+    for (offset, new_length) in [(0, 100_000), (512, 100_000), (9_999, 100_000), (512, 200_000), (9_999, 200_000)] {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, vec![1; 100_000])?;
+        file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
+        let mut stream = ByteStream::open(&file).await?;
+        stream.read_exact(&mut [0; 10_000]).await?;
+        file.as_file().write_all_at(&[2], offset)?;
+        file.as_file().set_len(new_length)?;
+        file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
+        assert_contains(read_to_end(stream).await.map(drop).unwrap_err(), "rewritten");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn link_mode_removal_and_append_fail_no_stream() -> Result<()> {
+    let (directory, data) = (tempfile::tempdir()?, generate_bytes(2_500_000));
+    let changes: [fn(&Path) -> std::io::Result<()>; 4] = [
+        |path| fs::hard_link(path, path.with_extension("link")),
+        |path| fs::set_permissions(path, Permissions::from_mode(0o400)),
+        |path| fs::remove_file(path),
+        |path| File::options().append(true).open(path)?.write_all(b"appended"),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let path = directory.path().join(index.to_string());
+        fs::write(&path, &data)?;
+        let mut file = File::open(&path)?;
+        file.seek_relative(7)?;
+        let mut stream = ByteStream::from_file(file);
+        stream.read_exact(&mut [0; 3]).await?;
+        change(&path)?;
+        assert!(read_to_end(stream).await? == [&data[10..], if index == 3 { b"appended" } else { b"" }].concat());
+    }
+    Ok(())
+}
+
+/// Each job of the blocking pool takes 5 s, so the second read of 10 MiB outlasts the timeout of 30 s.
+#[test]
+fn slow_second_read_of_a_renamed_file_does_not_time_out() -> Result<()> {
+    Builder::new_current_thread().enable_all().start_paused(true).max_blocking_threads(1).build()?.block_on(async {
+        let node = tercet::Node::builder().start().await?;
+        let (file, length) = (tempfile::NamedTempFile::new()?, 10 << 20);
+        fs::write(&file, vec![1; length])?;
+        let stream = ByteStream::from_file(File::open(&file)?);
+        fs::rename(&file, &tempfile::NamedTempFile::new()?)?;
+        let (start, upload) = (tokio::time::Instant::now(), tokio::spawn(SinkRef::new(&node, ()).count_bytes(stream)));
+        while !upload.is_finished() {
+            let (sender, receiver) = mpsc::channel::<()>();
+            let (started_sender, started_receiver) = tokio::sync::oneshot::channel();
+            spawn_blocking(move || (started_sender.send(()), receiver.recv()));
+            started_receiver.await?;
+            for _ in 0..100 {
+                tokio::time::advance(Duration::from_millis(50)).await;
+            }
+            drop(sender);
+        }
+        assert_eq!(upload.await??, Ok(length));
+        assert!(start.elapsed() > Duration::from_secs(45));
+        Ok(())
+    })
+}
+
+#[tercet::interface]
+trait Sink {
+    async fn count_bytes(&self, data: ByteStream) -> Result<usize, String> {
+        read_to_end(data).await.map(|data| data.len()).map_err(|error| error.to_string())
+    }
+}
+
+impl Sink for () {}

@@ -18,6 +18,7 @@ mod mistakes;
 mod network;
 mod pipelining;
 mod reconnection;
+mod relays;
 mod replicas;
 mod scheduling;
 mod streams;

@@ -53,6 +53,21 @@ impl StreamHandle<'_> {
         self.partition.update_stream(self.id, |streams, context| streams.record_progress(context, self.id));
     }
 
+    /// Records progress of a stream to which the application relays this one. It does not count if the reader waits for bytes.
+    pub fn record_relay_progress(&mut self) {
+        self.partition.update_stream(self.id, |streams, context| streams.record_relay_progress(context, self.id));
+    }
+
+    /// Records that the source has made progress without producing bytes. Both ends count it as a wait in a queue.
+    pub fn record_source_progress(&mut self) {
+        self.partition.update_stream(self.id, |streams, context| streams.record_source_progress(context, self.id));
+    }
+
+    /// Returns the time from which the timeout counts, if the stream is open.
+    pub fn find_timeout_start(&mut self) -> Option<Time> {
+        self.partition.update_stream(self.id, |streams, context| streams.find_timeout_start(context, self.id))
+    }
+
     /// Gives up a stream. An unfinished outgoing stream is aborted.
     pub fn close(&mut self) {
         self.partition.update_stream(self.id, |streams, context| streams.close(context, self.id));
