@@ -106,6 +106,7 @@ pub fn initialize_types(py: Python<'_>) {
     py.get_type::<error::StreamError>();
     py.get_type::<Awaiter>();
     py.get_type::<Waiter>();
+    py.get_type::<crate::upstream::LatestRead>();
 }
 
 pub fn record_socket(socket: BorrowedFd<'_>) {

@@ -25,6 +25,7 @@ mod runtime;
 mod save;
 mod stall;
 mod stream;
+mod upstream;
 mod value;
 
 /// glibc returns each large buffer to the kernel, which costs about 1,800 page faults for a call of 1 MiB

@@ -1,13 +1,15 @@
 //! The encoding and decoding of message streams. `tercet._messages` has the public class.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use futures_util::{StreamExt, stream};
 use pyo3::exceptions::{PyStopAsyncIteration, PyStopIteration};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType};
+use tercet::__private::Upstream;
 use tercet::{MessageError, MessageStream, Value};
 use tokio::sync::mpsc;
 
@@ -17,6 +19,7 @@ use crate::operation::{NONE, Operation, yield_to_python};
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
+use crate::upstream::{find_latest_read, record_read};
 use crate::value::to_value;
 
 /// The key under which a value holds the byte stream of a message stream.
@@ -32,15 +35,16 @@ type Item = Option<Result<Value, MessageError<Value>>>;
 /// The sending end. Only the first of `finish`, `fail` and `abort` counts, and dropping it without one fails the stream.
 #[pyclass(module = "tercet._native", frozen)]
 pub struct MessageWriter {
-    sender: ProcessLocal<mpsc::Sender<Item>>,
+    /// Each item has the stream that its source has read last.
+    sender: ProcessLocal<mpsc::Sender<(Item, Option<Upstream>)>>,
     /// Lets the stream end without waiting for its receiver.
-    last_permit: Slot<mpsc::OwnedPermit<Item>>,
+    last_permit: Slot<mpsc::OwnedPermit<(Item, Option<Upstream>)>>,
 }
 
 impl MessageWriter {
     fn send_last(&self, item: Item) -> PyResult<()> {
         let permit = self.last_permit.lock()?.take();
-        _ = permit.map(|permit| permit.send(item));
+        _ = permit.map(|permit| permit.send((item, None)));
         Ok(())
     }
 }
@@ -50,19 +54,23 @@ impl MessageWriter {
     /// Returns a writer, and the frames of the messages that are sent to it.
     #[staticmethod]
     fn pipe() -> (Self, ByteStream) {
-        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let (sender, mut receiver) = mpsc::channel::<(Item, Option<Upstream>)>(MAX_QUEUED_MESSAGES);
         let last_permit = Slot::new(sender.clone().try_reserve_owned().expect("a new channel has capacity"));
         let create_error = || Some(Err(io::Error::other("the source of the MessageStream was dropped").into()));
-        let items =
-            stream::poll_fn(move |context| receiver.poll_recv(context).map(|item| item.unwrap_or_else(create_error)));
+        let items = stream::poll_fn(move |context| {
+            let (item, upstream) = ready!(receiver.poll_recv(context)).unwrap_or_else(|| (create_error(), None));
+            upstream.inspect(|upstream| upstream.record_read(context));
+            Poll::Ready(item)
+        });
         let frames = ByteStream::from_local(MessageStream::<Value, Value>::create_frames(items));
         (Self { sender: ProcessLocal::new(sender), last_permit }, frames)
     }
 
     /// The operation's result is false if the stream is closed.
     fn send(&self, message: &Bound<'_, PyAny>) -> PyResult<Operation> {
-        let (sender, message) = (self.sender.get()?.clone(), to_value(message)?);
-        Ok(Operation::new(async move { Ok(sender.send(Some(Ok(message))).await.is_ok()) }))
+        let (sender, upstream) = (self.sender.get()?.clone(), find_latest_read(message.py())?);
+        let message = to_value(message)?;
+        Ok(Operation::new(async move { Ok(sender.send((Some(Ok(message)), upstream)).await.is_ok()) }))
     }
 
     fn finish(&self) -> PyResult<()> {
@@ -96,6 +104,8 @@ pub struct MessageReader {
     /// `None` after the end, an error or `close`.
     source: PollSlot<Source>,
     read_count: AtomicUsize,
+    /// Set in a received stream.
+    upstream: OnceLock<Option<Upstream>>,
 }
 
 enum Source {
@@ -110,7 +120,9 @@ impl MessageReader {
         static CLASS: LazyImport = LazyImport::new();
         let stream =
             allocate_instance(CLASS.import(py, "tercet._messages", "MessageStream")?.cast::<PyType>()?.clone(), [])?;
-        *stream.cast::<Self>()?.get().source.lock()? = Some(Source::Frames(ByteStream::from_received(frames)));
+        let reader = stream.cast::<Self>()?.get();
+        _ = reader.upstream.set(frames.find_upstream());
+        *reader.source.lock()? = Some(Source::Frames(ByteStream::from_received(frames)));
         Ok(stream)
     }
 
@@ -123,10 +135,11 @@ impl MessageReader {
     }
 
     /// The operation raises the exception of `create_end` after the last message.
-    fn read_message(&self, create_end: fn() -> PyErr) -> Operation {
+    fn read_message(&self, py: Python<'_>, create_end: fn() -> PyErr) -> PyResult<Operation> {
+        record_read(py, self.upstream.get().and_then(Option::as_ref))?;
         let must_yield = (self.read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(MESSAGES_PER_TURN);
         let source = self.source.clone();
-        Operation::new(async move {
+        Ok(Operation::new(async move {
             if must_yield {
                 yield_to_python().await;
             }
@@ -138,7 +151,7 @@ impl MessageReader {
                 messages.poll_next_unpin(context).map(Ok)
             });
             Ok(ReceivedItem { item: item.await?, source, create_end })
-        })
+        }))
     }
 }
 
@@ -148,7 +161,7 @@ impl MessageReader {
     #[new]
     #[pyo3(signature = (*_arguments, **_keywords))]
     fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> Self {
-        Self { source: PollSlot::new(None), read_count: AtomicUsize::new(0) }
+        Self { source: PollSlot::new(None), read_count: AtomicUsize::new(0), upstream: OnceLock::new() }
     }
 
     fn _set_frames(&self, frames: &ByteStream) -> Result<(), Error> {
@@ -166,15 +179,15 @@ impl MessageReader {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        self.read_message(|| PyStopIteration::new_err(())).wait(py)
+        self.read_message(py, || PyStopIteration::new_err(()))?.wait(py)
     }
 
     fn __aiter__(this: Py<Self>) -> Py<Self> {
         this
     }
 
-    fn __anext__(&self) -> Operation {
-        self.read_message(|| PyStopAsyncIteration::new_err(()))
+    fn __anext__(&self, py: Python<'_>) -> PyResult<Operation> {
+        self.read_message(py, || PyStopAsyncIteration::new_err(()))
     }
 }
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt};
 use pyo3::prelude::*;
+use tercet::__private::Upstream;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use crate::error::Error;
@@ -21,6 +22,7 @@ use crate::operation::{NONE, Operation};
 use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
 use crate::save::{ReplacementFlag, Save, save_stream};
+use crate::upstream::{find_latest_read, record_read};
 
 pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, saved or closed");
 
@@ -31,6 +33,7 @@ pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, sav
 pub struct ByteStream {
     inner: PollSlot<tercet::ByteStream>,
     is_received: bool,
+    upstream: Option<Upstream>,
     /// A chunk may have been read, so the rest is not the whole stream.
     is_read: AtomicBool,
     /// Stops the `read_all` or `save` that has taken the stream.
@@ -56,10 +59,17 @@ impl ByteStream {
     }
 
     pub fn from_local(stream: tercet::ByteStream) -> Self {
-        Self { inner: PollSlot::new(stream), is_received: false, is_read: false.into(), stop_consumer: OnceLock::new() }
+        Self {
+            upstream: stream.find_upstream(),
+            inner: PollSlot::new(stream),
+            is_received: false,
+            is_read: false.into(),
+            stop_consumer: OnceLock::new(),
+        }
     }
 
-    fn read_next(&self) -> io::Result<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
+    fn read_next(&self, py: Python<'_>) -> PyResult<impl Future<Output = Result<Option<Bytes>, Error>> + use<>> {
+        record_read(py, self.upstream.as_ref())?;
         self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
@@ -127,8 +137,8 @@ impl ByteStream {
     }
 
     /// Reads the next chunk, or None after the last one.
-    fn read_chunk(&self) -> io::Result<Operation> {
-        self.read_next().map(Operation::new)
+    fn read_chunk(&self, py: Python<'_>) -> PyResult<Operation> {
+        self.read_next(py).map(Operation::new)
     }
 
     /// Reads the rest of the stream into memory. Dropping the operation stops it.
@@ -174,7 +184,7 @@ impl ByteStream {
     }
 
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
-        let chunk = self.read_chunk()?.wait(py)?;
+        let chunk = self.read_chunk(py)?.wait(py)?;
         Ok((!chunk.is_none(py)).then_some(chunk))
     }
 
@@ -182,8 +192,8 @@ impl ByteStream {
         this
     }
 
-    fn __anext__(&self) -> io::Result<Operation> {
-        Ok(Operation::new(self.read_next()?.map(|chunk| chunk?.ok_or(Error::EndOfIteration))))
+    fn __anext__(&self, py: Python<'_>) -> PyResult<Operation> {
+        Ok(Operation::new(self.read_next(py)?.map(|chunk| chunk?.ok_or(Error::EndOfIteration))))
     }
 }
 
@@ -217,9 +227,13 @@ impl ByteWriter {
 #[pymethods]
 impl ByteWriter {
     /// Writes `data` when the receiver has capacity. Wait for each write before the next.
-    fn write(&self, data: &[u8]) -> PyResult<Operation> {
+    fn write(&self, py: Python<'_>, data: &[u8]) -> PyResult<Operation> {
         let (chunk, is_busy) = (Bytes::copy_from_slice(data), self.is_busy.clone());
-        let write = self.start_write(move |writer, context| pin!(writer.write_chunk(chunk.clone())).poll(context))?;
+        let upstream = find_latest_read(py)?;
+        let write = self.start_write(move |writer, context| {
+            upstream.as_ref().inspect(|upstream| upstream.record_read(context));
+            pin!(writer.write_chunk(chunk.clone())).poll(context)
+        })?;
         Ok(Operation::new(async move {
             write.await?;
             is_busy.store(false, Ordering::Relaxed);

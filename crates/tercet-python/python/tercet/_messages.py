@@ -6,6 +6,7 @@ import logging
 import threading
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import suppress
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from tercet._errors import ApplicationError, ForkedProcessError, format_exception
@@ -22,6 +23,9 @@ _INTERRUPTED_MESSAGE = "the source of the MessageStream was interrupted"
 
 _logger = logging.getLogger("tercet")
 _source_tasks: set["_SourceTask"] = set()
+# The native module keeps here the received stream that a task or thread has read last.
+_latest_read: ContextVar[object] = ContextVar("tercet_latest_read", default=None)
+_get_latest_read, _set_latest_read = _latest_read.get, _latest_read.set
 
 
 class MessageStream(MessageReader, Generic[T]):

@@ -1,0 +1,70 @@
+"""Streams that carry the messages or bytes of a received stream."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator
+
+import pytest
+
+import tercet
+
+TIMEOUT_SECONDS = 3
+JOB = "j" * 1000
+
+
+class JobList:
+    def __init__(self) -> None:
+        self.tasks: list[asyncio.Task[None]] = []
+
+    @tercet.method
+    async def list_jobs(self) -> tercet.MessageStream[str]:
+        return tercet.MessageStream(itertools.repeat(JOB))
+
+    @tercet.method
+    async def download(self) -> tercet.ByteStream:
+        return tercet.ByteStream.from_file("/dev/zero")
+
+    @tercet.method
+    async def relay_directly(self, upstream: tercet.Reference) -> tercet.MessageStream[str]:
+        return tercet.MessageStream(await upstream.list_jobs().timeout(TIMEOUT_SECONDS))
+
+    @tercet.method
+    def relay_in_a_thread(self, upstream: tercet.Reference) -> tercet.MessageStream[str]:
+        return tercet.MessageStream(job for job in upstream.list_jobs().timeout(TIMEOUT_SECONDS).wait())
+
+    @tercet.method
+    async def relay_through_a_pipe(self, upstream: tercet.Reference) -> tercet.MessageStream[str]:
+        output = await self.echo(await upstream.download().timeout(TIMEOUT_SECONDS))
+
+        async def generate_jobs() -> AsyncIterator[str]:
+            async for chunk in await upstream.echo(output).timeout(TIMEOUT_SECONDS):
+                for _ in range(len(chunk) // len(JOB)):
+                    yield JOB
+
+        return tercet.MessageStream(generate_jobs())
+
+    @tercet.method
+    async def echo(self, data: tercet.ByteStream) -> tercet.ByteStream:
+        writer, output = tercet.ByteStream.pipe()
+
+        async def copy_chunks() -> None:
+            try:
+                async for chunk in data:
+                    await writer.write(chunk)
+            except tercet.StreamError:
+                writer.abort()
+
+        self.tasks.append(asyncio.create_task(copy_chunks()))
+        return output
+
+
+@pytest.mark.parametrize("method", ["relay_directly", "relay_in_a_thread", "relay_through_a_pipe"])
+async def test_slow_reader_keeps_the_stream_behind_a_relay(host: tercet.Node, client: tercet.Node, method: str) -> None:
+    relay = await client.connect(host.publish("relay", host.host(JobList())))
+    # The timeout of this call sets how often the reader reports its progress.
+    messages = await getattr(relay, method)(client.host(JobList())).timeout(TIMEOUT_SECONDS)
+    for index in range(20_000):
+        assert await anext(messages) == JOB
+        if index < 50:
+            await asyncio.sleep(TIMEOUT_SECONDS / 25)
+    messages.close()
