@@ -37,7 +37,7 @@ class JobList:
         output = await self.echo(await upstream.download().timeout(TIMEOUT_SECONDS))
 
         async def generate_jobs() -> AsyncIterator[str]:
-            async for chunk in await upstream.echo(output).timeout(TIMEOUT_SECONDS):
+            async for chunk in await upstream.echo(data=output).timeout(TIMEOUT_SECONDS):
                 for _ in range(len(chunk) // len(JOB)):
                     yield JOB
 
@@ -62,7 +62,7 @@ class JobList:
 async def test_slow_reader_keeps_the_stream_behind_a_relay(host: tercet.Node, client: tercet.Node, method: str) -> None:
     relay = await client.connect(host.publish("relay", host.host(JobList())))
     # The timeout of this call sets how often the reader reports its progress.
-    messages = await getattr(relay, method)(client.host(JobList())).timeout(TIMEOUT_SECONDS)
+    messages = await getattr(relay, method)(upstream=client.host(JobList())).timeout(TIMEOUT_SECONDS)
     for index in range(20_000):
         assert await anext(messages) == JOB
         if index < 50:
