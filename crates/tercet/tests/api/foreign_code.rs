@@ -183,6 +183,9 @@ impl Drop for Batch {
 #[tokio::test]
 async fn destructor_of_a_thread_local_value_can_make_calls() -> Result<()> {
     thread_local!(static BATCH: RefCell<Option<Batch>> = const { RefCell::new(None) });
+    // From then on, tokio reads its own thread-local state for the time.
+    tokio::time::pause();
+    tokio::time::resume();
     let (_client, host) = start_pair().await;
     let service = host.service.clone();
     let run_thread = move || {

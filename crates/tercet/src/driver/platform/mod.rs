@@ -57,7 +57,7 @@ pub trait Platform: Debug + Send + Sync {
 
     /// Reads the node's monotonic clock.
     fn now(&self) -> Instant {
-        Instant::now()
+        read_runtime_clock()
     }
 
     /// Returns the reading of the runtime's clock at which the node's clock reads `instant`.
@@ -138,4 +138,10 @@ pub trait StreamSocket: Send + Sync {
 
     /// Closes the write half.
     fn shutdown(&self) -> io::Result<()>;
+}
+
+/// Once any clock of the process has been paused, tokio panics in the destructor of a thread-local value.
+#[inline]
+fn read_runtime_clock() -> Instant {
+    std::panic::catch_unwind(Instant::now).unwrap_or_else(|_| std::time::Instant::now().into())
 }

@@ -88,12 +88,12 @@ impl Platform for System {
     /// Adds suspends of the machine to the runtime's clock, so that certificates and deadlines expire during them.
     #[cfg(target_os = "linux")]
     fn now(&self) -> Instant {
-        Instant::now() + super::linux::read_suspended_time()
+        super::read_runtime_clock() + super::linux::read_suspended_time()
     }
 
     #[cfg(target_os = "linux")]
     fn to_runtime_instant(&self, instant: Instant) -> Instant {
-        instant.checked_sub(super::linux::read_suspended_time()).unwrap_or_else(Instant::now)
+        instant.checked_sub(super::linux::read_suspended_time()).unwrap_or_else(super::read_runtime_clock)
     }
 }
 
