@@ -8,9 +8,10 @@ use std::{
     path::{Path, PathBuf},
     pin::pin,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use crate::{BuildError, Result, run_blocking};
@@ -60,6 +61,27 @@ impl OpenDirectory {
 
     async fn run_probe(self: Arc<Self>, probe: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> Result<()> {
         run_probe(self.path.clone(), move |path| self.check_identity().and_then(|()| probe(path))).await
+    }
+}
+
+/// The start times of the small reads in progress. A probe cannot show that they stall, since its data is in memory.
+#[derive(Default)]
+pub struct ReadMonitor(Mutex<Vec<Instant>>);
+
+impl ReadMonitor {
+    /// Runs the blocking `read`.
+    pub fn watch_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        self.0.lock().push(start);
+        let (result, mut starts) = (read(), self.0.lock());
+        starts.iter().position(|time| *time == start).map(|index| starts.swap_remove(index));
+        result
+    }
+
+    /// Returns an error while a read has taken longer than [`PROBE_TIMEOUT`].
+    pub fn find_stall(&self) -> Option<String> {
+        let is_stalled = self.0.lock().iter().any(|start| start.elapsed() > PROBE_TIMEOUT);
+        is_stalled.then(|| format!("the disk has not completed a read within {PROBE_TIMEOUT:?}"))
     }
 }
 

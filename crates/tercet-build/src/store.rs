@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     BuildError, Digest, HashFunction, Record, RecordCopy, Result,
-    disk::{DiskState, OpenDirectory, check_disk, describe_stall, monitor_disk},
+    disk::{DiskState, OpenDirectory, ReadMonitor, check_disk, describe_stall, monitor_disk},
     record::read_file_id,
     run_blocking,
 };
@@ -44,6 +44,7 @@ pub struct Store {
     damaged_paths: Arc<Mutex<HashSet<PathBuf>>>,
     /// Leaves the other threads and cores to reads, however many clients subscribe.
     scan_lock: Arc<tokio::sync::Mutex<()>>,
+    reads: Arc<ReadMonitor>,
     /// While it is set, writes fail at once, so that they go to other shards.
     is_stalled: watch::Sender<bool>,
 }
@@ -73,6 +74,7 @@ impl Store {
             rename_lock: Arc::default(),
             damaged_paths: Arc::default(),
             scan_lock: Arc::default(),
+            reads: Arc::default(),
             is_stalled: watch::Sender::new(false),
         })
     }
@@ -82,7 +84,7 @@ impl Store {
         let report_state = |state| {
             self.is_stalled.send_replace(matches!(state, DiskState::Stalled(_)));
             node.set_unavailable(match state {
-                DiskState::Working => None,
+                DiskState::Working => self.reads.find_stall(),
                 DiskState::Failed(error) | DiskState::Stalled(error) => Some(format!("cannot store blobs: {error}")),
             });
         };
@@ -170,7 +172,7 @@ impl Store {
     /// Returns the record of `key`.
     pub async fn read_record(&self, key: Digest) -> Result<RecordCopy> {
         let (store, path) = (self.clone(), self.locate_record(key));
-        self.access_files(move || match load_record(key, &path)? {
+        self.access_files(move || match store.reads.watch_read(|| load_record(key, &path))? {
             copy if !copy.has_version() && store.damaged_paths.lock().contains(&path) => Ok(RecordCopy::Absent),
             copy => Ok(copy),
         })
@@ -238,7 +240,7 @@ impl Store {
 
     /// Returns the inode of the blob `digest`, if a file has its name and size.
     fn inspect_blob(&self, digest: Digest) -> io::Result<Option<u64>> {
-        match self.locate_file(digest).metadata() {
+        match self.reads.watch_read(|| self.locate_file(digest).metadata()) {
             Ok(metadata) => Ok((metadata.len() == digest.size).then(|| metadata.ino())),
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_media_error(&error) => Ok(None),
             Err(error) => Err(error),

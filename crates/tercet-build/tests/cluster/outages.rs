@@ -9,7 +9,7 @@ use tercet_build::{
     BuildError, Client, Record,
     cluster::list_uri_files,
     role::{load_uris, watch_members},
-    shard::{DiskShard, ShardRef},
+    shard::{DiskShard, Shard, ShardRef},
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -93,6 +93,24 @@ async fn shard_whose_directory_is_replaced_fails_its_health_check() {
     fs::create_dir(&other_path).and_then(|()| fs::rename(other_path, path)).unwrap();
     shard.spawn_disk_monitor(node.clone());
     wait_until(|| node.check_health() != Health::Serving).await;
+}
+
+#[tokio::test]
+async fn shard_fails_its_health_check_while_a_read_stalls() {
+    let (directory, node, key) =
+        (tempfile::tempdir().unwrap(), Node::builder().start().await.unwrap(), hash_text("key"));
+    let (shard, path) =
+        (DiskShard::open(&directory.path().join("shard-0")).unwrap(), locate_shard_record(directory.path(), 0, key));
+    // Reading a FIFO blocks until its writer closes it.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let writer = fs::File::options().read(true).write(true).open(path).unwrap();
+    shard.spawn_disk_monitor(node.clone());
+    let (copy, ()) = tokio::join!(shard.read_record(key), async {
+        let _writer = writer;
+        wait_until(|| node.check_health() != Health::Serving).await;
+    });
+    copy.unwrap();
+    wait_until(|| node.check_health() == Health::Serving).await;
 }
 
 #[tokio::test]
