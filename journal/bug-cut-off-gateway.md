@@ -1,7 +1,8 @@
 # A gateway that was cut off from a live shard denied what that shard had confirmed
 
 Found by a model that reviewed [bug-search-asks-every-shard.md](bug-search-asks-every-shard.md), which caused it. A blob that a gateway with a
-shorter list had stored there was `NOT_FOUND`. With equal lists, a replaced result returned after the restore of the other shards.
+shorter list had stored there was `NOT_FOUND`. With equal lists, a replaced result returned after the restore of the other shards. A model
+that tested the operator's tools showed both with equal lists and full shards, for a moment after a partition had healed or a killed shard had restarted.
 
 **Cause.** A gateway kept using the inventory of a shard that it could not reach. The shard ended the subscription after 5 s, or lost it in a
 restart, and confirmed misplaced files without that gateway.

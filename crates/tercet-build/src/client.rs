@@ -8,6 +8,7 @@ use std::{
     collections::{HashMap, HashSet},
     num::NonZeroUsize,
     sync::Arc,
+    time::Duration,
 };
 
 use futures_util::future::join_all;
@@ -46,7 +47,7 @@ pub struct Client {
     /// Ends the subscriptions of `inventories`.
     #[cfg_attr(not(feature = "gateway"), expect(dead_code, reason = "it acts when it is dropped"))]
     subscription_guard: DropGuard,
-    schedulers: ReplicaSet<SchedulerRef>,
+    schedulers: MemberChooser<SchedulerRef>,
     /// The shards that stayed down for all attempts of a call.
     unreachable_shard_ids: Mutex<HashSet<NodeId>>,
     /// The shard on which each blob was last seen.
@@ -67,6 +68,8 @@ struct Search {
 
 impl Client {
     /// Connects to a cluster. It waits for each shard's first connection attempt, so that its blobs are found.
+    ///
+    /// Writes wait until 2 s later, since other clients may have yet to list one of the shards.
     pub async fn connect(node: &Node, shard_uris: &[Uri], scheduler_uris: &[Uri]) -> Result<Self> {
         if shard_uris.is_empty() || scheduler_uris.is_empty() {
             return Err(BuildError::InvalidArgument("shard_uris or scheduler_uris is empty".into()));
@@ -87,7 +90,7 @@ impl Client {
             inventories: Inventories::start(shards.clone(), stop_token.clone()),
             subscription_guard: stop_token.drop_guard(),
             shards: MemberChooser::new(shards, SHARD_JOIN_DELAY),
-            schedulers,
+            schedulers: MemberChooser::new(schedulers, Duration::ZERO),
             unreachable_shard_ids: Mutex::default(),
             locations: locations.into(),
             record_versions: LruCache::sparse(MAX_CACHED_VERSIONS).into(),
@@ -288,7 +291,7 @@ impl Client {
 
     /// Returns a copy of `blob` on a shard that may confirm it. It is on another after a worker's fallback, or a join.
     async fn place_blob(&self, mut blob: Blob) -> Result<Blob> {
-        if blob.shard.is_some_and(|id| !self.shards.list_destinations(blob.digest).contains(&id)) {
+        if blob.shard.is_some_and(|id| !self.shards.can_confirm(id, blob.digest)) {
             let copy_blob =
                 |shard| async move { self.put_blob(shard, blob.digest, self.open_blob(blob, 0).await?).await };
             // If it has been lost, it is still no missing input.

@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tercet::{CallError, Limit, NestedCallError, RejectReason, ReplicaError, UnknownReason};
+use tercet::{CallError, Limit, NestedCallError, ReferenceState, RejectReason, Remote, ReplicaError, UnknownReason};
 use tokio::time::Instant;
 
 use crate::Digest;
@@ -12,6 +12,10 @@ use crate::Digest;
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
 /// It is also repeated at least this often, since one attempt can outlast [`RETRY_PERIOD`].
 const MIN_RETRY_COUNT: u32 = 3;
+/// A job that a node has had for this long has got past the previous outage. Noticing a dead node takes less.
+const MIN_UPTIME: Duration = Duration::from_secs(5);
+/// Limits the outages that each get a [`RETRY_PERIOD`], since the job itself can be their cause.
+const MAX_RESET_COUNT: u32 = 5;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
 const MAX_BUFFER_DELAY: Duration = Duration::from_secs(2);
 
@@ -124,9 +128,18 @@ impl From<io::Error> for BuildError {
 pub(crate) struct Backoff {
     retry_count: u32,
     first_failure: Option<Instant>,
+    reset_count: u32,
 }
 
 impl Backoff {
+    /// Starts a new [`RETRY_PERIOD`] if the host of `reference` has failed long after it took a job at `start`.
+    pub fn reset_after_outage(&mut self, reference: &impl Remote, start: Instant) {
+        let is_new_outage = reference.state() != ReferenceState::Healthy && start.elapsed() >= MIN_UPTIME;
+        if is_new_outage && self.reset_count < MAX_RESET_COUNT {
+            *self = Self { reset_count: self.reset_count + 1, ..Self::default() };
+        }
+    }
+
     /// Waits until the next attempt is due, or returns `error` if there is none.
     pub async fn wait_after(&mut self, error: BuildError) -> Result<()> {
         if let BuildError::BufferFull(_) = error {

@@ -77,9 +77,9 @@ struct Avoidance {
 }
 
 impl<R: Remote> MemberChooser<R> {
-    /// Creates a chooser that avoids each later member for `join_delay`.
+    /// Creates a chooser that avoids each member for `join_delay`. The initial ones can be new to other nodes too.
     pub fn new(members: ReplicaSet<R>, join_delay: Duration) -> Self {
-        let avoidance = Avoidance { join_end: Some(Instant::now()), failure_end: None };
+        let avoidance = Avoidance { join_end: Some(Instant::now() + join_delay), failure_end: None };
         let avoidances = Arc::new(Mutex::new(members.list_ids().into_iter().map(|id| (id, avoidance)).collect()));
         tokio::spawn(record_joins(Arc::downgrade(&avoidances), members.clone(), join_delay));
         Self { members, avoidances }
@@ -120,6 +120,11 @@ impl<R: Remote> MemberChooser<R> {
             ids.push(id);
         }
         ids
+    }
+
+    /// Returns whether a file of `digest` on the shard `id` may be confirmed.
+    pub fn can_confirm(&self, id: NodeId, digest: Digest) -> bool {
+        self.has_joined(id) && self.list_destinations(digest).contains(&id)
     }
 
     /// Returns whether `id` has failed within [`FAILURE_PERIOD`].

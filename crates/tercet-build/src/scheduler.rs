@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tercet::{Context, Grant, NodeId, Remote, ReplicaSet};
+use tokio::time::Instant;
 
 use crate::{
     BuildError, Digest, Gift, Job, JobId, JobResult, Result,
@@ -82,6 +83,7 @@ impl LeastLoadScheduler {
         job_id: JobId,
         job: &Job,
         constraints: &mut Constraints,
+        backoff: &mut Backoff,
     ) -> Result<JobResult> {
         if context.is_cancelled() {
             return Err(BuildError::Cancelled);
@@ -109,11 +111,13 @@ impl LeastLoadScheduler {
             required_bytes: constraints.required_bytes,
             is_exclusive: constraints.is_exclusive,
         };
+        let start = Instant::now();
         // Passing the references in a call is the handoff.
         let result = abandon_if_suspect(&worker, worker.with_context(context).run(assignment).cancel_on_drop()).await;
         if result.is_err() {
             // The worker may still be running. It stops when it learns of the revocation.
             attempt.revoke_gifts();
+            backoff.reset_after_outage(&worker, start);
         }
         if let Err(BuildError::Io(cause) | BuildError::Interrupted { cause, .. }) = &result {
             // A worker that fails at once has the least load, and would attract every job.
@@ -126,6 +130,10 @@ impl LeastLoadScheduler {
             }
             Err(BuildError::Interrupted { used_bytes, .. }) => {
                 constraints.required_bytes = constraints.required_bytes.max(*used_bytes)
+            }
+            // The worker may be the only one that does not reach a shard.
+            Err(BuildError::Call(_) | BuildError::Unavailable(_)) if !constraints.avoided_ids.contains(&worker_id) => {
+                constraints.avoided_ids.push(worker_id)
             }
             _ => {}
         }
@@ -140,7 +148,7 @@ impl Scheduler for LeastLoadScheduler {
         loop {
             attempt_count += 1;
             constraints.is_exclusive = interruption_count >= MAX_SHARED_INTERRUPTIONS;
-            match self.assign_job(&context, job_id, &job, &mut constraints).await {
+            match self.assign_job(&context, job_id, &job, &mut constraints, &mut backoff).await {
                 // The second such result is probably the command's own.
                 Ok(result) if result.has_resource_failure && !result.has_timed_out && !has_resource_failure => {
                     has_resource_failure = true
@@ -228,8 +236,7 @@ impl Giver for Attempt {
         let mut ids = self.shards.members.list_ids();
         ids.shuffle(&mut rand::rng());
         for id in ids {
-            if self.shards.has_joined(id)
-                && !self.output_shard_ids.lock().contains(&id)
+            if !self.output_shard_ids.lock().contains(&id)
                 && let Ok(shard) = get_member(&self.shards.members, id)
             {
                 self.output_shard_ids.lock().push(id);

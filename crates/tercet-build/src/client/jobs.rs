@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, future::select_all, stream::FuturesUnordered};
-use tercet::Remote;
+use tercet::{NodeId, Remote};
+use tokio::time::Instant;
 
 use super::Client;
 use crate::{
@@ -20,16 +21,24 @@ const EXECUTION_TIMEOUT: Duration = Duration::from_hours(24);
 /// The delay between attempts that continue for as long as a job runs.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What the earlier submissions of a job have shown.
+#[derive(Default)]
+struct Attempts {
+    backoff: Backoff,
+    /// The schedulers that have failed the job. One can reach this client, but no shard or worker.
+    avoided_ids: Vec<NodeId>,
+}
+
 impl Client {
     /// Runs `job`. Dropping the future cancels it.
     pub async fn execute_job(&self, job: &Job) -> Result<Execution> {
-        let job_id = rand::random();
-        let mut execution = match self.submit_job(job_id, job).await {
+        let (job_id, mut attempts) = (rand::random(), Attempts::default());
+        let mut execution = match self.submit_job(job_id, job, &mut attempts).await {
             // A worker does not need its scheduler to finish, so the first submission races with a new one.
             Err(error) if error.is_transient() => tokio::select! {
                 biased;
                 result = self.wait_for_result(job_id) => Execution { result, attempt_count: None },
-                execution = self.resubmit_job(job_id, job.clone(), error) => execution?,
+                execution = self.resubmit_job(job_id, job.clone(), error, attempts) => execution?,
             },
             execution => execution?,
         };
@@ -43,26 +52,37 @@ impl Client {
         self.place_blob(*blob).await.map(|placed_blob| *blob = placed_blob)
     }
 
-    async fn submit_job(&self, job_id: JobId, job: &Job) -> Result<Execution> {
+    async fn submit_job(&self, job_id: JobId, job: &Job, attempts: &mut Attempts) -> Result<Execution> {
         let (job, mut backoff) = (pack_inputs(self, job.clone()).await?, Backoff::default());
         loop {
-            let scheduler = self.schedulers.choose_by_load().await?;
+            let (scheduler, start) = (self.schedulers.choose_by_load(&attempts.avoided_ids).await?, Instant::now());
             let call = scheduler.reference.with_timeout(EXECUTION_TIMEOUT).execute(job_id, job.clone());
             match abandon_if_suspect(&scheduler.reference, call.cancel_on_drop()).await {
                 Err(error @ BuildError::BufferFull(_)) => backoff.wait_after(error).await?,
                 // The worker has asked only one shard.
                 Err(error @ BuildError::Missing(_)) => return Err(BuildError::Unavailable(error.to_string())),
+                Err(error) if error.is_transient() => {
+                    attempts.backoff.reset_after_outage(&scheduler.reference, start);
+                    attempts.avoided_ids.extend(Some(scheduler.id).filter(|id| !attempts.avoided_ids.contains(id)));
+                    self.schedulers.record_failure(scheduler.id);
+                    return Err(error);
+                }
                 result => return result,
             }
         }
     }
 
     /// Submits `job` again after `error`. It does not give up while a worker still runs an earlier submission.
-    async fn resubmit_job(&self, job_id: JobId, mut job: Job, mut error: BuildError) -> Result<Execution> {
-        let mut backoff = Backoff::default();
+    async fn resubmit_job(
+        &self,
+        job_id: JobId,
+        mut job: Job,
+        mut error: BuildError,
+        mut attempts: Attempts,
+    ) -> Result<Execution> {
         loop {
             let prepare_attempt = async {
-                backoff.wait_after(error).await?;
+                attempts.backoff.wait_after(error).await?;
                 self.relocate_inputs(&mut job).await
             };
             match prepare_attempt.await {
@@ -71,7 +91,7 @@ impl Client {
                 }
                 result => result?,
             }
-            error = match self.submit_job(job_id, &job).await {
+            error = match self.submit_job(job_id, &job, &mut attempts).await {
                 Ok(execution) => return Ok(execution),
                 Err(error) => error,
             };

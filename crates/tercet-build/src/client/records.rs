@@ -126,9 +126,7 @@ impl Client {
         ids.extend(BTreeSet::from_iter(other_ids.into_iter().filter(|id| !ids.contains(id))));
         let results = join_all(ids.iter().copied().map(&write_copy)).await;
         // One destination is enough to confirm the record, since a lookup asks every shard that can hold it.
-        let destination_ids = self.shards.list_destinations(lookup.key);
-        let can_confirm = |id| destination_ids.contains(&id) && self.shards.has_joined(id);
-        if !ids.iter().zip(&results).any(|(&id, result)| result.is_ok() && can_confirm(id)) {
+        if !ids.iter().zip(&results).any(|(&id, result)| result.is_ok() && self.shards.can_confirm(id, lookup.key)) {
             let message = format!("no shard can store the record of {} yet", lookup.key);
             return Err(results.into_iter().find_map(Result::err).unwrap_or(BuildError::Unavailable(message)));
         }

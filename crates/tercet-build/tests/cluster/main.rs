@@ -11,4 +11,5 @@ mod placement;
 mod processes;
 mod records;
 mod resources;
+mod retries;
 mod storage;

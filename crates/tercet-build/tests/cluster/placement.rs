@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{future::join_all, stream};
+use futures_util::{FutureExt, TryFutureExt, future::join_all, stream};
 use rustix::process::{Resource, Signal};
 use tercet::{ByteStream, Bytes, CallInfo, Interceptor, Node, NodeBuilder, NodeId, ReplicaSet, Uri};
 use tercet_build::{
@@ -434,4 +434,20 @@ async fn shard_confirms_no_misplaced_file_during_the_lease_of_a_silent_subscribe
         writer.upload_bytes(hash_text(&text), text.into()).await.unwrap();
         assert!(Instant::now() >= lease_end, "{event}");
     }
+}
+
+#[tokio::test]
+async fn client_that_starts_confirms_nothing_at_first() {
+    let Fixture { client, cluster, .. } = &Fixture::start().await;
+    // After this, only the new client can take the shard for a new one.
+    store_text(client, "first").await;
+    let (start, client) = (Instant::now(), connect_client(cluster).await);
+    let job = create_job("echo output", Vec::new(), &[]);
+    let writes = [
+        client.upload_bytes(hash_text("text"), "text".into()).map_ok(drop).boxed_local(),
+        client.write_record(hash_text("key"), "record".into()).boxed_local(),
+        client.execute_job(&job).map_ok(drop).boxed_local(),
+    ];
+    let durations = join_all(writes.map(|write| write.map(|result| result.map(|()| start.elapsed()).unwrap()))).await;
+    assert!(durations.iter().all(|&duration| duration >= Duration::from_secs(2)), "{durations:?}");
 }

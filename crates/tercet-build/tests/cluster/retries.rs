@@ -1,0 +1,133 @@
+//! A job is repeated after each outage, and on other nodes than the one that has failed it.
+
+use std::{net::TcpListener, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tercet::{Context, Node, Remote, ReplicaSet};
+use tercet_build::{
+    BuildError, Client, Job, JobId, JobResult,
+    cluster::{Process, list_uri_files},
+    role::{load_uris, watch_members},
+    scheduler::{Execution, LeastLoadScheduler, Scheduler, SchedulerRef},
+    worker::{Assignment, Worker, WorkerRef},
+};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+/// Kills the processes of `roles`, and restarts them after 5 s.
+async fn inject_outage(roles: &mut [&mut Vec<Process>]) {
+    let mut listeners = Vec::new();
+    for role in &*roles {
+        role.iter().for_each(|process| process.send_signal(Signal::KILL).unwrap());
+    }
+    // Meanwhile, a new node of another test must not take these ports.
+    for uri in roles.iter().flat_map(|role| load_uris(&list_uri_files(role)).unwrap()) {
+        let address = uri.addresses()[0].to_string();
+        wait_until(|| TcpListener::bind(&address).is_ok()).await;
+        listeners.push(TcpListener::bind(&address));
+    }
+    sleep(Duration::from_secs(5)).await;
+    drop(listeners);
+    for process in roles.iter_mut().flat_map(|role| role.iter_mut()) {
+        process.restart().await.unwrap();
+    }
+}
+
+/// Injects an outage after each of several starts of `blocked`. Together, they exceed the retries of one outage.
+async fn inject_outages(blocked: &BlockedJob, roles: &mut [&mut Vec<Process>]) {
+    for start_count in 1..=4 {
+        wait_until(|| blocked.list_starts().len() >= start_count).await;
+        sleep(Duration::from_secs(6)).await;
+        inject_outage(roles).await;
+    }
+    blocked.unblock();
+}
+
+#[tokio::test]
+async fn client_repeats_a_job_after_each_of_several_outages() {
+    let (Fixture { client, cluster, .. }, blocked) = (&mut Fixture::start().await, BlockedJob::new());
+    let mut roles = [&mut cluster.workers, &mut cluster.schedulers];
+    let (execution, ()) = tokio::join!(client.execute_job(&blocked.job), inject_outages(&blocked, &mut roles));
+    assert_eq!(execution.unwrap().result.stdout.digest, hash_text("done"));
+}
+
+#[tokio::test]
+async fn scheduler_repeats_a_job_after_each_of_several_outages() {
+    let (Fixture { cluster, .. }, blocked) = (&mut Fixture::start().await, BlockedJob::new());
+    let (node, uris) = (Node::builder().start().await.unwrap(), load_uris(&list_uri_files(&cluster.schedulers)));
+    let scheduler: SchedulerRef = node.connect(&uris.unwrap()[0]).await.unwrap();
+    let call = scheduler.execute(0, blocked.job.clone()).timeout(blocked.job.timeout);
+    inject_outages(&blocked, &mut [&mut cluster.workers]).await;
+    assert_eq!(call.await.unwrap().unwrap().result.stdout.digest, hash_text("done"));
+}
+
+/// A scheduler or worker that reaches no shard. It records the script of each job.
+#[derive(Clone, Default)]
+struct IsolatedNode(Arc<Mutex<Vec<String>>>);
+
+impl IsolatedNode {
+    fn fail_job<T>(&self, job: &Job) -> Result<T, BuildError> {
+        self.0.lock().push(job.arguments[2].clone());
+        Err(BuildError::Unavailable("no shard answers".into()))
+    }
+
+    fn assert_distinct_jobs(&self) {
+        let scripts = self.0.lock();
+        assert_eq!(std::collections::HashSet::<_>::from_iter(scripts.iter()).len(), scripts.len(), "{scripts:?}");
+    }
+}
+
+impl Scheduler for IsolatedNode {
+    async fn execute(&self, _: Context, _: JobId, job: Job) -> Result<Execution, BuildError> {
+        self.fail_job(&job)
+    }
+}
+
+impl Worker for IsolatedNode {
+    async fn run(&self, assignment: Assignment) -> Result<JobResult, BuildError> {
+        self.fail_job(&assignment.job)
+    }
+}
+
+/// Returns the connected set of `processes` and of `object`, which `host` publishes.
+async fn connect_members<R: Remote>(node: &Node, processes: &[Process], host: &Node, object: R) -> ReplicaSet<R> {
+    let mut uris = load_uris(&list_uri_files(processes)).unwrap();
+    uris.push(host.publish("isolated", &object).unwrap());
+    let members = ReplicaSet::<R>::new(node, uris);
+    for id in members.list_ids() {
+        members.get_handle(id).unwrap().ready().await.unwrap();
+    }
+    members
+}
+
+fn create_distinct_jobs() -> Vec<Job> {
+    Vec::from_iter((0..20).map(|index| create_job(&format!(": {index}"), Vec::new(), &[])))
+}
+
+#[tokio::test]
+async fn job_does_not_return_to_the_scheduler_that_has_failed_it() {
+    let (Fixture { cluster, .. }, isolated) = (&Fixture::start().await, IsolatedNode::default());
+    let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
+    let schedulers = connect_members(&node, &cluster.schedulers, &host, SchedulerRef::new(&host, isolated.clone()));
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let client = Client::from_members(shards, schedulers.await).await;
+    let executions = join_all(create_distinct_jobs().iter().map(|job| client.execute_job(job))).await;
+    assert!(executions.iter().all(Result::is_ok));
+    isolated.assert_distinct_jobs();
+}
+
+#[tokio::test]
+async fn job_does_not_return_to_the_worker_that_has_failed_it() {
+    let (Fixture { cluster, .. }, isolated) = (&Fixture::start().await, IsolatedNode::default());
+    let (host, node) = tokio::try_join!(Node::bind("127.0.0.1:0"), Node::bind("127.0.0.1:0")).unwrap();
+    let workers = connect_members(&node, &cluster.workers[..1], &host, WorkerRef::new(&host, isolated.clone())).await;
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, workers));
+    for (job_id, job) in (0..).zip(create_distinct_jobs()) {
+        scheduler.execute(job_id, job.clone()).timeout(job.timeout).await.unwrap().unwrap();
+    }
+    isolated.assert_distinct_jobs();
+}
