@@ -11,4 +11,5 @@
   of any outgoing stream of the node, which would end the timeouts of a busy one.
 - **Remains:** Nothing relates two tasks that pass the data through a channel of their own. Two relays that feed each other, and
   are both blocked, keep each other open.
-- **Test:** `tests/api/relays.rs`; `crates/tercet-python/tests/test_relays.py`.
+- **Test:** `tests/api/relays.rs`; `crates/tercet-python/tests/test_relays.py`. `slow_reader_keeps_the_stream_behind_a_channel` is
+  expected to fail.

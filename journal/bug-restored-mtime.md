@@ -5,12 +5,10 @@
   So did a rewrite that lengthened the file and kept its start.
 - **Cause:** The check compared only what a writer can restore, and later also the first 512 bytes.
 - **Fix:** The reader hashes what it sends (XXH3). If the length or either time has changed at the end, it reads the same range again
-  and compares the hashes. It also does so for a file that had changed within 2 s before it was opened, since a coarse clock gives
-  two writes one time. Meanwhile it reports the stream as queued, so a long second read causes no timeout.
+  and compares the hashes. It also does so where a write [need not change the times](bug-mapped-file.md).
+  Meanwhile it reports the stream as queued, so a long second read causes no timeout.
 - **Rejected:** Failing on any new change time: a rename, a link, `chmod` and `unlink` advance it, and a log is appended to. CRC-32,
   which is blind to a change of a block that ends in its own CRC. A second read of every file, which doubles the disk reads of a large one.
 - **Cost:** A hash of every file, and a second read of a new, renamed or growing one.
-- **Remains:** A write through a memory mapping to a page that is already dirty changes no time, so only a second read of every file
-  would notice it.
 - **Test:** `tests/api/files.rs`: `change_of_any_byte_that_was_read_fails_a_stream_whatever_the_metadata_shows`,
   `link_mode_removal_and_append_fail_no_stream`, `slow_second_read_of_a_renamed_file_does_not_time_out`.

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -47,10 +47,10 @@ impl FileReader {
         let metadata = file.metadata().ok().filter(Metadata::is_file);
         let start = metadata.as_ref().and_then(|metadata| Some((metadata, file.stream_position().ok()?)));
         Self {
-            file: Arc::new(file),
             expected_length: start.and_then(|(metadata, offset)| metadata.len().checked_sub(offset)),
             is_regular: metadata.is_some(),
-            check: start.map(|(metadata, offset)| FileCheck::new(metadata, offset)),
+            check: start.map(|(metadata, offset)| FileCheck::new(&file, metadata, offset, SystemTime::now())),
+            file: Arc::new(file),
             allocator: BufferAllocator::default(),
             read: None,
             end_check: None,

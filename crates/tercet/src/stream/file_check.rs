@@ -15,12 +15,14 @@ use super::relay::record_source_progress;
 
 /// One job of the blocking pool reads this much.
 const STEP_BYTES: u64 = 1024 * 1024;
-/// A write this soon after another one can leave the times of a file unchanged. FAT has the lowest resolution.
-const TIME_RESOLUTION: Duration = Duration::from_secs(2);
+/// A write this soon after a change can leave the times of a file as they are: their resolution can be 2 s, and a mapped page
+/// takes writes without a fault until its writeback, which is due after 30 s by default.
+const MIN_STABLE_AGE: Duration = Duration::from_secs(300);
 
 pub(super) struct FileCheck {
     initial_version: Version,
-    was_changed_recently: bool,
+    /// Whether any write would change `initial_version`.
+    is_version_reliable: bool,
     /// The offsets of the bytes that `hasher` has received.
     range: Range<u64>,
     hasher: XxHash3_64,
@@ -38,11 +40,12 @@ struct Version {
 
 impl FileCheck {
     /// `offset` is that of the first read.
-    pub(super) fn new(metadata: &Metadata, offset: u64) -> Self {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    pub(super) fn new(file: &File, metadata: &Metadata, offset: u64, now: SystemTime) -> Self {
+        let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let is_stable = metadata.ctime() < now.saturating_sub(MIN_STABLE_AGE).as_secs() as i64;
         Self {
             initial_version: get_version(metadata),
-            was_changed_recently: metadata.ctime() >= now.saturating_sub(TIME_RESOLUTION).as_secs() as i64,
+            is_version_reliable: is_stable && !is_in_memory(file),
             range: offset..offset,
             hasher: XxHash3_64::new(),
             chunk_count: 0,
@@ -60,7 +63,7 @@ impl FileCheck {
         // A file under /proc or /sys has a false length, and other content at each read.
         let has_true_length = self.range.end == self.initial_version.length;
         get_version(metadata) != self.initial_version
-            || (self.was_changed_recently && has_true_length && self.chunk_count > 1)
+            || (!self.is_version_reliable && has_true_length && self.chunk_count > 1)
     }
 
     /// Fails unless `file` still has the bytes that were read, and is unmodified or was only appended to.
@@ -113,26 +116,41 @@ async fn hash_range(file: Arc<File>, range: Range<u64>) -> io::Result<Option<u64
     Ok(Some(hasher.finish()))
 }
 
+/// Such a file has no writeback. Only the file systems in memory know seals.
+#[cfg(target_os = "linux")]
+fn is_in_memory(file: &File) -> bool {
+    rustix::fs::fcntl_get_seals(file).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_in_memory(_: &File) -> bool {
+    false
+}
+
 fn get_version(metadata: &Metadata) -> Version {
     let (modified_at, changed_at) =
         ((metadata.mtime(), metadata.mtime_nsec()), (metadata.ctime(), metadata.ctime_nsec()));
     Version { length: metadata.len(), modified_at, changed_at }
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
-    #[test]
-    fn unchanged_times_of_a_new_file_are_no_proof() -> io::Result<()> {
-        let file = tempfile::tempfile()?;
+    fn is_required_at_age(file: &File, age_seconds: u64) -> io::Result<bool> {
         file.set_len(2)?;
         let metadata = file.metadata()?;
-        let mut check = FileCheck::new(&metadata, 0);
+        let mut check = FileCheck::new(file, &metadata, 0, metadata.modified()? + Duration::from_secs(age_seconds));
         (0..2).for_each(|_| check.record_chunk(&[0]));
-        assert!(check.is_required(&metadata) || metadata.modified()?.elapsed().is_ok_and(|age| age > TIME_RESOLUTION));
-        check.was_changed_recently = false;
-        assert!(!check.is_required(&metadata));
+        Ok(check.is_required(&metadata))
+    }
+
+    #[test]
+    fn unchanged_times_are_trusted_only_after_a_writeback() -> io::Result<()> {
+        let file = tempfile::tempfile()?;
+        assert!(is_required_at_age(&file, 0)? && is_required_at_age(&file, 40)?);
+        assert_eq!(is_required_at_age(&file, 3600)?, is_in_memory(&file));
+        assert!(is_required_at_age(&rustix::fs::memfd_create("file", rustix::fs::MemfdFlags::CLOEXEC)?.into(), 3600)?);
         Ok(())
     }
 }

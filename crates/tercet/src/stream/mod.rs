@@ -128,8 +128,8 @@ impl ByteStream {
     }
 
     /// Creates a stream of the bytes of `file`, from its current position. It includes what is appended before its
-    /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, a file whose times have
-    /// changed, or are very recent, is read a second time. A write through a memory mapping need not change them.
+    /// end is read, and fails if the file was truncated or rewritten meanwhile. To tell these apart, the file is read a second time,
+    /// unless it is on a disk and its times have not changed since five minutes before this call.
     pub fn from_file(file: File) -> Self {
         Self::new(Origin::Local(Source::File(Box::new(file::FileReader::new(file)))))
     }

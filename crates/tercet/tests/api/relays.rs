@@ -22,6 +22,8 @@ enum Relay {
     Merge,
     /// It takes the first message, and relays the others with a far greater length.
     Expansion,
+    /// A task passes the messages to a channel of the program.
+    Channel,
 }
 
 #[tercet::interface]
@@ -54,6 +56,15 @@ trait JobList {
                 MessageStream::from_frames(output)
             }
             Relay::Merge => MessageStream::from_stream(stream::select_all([messages, call_upstream().await])),
+            Relay::Channel => {
+                let (sender, mut receiver) = mpsc::channel(1);
+                tokio::spawn(async move {
+                    while let Some(message) = messages.next().await
+                        && sender.send(message).await.is_ok()
+                    {}
+                });
+                MessageStream::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)))
+            }
             Relay::Expansion => {
                 messages.next().await.unwrap().unwrap();
                 MessageStream::from_stream(messages.flat_map(|job| stream::repeat(job).take(300)))
@@ -125,6 +136,12 @@ async fn slow_readers_keep_the_streams_behind_pipes() {
 #[tokio::test(start_paused = true)]
 async fn slow_reader_keeps_a_stream_that_is_relayed_from_inside_a_chunk() {
     assert_stream_survives(&[Relay::Expansion]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no progress within its timeout")]
+async fn slow_reader_keeps_the_stream_behind_a_channel() {
+    assert_stream_survives(&[Relay::Channel]).await;
 }
 
 #[tokio::test(start_paused = true)]
