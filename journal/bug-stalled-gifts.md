@@ -26,9 +26,10 @@
   Without a time limit on the read, a host with 0.5% of a core earned tokens faster than it served them, and an iteration grew to 30 s.
   With a limit of 1 s, not 2, one with 1.4% fell behind its socket again: 0, 0, 11 and 27 gifts waited.
 - **Cost:** On such a host, an iteration can delay timers by 2.5 s.
-- **Open:** In 2 of those last 5 runs, and in 1 of 3 with unknown workers, up to 5 gifts waited 5.0 to 7.6 s. No handoff or call of a gift failed.
-  A lone call started up to 2 s after its datagram was read: it waits behind a whole quantum of each session that also counts as new.
-  Demoting those has cost goodput before ([overload](overload.md)). `serve_a_lone_call_before_the_backlogs_of_other_new_sessions` is
-  expected to fail.
+- **Lone calls:** In 2 of those last 5 runs, up to 5 gifts still waited 5.0 to 7.6 s. A lone call waited behind a whole quantum of each
+  session that also counted as new. Demoting those has cost goodput before ([overload](overload.md)), so the two kinds now alternate.
+  With 1.4% of a core, 0, 0 and 0 gifts waited over 5 s, against 0, 0 and 26, with 46,000 to 55,000 successful calls against 41,000 to 56,000.
+- **Open:** Any other busy process on that core halves the host's share. With 0.7%, 48 gifts waited, against 164 and 192, and the slowest took 19 s.
 - **Test:** `src/driver/intake.rs`: `light_source_at_the_onset_keeps_the_first_datagram_after_each_answer`,
-  `iteration_after_a_discard_admits_few_young_datagrams_of_busy_sources`.
+  `iteration_after_a_discard_admits_few_young_datagrams_of_busy_sources`. In `run_queue.rs`:
+  `serve_a_lone_call_before_the_backlogs_of_other_new_sessions`.

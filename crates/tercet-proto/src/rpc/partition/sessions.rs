@@ -84,7 +84,7 @@ impl Sessions {
         if !session.exports.is_in_run_queue && session.is_runnable() {
             session.exports.is_in_run_queue = true;
             // A caller that backs off keeps its backlog, so its session only appears to have been idle.
-            self.run_queue.push(key, tables.now < session.peer.backoff_end);
+            self.run_queue.push(key, tables.now < session.peer.backoff_end, load.queued_call_count);
         }
         if previous_state != session.peer.state {
             self.update_indexes(tables, key, previous_state);
