@@ -218,9 +218,12 @@ impl Ledger {
         };
         let excludes_call = |methods: u64, call: &CallId| methods & (1 << self.methods[call]) == 0;
         let mut restrictions = self.restrictions.iter().filter(|(gift, _)| causes.contains(&Operation::Handoff(*gift)));
+        let chain = if is_handoff { self.list_chain(operation) } else { Vec::new() };
         let mut revokers = FxHashSet::default();
         restrictions.any(|(gift, restriction)| match (restriction, operation) {
-            (&Restriction::Revoker(id), _) => is_handoff && revokers.insert(id) && revokers.len() > MAX_CHAIN_REVOKERS,
+            (&Restriction::Revoker(id), _) => {
+                chain.contains(&Operation::Handoff(*gift)) && revokers.insert(id) && revokers.len() > MAX_CHAIN_REVOKERS
+            }
             (&Restriction::Expiry(expiry), _) => expiry <= time,
             (&Restriction::Revocation(revoked_at), _) => revoked_at <= time,
             (&Restriction::Methods(methods), Operation::Call(call) | Operation::Start(call)) => {
@@ -236,6 +239,15 @@ impl Ledger {
 
     /// Returns `operation` and every operation whose failure explains its own.
     pub fn list_causes(&self, operation: Operation) -> Vec<Operation> {
+        self.follow_dependencies(operation, |_| true)
+    }
+
+    /// Returns `handoff` and the handoffs whose rights it inherits. Those behind a call belong to other chains.
+    fn list_chain(&self, handoff: Operation) -> Vec<Operation> {
+        self.follow_dependencies(handoff, |dependency| matches!(dependency, Operation::Handoff(_)))
+    }
+
+    fn follow_dependencies(&self, operation: Operation, is_followed: fn(Operation) -> bool) -> Vec<Operation> {
         let mut causes = vec![operation];
         let mut index = 0;
         while let Some(&cause) = causes.get(index) {
@@ -247,7 +259,7 @@ impl Ledger {
                 Operation::Start(_) => None,
             };
             for &dependency in self.dependencies.get(&cause).into_iter().flatten().chain(&implicit_dependency) {
-                if !causes.contains(&dependency) {
+                if is_followed(dependency) && !causes.contains(&dependency) {
                     causes.push(dependency);
                 }
             }

@@ -201,6 +201,7 @@ impl Application {
         if let Some(reference) = pipelined_name {
             world.record_event(self.node, Event::Pipeline { gift: to_gift_id(reference), reference, call: name });
             world.ledger.add_dependency(Operation::Handoff(reference), Operation::Call(name));
+            world.ledger.add_dependency(Operation::Handoff(reference), Operation::Handoff(name.reference));
             self.insert_reference(world, pipelined_id.expect("returns_reference is set"), reference, Origin::Promise);
         }
         self.unpolled_calls.insert(id, None);
