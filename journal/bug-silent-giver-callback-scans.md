@@ -10,10 +10,11 @@ timed out. So it did behind one handler that wrote to the stream of a detached c
 reference has the scan's mark. A promise did not inherit the mark, and the search for new calls stopped at a detached
 one. Nothing ended the streams of detached calls.
 
-**Fix.** A promise inherits the mark, and each call records that it was visited. When a handler is cancelled, the
+**Fix.** A promise inherits the mark, and the scan also visits those of unsent calls. Each call records that it was visited. When a handler is cancelled, the
 streams of the detached calls that were made since its start fail. Failing those of all detached calls was rejected: it
 would lose the upload of a handler that has reported success, for a pause of 5 s. Each handler that waits in this way
 still costs the gift 5 s, like one that only computes.
 
-**Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once` and
+**Tests.** `end_the_calls_beside_detached_ones_on_the_callbacks_of_a_silent_giver_at_once`,
+`end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver` and
 `fail_only_the_detached_uploads_to_a_silent_giver_whose_handler_is_cancelled`.

@@ -92,6 +92,10 @@ impl<T: 'static> Streams<T> {
         let Some(channels) = self.channels.as_deref_mut() else { return };
         channels.grant_payloads(context);
         channels.advance_progress(context);
+        // A suspect peer gets no reports, which otherwise restart these.
+        for &channel in channels.parked.iter().take_while(|_| context.link.is_suspect()) {
+            channels.progress.record_progress(Recv(channel), context.link.now());
+        }
         while let Some((key, error)) = channels.progress.pop_expired(context.link, |key| match key {
             Send(channel) => channels.send.find_queue_limit(channel),
             Recv(channel) => channels.recv.find_queue_limit(channel),

@@ -14,6 +14,7 @@ mod session;
 mod table;
 #[cfg(test)]
 mod tests;
+mod uploads;
 mod usage;
 mod window;
 

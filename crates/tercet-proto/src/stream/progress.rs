@@ -238,6 +238,10 @@ impl ProgressTracker {
         Some(if is_started { restarted_at } else { restarted_at.max(self.queues.get(&terms.queue)?.restarted_at) })
     }
 
+    pub fn find_queue_restart_time(&self, key: ChannelKey) -> Option<Time> {
+        Some(self.queues.get(&self.terms(key)?.queue)?.restarted_at)
+    }
+
     fn find_progress_report_time(&self) -> Option<Time> {
         let since = self.unreported_since?;
         Some(since + MAX_REPORT_INTERVAL.min(self.shortest_timeout / PROGRESS_REPORT_DIVISOR))

@@ -187,3 +187,20 @@ fn fit_a_first_message_into_the_minimum_mtu() {
         assert_same_session(&initiator, &host);
     }
 }
+
+#[test]
+fn prove_nothing_by_a_lack_of_addresses_once_a_dial_back_can_have_carried_the_first_message() {
+    let (mut initiator, host) = (TestNode::new(2), TestNode::new(1));
+    let (credential, (mut context, _)) = (initiator.credential.clone(), initiator.borrow_context());
+    let id = context.generate_session_id();
+    let mut handshake = Initiator::new(&mut context, id, host.node_id(), &[], credential, INITIAL_TIMEOUT);
+    handshake.candidates.enable_dial_back(Time::ZERO);
+    initiator.initiators.insert(id, handshake);
+    for is_connected in [true, false] {
+        initiator.update_initiator(id, |handshake, _| {
+            handshake.candidates.dial_back.as_mut().unwrap().is_host_connected = is_connected
+        });
+        assert_eq!(initiator.run_jobs(), usize::from(is_connected));
+    }
+    assert!(matches!(initiator.errors[..], [SessionError::PortClosed(_)]), "{:?}", initiator.errors);
+}

@@ -159,6 +159,11 @@ impl Call {
         self.is_detached() && matches!(self, Self { has_own_timeout: false, has_streams: false, .. })
     }
 
+    /// Whether only the host times out the call's streams, because nobody awaits the call or has chosen its timeout.
+    pub fn keeps_streams(&self) -> bool {
+        self.is_detached() && matches!(self, Self { is_ignored: true, has_own_timeout: false, .. })
+    }
+
     /// Whether the progress of its streams or payload restarts its timeout.
     pub fn counts_progress(&self) -> bool {
         self.has_channels && !self.has_fixed_deadline() && (self.is_ignored || !self.is_expired)

@@ -38,6 +38,7 @@ pub(in crate::rpc) enum Task {
     FailStream(StreamId, Box<StreamError>),
     CloseStream(StreamId),
     SetStreamTimeout(StreamId, Duration),
+    SetSenderTimeout(StreamId, Duration),
 }
 
 pub(in crate::rpc) enum SessionMessage {

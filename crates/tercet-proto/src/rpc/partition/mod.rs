@@ -22,7 +22,7 @@ use super::frame::{CallUpdate, ExportFrame};
 use super::holder::{Evidence, State};
 use super::ids::CallName;
 use super::node::{NodeState, Rights};
-use super::session::{ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports};
+use super::session::{ActiveSession, Context, Exports, Peer, Session, StreamOwner, imports, interrupt_new_calls};
 use crate::handshake::SessionInfo;
 use crate::io::SessionKey;
 use crate::link::{LinkHandle, Transport};
@@ -192,12 +192,19 @@ impl Partition {
             }
             Task::CheckQueuedTransfer(id) => {
                 let Some(channels) = self.tables.list_earlier_channels(id) else { return };
-                let find_start =
-                    |id| self.update_stream(id, |streams, context| streams.find_timeout_start(context, id));
+                let find_start = |(id, is_payload)| {
+                    self.update_stream(id, |streams, context| match is_payload {
+                        true => streams.find_timeout_start(context, id),
+                        false => streams.find_queue_progress(context, id),
+                    })
+                };
                 let progress_at = channels.into_iter().filter_map(find_start).max();
                 self.tables.check_queued_transfer(id, progress_at.unwrap_or(Time::ZERO));
             }
             Task::FailStream(id, error) => self.fail_stream(id, *error),
+            Task::SetSenderTimeout(id, timeout) => {
+                self.update_stream(id, |streams, context| streams.set_sender_timeout(context, id, timeout));
+            }
             Task::CloseStream(id) => self.update_stream(id, |streams, context| streams.close(context, id)),
             Task::SetStreamTimeout(id, timeout) => {
                 self.update_stream(id, |streams, context| streams.set_timeout(context, id, timeout));
@@ -211,6 +218,9 @@ impl Partition {
             return;
         }
         self.tables.refuse_calls_behind_break(id);
+        if self.tables.now < self.tables.references[id].interrupted_until {
+            self.update_context(self.tables.references[id].peer, |context| interrupt_new_calls(context, id));
+        }
         let reference = &self.tables.references[id];
         // No timer runs after the node has closed, so nothing may be left to one.
         let is_closed = self.tables.phase == Phase::Closed;

@@ -36,6 +36,14 @@ pub(in crate::rpc) fn find_interruption(context: &Context, id: ReferenceId) -> O
     (silent_at <= context.now()).then_some(timeout)
 }
 
+/// Ends the calls that were made on reference `id` since its last interruption. It need not have a route yet.
+#[cold]
+pub(in crate::rpc) fn interrupt_new_calls(context: &mut Context, id: ReferenceId) {
+    if let Some(timeout) = find_interruption(context, id) {
+        context.tables.expire_new_calls(id, timeout);
+    }
+}
+
 /// Returns when to call it again.
 #[inline(never)]
 pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, scan_at: &mut Time) -> Time {
@@ -58,10 +66,13 @@ pub(super) fn interrupt_handlers(context: &mut Context, table: &mut Exports, sca
     *scan_at = next_check;
     let find_affected =
         |owner: Option<Route>| owner.filter(|own| own.session == key).and_then(|own| numbers.get(&own.number));
-    for id in context.imports.list_references() {
+    let mut ids = context.imports.list_references();
+    while let Some(id) = ids.pop() {
         let Some(reference) = context.tables.references.get_mut(id) else { continue };
         let Some(&cancelled_start) = find_affected(reference.callback_of) else { continue };
         reference.interrupted_until = now + 2 * timeout / SCANS_PER_TIMEOUT;
+        // The session does not know the promises of unsent calls yet.
+        ids.extend(reference.calls.unsent().filter_map(|call| context.tables.calls[call].promise));
         context.tables.expire_calls(id, timeout);
         context.tables.end_capacity_wait(id);
         // A handler can wait to write to a detached call. Those of handlers whose outcome is known must stay whole.

@@ -520,3 +520,19 @@ fn time_out_an_unread_upload_although_a_detached_one_waits_behind_it() {
     let wait = network.run_until(|network| network.find_outcome(id).is_some());
     assert_eq!(wait, Config::default().call_timeout);
 }
+
+#[test]
+fn end_a_call_on_the_promise_of_an_unsent_call_to_a_silent_giver() {
+    let wait = measure_wait_for_silent_giver(false, |network, callback| {
+        let host = &mut network.endpoints[HOST];
+        // The first call uses up the reference's credit.
+        let promises = [(); 2].map(|()| {
+            let call = OutgoingCall { returns_reference: true, ..create_call(vec![0; 5 << 20]) };
+            let (id, promise) = host.reference(callback).start_call(call).unwrap();
+            host.call(id).detach();
+            promise.unwrap()
+        });
+        await_call(promises[1])
+    });
+    assert!((4 * SECOND..=6 * SECOND).contains(&wait), "{wait:?}");
+}

@@ -232,3 +232,29 @@ fn report_no_refusal_by_the_own_filter_of_a_call_that_a_resumed_first_message_ha
     evict_recipient_and_heal(&mut network);
     wait_for_unknown_outcome(network);
 }
+
+#[test]
+fn expire_no_call_of_a_first_message_before_its_caller_can_have_detached_it() {
+    for is_detached in [true, false] {
+        let mut network = Network::new(&Config::default());
+        let reference = network.obtain_reference(CALLER, HOST);
+        let certificate = network.issue_certificate(reference);
+        let gift = network.endpoints[CALLEE].redeem(certificate);
+        let call = OutgoingCall { timeout: Some(Duration::from_millis(500)), ..OutgoingCall::default() };
+        let (id, _) = network.endpoints[CALLEE].reference(gift).start_call(call).unwrap();
+        let first_message = take_first_message(&mut network.endpoints[CALLEE]);
+        is_detached.then(|| network.endpoints[CALLEE].call(id).detach());
+        network.isolated = Some(CALLEE);
+        network.run_for(Duration::from_millis(100));
+        // The host reads the first message, and is paused before it starts the call.
+        network.endpoints[HOST].handle_datagram(create_address(CALLEE), &mut first_message.clone());
+        network.endpoints[HOST].run_handshakes();
+        network.set_time(network.now + Duration::from_secs(1));
+        network.poll_endpoint(HOST);
+        network.isolated = None;
+        network.run_for(Duration::from_secs(3));
+        assert_eq!(network.requests[HOST].len(), usize::from(is_detached));
+        assert_eq!(network.endpoints[HOST].queued_call_count(), 0);
+        assert_eq!(network.endpoints[CALLEE].reference(gift).poll_ready(), Poll::Ready(Ok(())));
+    }
+}

@@ -78,3 +78,95 @@ fn keep_a_detached_call_behind_a_long_upload_that_has_ended() {
     let deadline = network.now + Config::default().call_timeout;
     check_retention(&mut network, (CALLER, reference), 1, deadline);
 }
+
+/// Starts a job, and detaches an upload that waits at its caller for the job's result or for credit. Returns the
+/// upload's reference and stream, and the job.
+fn detach_unsent_upload(
+    network: &mut Network,
+    id: ReferenceId,
+    is_pipelined: bool,
+) -> (ReferenceId, StreamId, Request) {
+    let job = OutgoingCall { timeout: Some(JOB_TIMEOUT), returns_reference: true, ..create_call(vec![0; 40_000]) };
+    let (_, promise) = network.endpoints[CALLER].reference(id).start_call(job).unwrap();
+    let (id, upload) =
+        (if is_pipelined { promise.unwrap() } else { id }, create_stream_call(&mut network.endpoints[CALLER]));
+    let (stream, call) = (upload.message.streams[0], network.start_call(id, upload));
+    network.endpoints[CALLER].call(call).detach();
+    (id, stream, network.take_request(HOST).unwrap())
+}
+
+#[test]
+fn keep_the_stream_of_a_detached_call_that_waits_at_its_caller() {
+    for is_pipelined in [true, false] {
+        let (mut network, reference) = create_network();
+        let (_, stream, job) = detach_unsent_upload(&mut network, reference, is_pipelined);
+        network.run_for(2 * RETENTION);
+        assert_eq!(network.endpoints[HOST].queued_call_count(), 0);
+        network.return_new_object(HOST, &job);
+        let request = network.take_request(HOST).unwrap();
+        assert!(!request.is_cancelled, "is_pipelined={is_pipelined}");
+        for _ in 0..10 {
+            assert_eq!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+            network.run_for(20 * SECOND);
+            assert!(matches!(
+                network.endpoints[HOST].stream(request.message.streams[0]).read(),
+                Poll::Ready(Ok(Some(_)))
+            ));
+        }
+        let is_cancelled = |network: &mut Network| {
+            network.events[HOST].iter().any(|event| matches!(event, Event::RequestCancelled(id) if *id == request.id))
+        };
+        let wait = network.run_until(is_cancelled);
+        assert!((29..33).contains(&wait.as_secs()), "the quiet stream timed out after {wait:?}");
+    }
+}
+
+#[test]
+fn fail_the_stream_of_a_detached_call_whose_reference_breaks_before_it_is_sent() {
+    for is_pipelined in [true, false] {
+        let (mut network, reference) = create_network();
+        let (reference, stream, _) = detach_unsent_upload(&mut network, reference, is_pipelined);
+        network.run_for(JOB_TIMEOUT + 2 * RETENTION);
+        assert!(matches!(network.endpoints[CALLER].reference(reference).poll_ready(), Poll::Ready(Err(_))));
+        assert!(matches!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Err(_))));
+    }
+}
+
+#[test]
+fn keep_the_stream_of_a_detached_call_through_a_partition_that_precedes_its_handler() {
+    for (is_queued, is_sent_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut network, reference) = create_network();
+        network.start_call(reference, OutgoingCall { timeout: Some(JOB_TIMEOUT), ..OutgoingCall::default() });
+        let job = network.take_request(HOST).unwrap();
+        network.isolated = (!is_queued).then_some(HOST);
+        let upload = create_stream_call(&mut network.endpoints[CALLER]);
+        let (stream, id) = (upload.message.streams[0], network.start_call(reference, upload));
+        is_sent_first.then(|| network.run_for(SECOND));
+        network.endpoints[CALLER].call(id).detach();
+        network.run_for(SECOND);
+        assert_eq!(network.endpoints[CALLER].stream(stream).write(&mut vec![0].into()), Poll::Ready(Ok(())));
+        network.isolated = Some(HOST);
+        network.run_for(45 * SECOND);
+        network.isolated = None;
+        network.run_for(10 * SECOND);
+        network.endpoints[HOST].request(job.id).finish(Ok(OutgoingMessage::default()));
+        let request = network.take_request(HOST).unwrap();
+        assert!(!request.is_cancelled, "is_queued={is_queued}, is_sent_first={is_sent_first}");
+        let chunk = network.endpoints[HOST].stream(request.message.streams[0]).read();
+        assert!(matches!(chunk, Poll::Ready(Ok(Some(_)))), "is_queued={is_queued}, is_sent_first={is_sent_first}");
+    }
+}
+
+#[test]
+fn time_out_an_unsent_transfer_behind_a_parked_upload() {
+    let (mut network, reference) = create_network();
+    network.start_call(reference, OutgoingCall { timeout: Some(JOB_TIMEOUT), ..OutgoingCall::default() });
+    for call in [create_stream_call(&mut network.endpoints[CALLER]), create_call(vec![0; 40_000])] {
+        let id = network.start_call(reference, call);
+        network.endpoints[CALLER].call(id).detach();
+    }
+    let upload = create_stream_call(&mut network.endpoints[CALLER]);
+    let id = network.start_call(reference, upload);
+    assert_eq!(network.run_until(|network| network.find_outcome(id).is_some()), Config::default().call_timeout);
+    assert!(matches!(network.find_outcome(id), Some(Err(CallError::NotExecuted(RejectReason::Expired { .. })))));
+}

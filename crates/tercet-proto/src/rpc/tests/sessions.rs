@@ -410,9 +410,8 @@ fn start_no_handshake_for_the_unused_lazy_gift_of_a_promise() {
     assert!(network.take_request(CALLEE).is_some());
 }
 
-#[test]
-fn keep_a_session_without_linger_while_the_certificate_of_its_promise_can_be_presented() {
-    let giver_config = Config { session_linger: Duration::ZERO, ..Config::default() };
+/// Gives a promise that resolves to an object of its giver, and runs `end_giver` before its certificate is presented.
+fn present_a_promise_late(giver_config: Config, end_giver: fn(&mut Network)) {
     let mut network = Network::with_configs([giver_config, Config::default(), Config::default()]);
     let (inbox, result) = (network.obtain_reference(CALLER, HOST), network.obtain_reference(CALLEE, CALLER));
     let target = network.obtain_reference(CALLER, CALLEE);
@@ -439,9 +438,28 @@ fn keep_a_session_without_linger_while_the_certificate_of_its_promise_can_be_pre
     let gift = network.endpoints[HOST].poll_request().unwrap().message.references[0];
     network.endpoints[HOST].reference(gift).start_call(create_call(vec![1])).unwrap();
     network.endpoints[CALLEE].request(creation.id).finish(Ok(create_gift_call(result.into()).message));
-    network.run_for(Duration::from_secs(5));
+    network.run_for(Duration::from_secs(1));
+    end_giver(&mut network);
+    network.run_for(Duration::from_secs(4));
     network.cut = None;
     network.run_for(Duration::from_secs(3));
     assert_eq!(network.endpoints[HOST].reference(gift).poll_ready(), Poll::Ready(Ok(())));
     assert_eq!(network.take_request(CALLER).unwrap().message.payload, [1]);
+}
+
+#[test]
+fn keep_a_session_without_linger_while_the_certificate_of_its_promise_can_be_presented() {
+    present_a_promise_late(Config { session_linger: Duration::ZERO, ..Config::default() }, |_| {});
+}
+
+#[test]
+fn continue_the_gift_of_a_resolved_promise_after_its_giver_has_closed_its_session() {
+    present_a_promise_late(Config::default(), |network| {
+        let callee = network.endpoints[CALLEE].0.tables.node.id;
+        network.endpoints[CALLER].0.update_all_sessions(|session| {
+            if session.context.peer.node_id == callee && session.context.peer.dial.is_some() {
+                session.close(SessionError::Shutdown);
+            }
+        });
+    });
 }

@@ -7,7 +7,7 @@ use crate::rpc::holder::HolderTimer;
 use crate::rpc::holder::call::{Call, Delivery};
 use crate::rpc::partition::{Tables, Task};
 use crate::time::Timer;
-use crate::{CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
+use crate::{CallError, CallId, Config, RejectReason, StreamError, StreamId, Time, UnknownReason};
 
 const CHECKS_PER_RETENTION: u32 = 16;
 
@@ -30,10 +30,10 @@ impl Tables {
         }
     }
 
-    /// Returns the open channels of the calls before call `id`, unless that has ended.
-    pub fn list_earlier_channels(&self, id: CallId) -> Option<Vec<StreamId>> {
+    /// Returns the open channels of the calls before call `id` and whether each is a payload, unless that call has ended.
+    pub fn list_earlier_channels(&self, id: CallId) -> Option<Vec<(StreamId, bool)>> {
         let list = &self.references[self.calls.entries.get(id).filter(|call| call.is_listed())?.reference].calls;
-        Some(list.sent().flat_map(|id| self.calls.list_channels(id)).map(|(stream, _)| stream).collect())
+        Some(list.sent().flat_map(|id| self.calls.list_channels(id)).collect())
     }
 
     /// A transfer that waits for credit makes progress with the transfers before it.
@@ -83,7 +83,7 @@ impl Tables {
         }
         let reason =
             blocked_by.map_or(UnknownReason::Timeout { timeout }, |method| UnknownReason::Blocked { timeout, method });
-        let flags = call.flags;
+        let (flags, is_parked) = (call.flags, is_unsent && call.keeps_streams());
         // The host discards the calls of a holder that leaves before it has accepted its confirmation.
         let is_required = call.is_pending() && call.is_listed() && call.is_detached();
         let must_accept = is_required && !is_unsent && !flags.contains(CallFlags::ACCEPTS);
@@ -94,7 +94,11 @@ impl Tables {
             self.references[reference].must_accept = true;
             self.outbox.schedule_reference(reference);
         }
-        self.abandon_call(id, reason, &StreamError::Timeout { timeout });
+        match is_parked {
+            true if is_required => self.report_outcome(id, Err(CallError::OutcomeUnknown(reason))),
+            true => {}
+            false => self.abandon_call(id, reason, &StreamError::Timeout { timeout }),
+        }
         match &mut self.calls.entries[id] {
             call if call.has_handler_timeout() => call.flags = flags,
             call => call.update_host(&mut self.outbox, CallUpdate::Expire),

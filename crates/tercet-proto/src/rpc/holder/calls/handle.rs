@@ -42,12 +42,16 @@ impl CallHandle<'_> {
     pub fn mark_awaited(&mut self) {
         let Some(call) = self.tables.calls.entries.get_mut(self.id) else { return };
         call.is_awaited = true;
-        call.is_ignored &= !call.is_pending();
+        let is_resumed = call.is_ignored && call.is_pending();
+        call.is_ignored &= !is_resumed;
         // After the call is sent, the flag costs a frame, so it waits until the host has refused a call.
         let has_drops = || self.tables.references.get(call.reference).is_some_and(|held| held.calls.has_drops);
         if !call.flags.contains(CallFlags::AWAITED) && (call.is_unsent() || has_drops()) {
             call.flags.set(CallFlags::AWAITED, true);
             call.update_host(&mut self.tables.outbox, CallUpdate::Await);
+        }
+        if is_resumed {
+            self.update_sender_timeouts();
         }
     }
 
@@ -67,6 +71,7 @@ impl CallHandle<'_> {
         call.flags.set(CallFlags::DETACHED, true);
         call.is_ignored = true;
         self.set_channel_timeouts(self.tables.calls[self.id].timeout);
+        self.update_sender_timeouts();
     }
 
     /// Like [`detach`](Self::detach), but a large result is still delivered, for a program that may wait again.
@@ -131,6 +136,16 @@ impl CallHandle<'_> {
         // A call that has timed out since then has no unread error.
         if was_ignored {
             self.waive_call();
+        }
+    }
+
+    /// Lets the uploads of a call that keeps its streams outlast a silence of the host, which may not have started it.
+    fn update_sender_timeouts(&mut self) {
+        let Tables { calls, outbox, config, .. } = self.tables;
+        let call = &calls[self.id];
+        let timeout = if call.keeps_streams() { compute_retention(config, call.timeout) } else { call.timeout };
+        for (stream, _) in calls.list_channels(self.id).filter(|&(_, is_payload)| !is_payload) {
+            outbox.push(Task::SetSenderTimeout(stream, timeout));
         }
     }
 

@@ -20,8 +20,10 @@ impl Export {
     pub fn enqueue(&mut self, context: &mut Context, queued: QueuedCall) {
         queued.message.streams.iter().for_each(|&id| _ = self.streams.insert(id));
         queued.call.park_streams(context, true);
-        self.scan_at = self.scan_at.min(queued.call.made_at + queued.call.timeout / 2);
+        let half_time = queued.call.made_at + queued.call.timeout / 2;
         self.queue.push(&mut context.tables.spare_queues, queued);
+        // An overdue call is not dropped at once, since the same packet may detach it.
+        self.request_scan(context.now(), half_time);
     }
 
     /// A truncated queue must not move, or a fence would seem to have passed the calls that were discarded.

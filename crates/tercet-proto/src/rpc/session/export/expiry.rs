@@ -10,6 +10,12 @@ use crate::{RejectReason, Time};
 
 /// The search for expired calls visits every queued call, so a long queue is searched less often.
 const SCAN_INTERVAL_PER_CALL: Duration = Duration::from_micros(5);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Whether the caller could send nothing but its first message so far. It may have detached the calls in that long ago.
+fn awaits_second_message(context: &Context) -> bool {
+    !context.link.is_confirmed() && !context.peer.is_ended()
+}
 
 fn compute_scan_interval(call_count: usize) -> Duration {
     SCAN_INTERVAL_PER_CALL.saturating_mul(call_count.try_into().unwrap_or(u32::MAX))
@@ -46,7 +52,11 @@ impl Export {
         let caller_time = Some(queued.caller_time).filter(|_| queued.has_fixed_deadline && !context.peer.is_ended());
         let caller_deadline = caller_time.map_or(Time::MAX, |time| time + queued.call.timeout);
         if deadline <= now || caller_deadline <= context.link.latest_peer_time() {
-            return Poll::Ready(true);
+            if !awaits_second_message(context) {
+                return Poll::Ready(true);
+            }
+            (self.awaits_caller_time, self.scan_at) = (true, now + CONFIRMATION_POLL_INTERVAL);
+            return Poll::Pending;
         }
         // A retransmitted first message has its original clock reading, so only its certificates limit its age.
         context.peer.first_message_bound.take_if(|_| context.link.is_confirmed());
@@ -112,6 +122,7 @@ impl Export {
                     Some(check_at) => check_at,
                     None => return self.fail_from(context, position, CallDropped),
                 },
+                false if awaits_second_message(context) => queued.deadline().max(now + CONFIRMATION_POLL_INTERVAL),
                 false => queued.deadline(),
             };
             match deadline <= now {

@@ -50,7 +50,7 @@ impl Exports {
             }
             ExportFrame::Release { reference, certificates } => {
                 context.tables.take_teardown_unit();
-                self.update(context, reference, |export, context| export.release(context, certificates));
+                self.release_export(context, reference, certificates);
             }
             ExportFrame::Accept(reference) => {
                 self.update(context, reference, |export, context| {

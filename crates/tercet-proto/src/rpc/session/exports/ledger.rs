@@ -92,6 +92,11 @@ impl Ledger {
         self.open_records(expiry).redeemed.insert_block(NumberBlock::new(serial), expiry)
     }
 
+    /// Keeps a record, and so the session that verifies certificates, until `expiry`.
+    pub fn retain_until(&mut self, expiry: Time) {
+        self.open_records(expiry).redeemed.insert_block(NumberBlock { index: 0, bitmap: 0 }, expiry);
+    }
+
     /// Returns the first serial from `serial` on that is neither redeemed nor revoked, or the largest serial.
     pub fn find_unused_serial(&self, Serial(mut serial): Serial) -> Serial {
         while let Some(records) = self.0.as_ref().filter(|_| serial < u64::MAX)

@@ -4,7 +4,7 @@ use bytes::{Buf, BytesMut};
 
 use super::{Context, Exports};
 use crate::Time;
-use crate::rpc::frame::{ExportFrame, Frame};
+use crate::rpc::frame::{ExportFrame, Frame, IssuedCertificates};
 use crate::rpc::ids::ReferenceNumber;
 
 /// More than the length of a `Release` frame.
@@ -22,6 +22,19 @@ pub(super) struct Teardown {
 }
 
 impl Exports {
+    pub(super) fn release_export(
+        &mut self,
+        context: &mut Context,
+        number: ReferenceNumber,
+        issued: IssuedCertificates,
+    ) {
+        // The gift of a discarded promise continues to the real host only if this session refuses its certificate.
+        if issued.count > 0 && self.get(number).is_none_or(|export| export.is_promise()) {
+            self.ledger.retain_until(issued.last_expiry.min(context.now() + context.config().certificate_ttl));
+        }
+        self.update(context, number, |export, context| export.release(context, issued));
+    }
+
     pub fn queue_releases(&mut self, context: &mut Context, frames: &[u8]) {
         if !frames.is_empty() {
             self.teardown.get_or_insert_default().releases.extend_from_slice(frames);
@@ -56,7 +69,7 @@ impl Exports {
             if let Ok(Some(Frame::Export(ExportFrame::Release { reference, certificates }))) =
                 Frame::decode_with_prefix(&mut rest)
             {
-                self.update(context, reference, |export, context| export.release(context, certificates));
+                self.release_export(context, reference, certificates);
             }
             paused.releases.advance(paused.releases.len() - rest.len());
             **self.teardown.get_or_insert_default() = paused;

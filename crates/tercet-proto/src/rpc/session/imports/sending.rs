@@ -7,7 +7,6 @@ use crate::rpc::holder::{Call, Content, FencedGift, State};
 use crate::rpc::ids::{CallName, ReferenceNumber};
 use crate::rpc::message::{Descriptor, Message, Payload, count_descriptor_bytes};
 use crate::rpc::session::context::{StreamOwner, create_argument_terms, create_stream_terms};
-use crate::rpc::session::find_interruption;
 use crate::stream::{ChannelKind, PayloadKind};
 use crate::{CallId, ReferenceId};
 
@@ -16,9 +15,6 @@ use crate::{CallId, ReferenceId};
 /// Stops at a call with gifts and returns those. The caller must pass their descriptors to [`send_next_call`] at once.
 #[inline]
 pub(in crate::rpc) fn send_calls(context: &mut Context, id: ReferenceId) -> Option<Vec<FencedGift>> {
-    if let Some(timeout) = find_interruption(context, id) {
-        context.tables.expire_new_calls(id, timeout);
-    }
     while let Some(call) = match &mut context.imports.backoff {
         Some(backoff) => backoff.admit_next_call(context.tables, id),
         None => context.tables.references[id].calls.first_unsent(),
@@ -154,8 +150,10 @@ fn send_before_gifts(context: &mut Context, id: ReferenceId, frame: &ExportFrame
 fn open_channels(context: &mut Context, number: ReferenceNumber, id: CallId, content: Content, has_payload: bool) {
     let Call { flags, timeout, .. } = context.tables.calls[id];
     let terms = create_stream_terms(number, false, timeout);
+    let keeps_streams = context.tables.calls[id].keeps_streams();
+    let stream_terms = if keeps_streams { create_argument_terms(context.config(), terms, flags) } else { terms };
     for stream in content.streams {
-        context.open_channel(ChannelKind::SendStream(stream), terms, StreamOwner::Call(id));
+        context.open_channel(ChannelKind::SendStream(stream), stream_terms, StreamOwner::Call(id));
         context.tables.add_channel(id, stream, None);
     }
     if has_payload {
