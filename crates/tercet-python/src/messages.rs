@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Poll, ready};
 
 use futures_util::{StreamExt, stream};
@@ -15,7 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::error::{Error, allocate_instance, create_application_error};
 use crate::fork::{LazyImport, ProcessLocal, Slot};
-use crate::operation::{NONE, Operation, yield_to_python};
+use crate::operation::{NONE, Operation, yield_if_due};
 use crate::poll_slot::PollSlot;
 use crate::received_value::ReceivedValue;
 use crate::stream::{ByteStream, CONSUMED};
@@ -26,8 +25,6 @@ use crate::value::to_value;
 pub const MESSAGES_KEY: &str = "$messages";
 /// How far a source runs ahead of its stream.
 const MAX_QUEUED_MESSAGES: usize = 32;
-/// A reader that never has to wait lets other tasks and signal handlers run after this many messages.
-const MESSAGES_PER_TURN: usize = 256;
 
 /// `None` is the end of a complete stream.
 type Item = Option<Result<Value, MessageError<Value>>>;
@@ -70,7 +67,11 @@ impl MessageWriter {
     fn send(&self, message: &Bound<'_, PyAny>) -> PyResult<Operation> {
         let (sender, upstream) = (self.sender.get()?.clone(), find_latest_read(message.py())?);
         let message = to_value(message)?;
-        Ok(Operation::new(async move { Ok(sender.send((Some(Ok(message)), upstream)).await.is_ok()) }))
+        Ok(Operation::new(async move {
+            let is_open = sender.send((Some(Ok(message)), upstream)).await.is_ok();
+            yield_if_due().await;
+            Ok(is_open)
+        }))
     }
 
     fn finish(&self) -> PyResult<()> {
@@ -101,9 +102,8 @@ impl MessageWriter {
 /// signal handler loses one.
 #[pyclass(module = "tercet._native", frozen, subclass)]
 pub struct MessageReader {
-    /// `None` after the end, an error or `close`.
+    /// `None` after an error or `close`.
     source: PollSlot<Source>,
-    read_count: AtomicUsize,
     /// Set in a received stream.
     upstream: OnceLock<Option<Upstream>>,
 }
@@ -112,6 +112,8 @@ enum Source {
     /// Nothing has been read, so the stream can be sent.
     Frames(ByteStream),
     Messages(MessageStream<Value, Value>),
+    /// The last message was read.
+    Complete,
 }
 
 impl MessageReader {
@@ -137,18 +139,19 @@ impl MessageReader {
     /// The operation raises the exception of `create_end` after the last message.
     fn read_message(&self, py: Python<'_>, create_end: fn() -> PyErr) -> PyResult<Operation> {
         record_read(py, self.upstream.get().and_then(Option::as_ref))?;
-        let must_yield = (self.read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(MESSAGES_PER_TURN);
         let source = self.source.clone();
         Ok(Operation::new(async move {
-            if must_yield {
-                yield_to_python().await;
-            }
+            yield_if_due().await;
             let item = source.clone().poll_value(|source, context| {
                 if let Some(Source::Frames(frames)) = source {
                     *source = Some(Source::Messages(MessageStream::from_frames(frames.take_inner()?)));
                 }
                 let Some(Source::Messages(messages)) = source else { return Poll::Ready(Ok(None)) };
-                messages.poll_next_unpin(context).map(Ok)
+                let item = ready!(messages.poll_next_unpin(context));
+                if item.is_none() {
+                    *source = Some(Source::Complete);
+                }
+                Poll::Ready(Ok(item))
             });
             Ok(ReceivedItem { item: item.await?, source, create_end })
         }))
@@ -161,12 +164,18 @@ impl MessageReader {
     #[new]
     #[pyo3(signature = (*_arguments, **_keywords))]
     fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> Self {
-        Self { source: PollSlot::new(None), read_count: AtomicUsize::new(0), upstream: OnceLock::new() }
+        Self { source: PollSlot::new(None), upstream: OnceLock::new() }
     }
 
     fn _set_frames(&self, frames: &ByteStream) -> Result<(), Error> {
         *self.source.lock()? = Some(Source::Frames(ByteStream::from_local(frames.take_inner()?)));
         Ok(())
+    }
+
+    /// Whether the iteration has ended with the stream itself, and not by an error or `close`.
+    #[getter]
+    fn _is_complete(&self) -> Result<bool, Error> {
+        Ok(matches!(*self.source.lock()?, Some(Source::Complete)))
     }
 
     /// Discards the rest of the stream, which stops its source. A read in progress ends the iteration.
@@ -191,7 +200,7 @@ impl MessageReader {
     }
 }
 
-/// Converts to a message, or else closes `source` and raises the exception that ends the iteration.
+/// Converts to a message, or else raises the exception that ends the iteration. An error closes `source`.
 struct ReceivedItem {
     item: Item,
     source: PollSlot<Source>,
@@ -214,7 +223,7 @@ impl<'py> IntoPyObject<'py> for ReceivedItem {
                 convert(error).and_then(create_application_error).and_then(Err)
             }
             Some(Err(MessageError::Stream(error))) => Err(Error::from_stream(error).into()),
-            None => Err((self.create_end)()),
+            None => return Err((self.create_end)()),
         };
         result.inspect_err(|_| self.source.clear())
     }

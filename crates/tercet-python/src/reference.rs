@@ -12,7 +12,7 @@ use tercet::{Grant, ReferenceState, Remote};
 use crate::call::{Call, RemoteMethod};
 use crate::error::{Error, parse_seconds, parse_timeout, to_value_error};
 use crate::fork::{ProcessLocal, Slot};
-use crate::operation::{NONE, Operation};
+use crate::operation::{NONE, Operation, yield_if_due};
 use crate::poll_slot::PollSlot;
 use crate::request::Context;
 
@@ -129,7 +129,7 @@ impl Reference {
             let wait = wait.get_or_insert_with(|| async move { inner.writable().await }.boxed());
             wait.poll_unpin(context).map(|()| Ok(NONE))
         });
-        Ok(Operation::new(outcome).on_cancellation(move || wait.clear()))
+        Ok(Operation::new(yield_if_due().then(|()| outcome)).on_cancellation(move || wait.clear()))
     }
 
     /// Asks the object for its name, documentation and methods.

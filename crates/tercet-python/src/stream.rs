@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use crate::error::Error;
 use crate::exit::extract_path;
 use crate::fork::ProcessLocal;
-use crate::operation::{NONE, Operation};
+use crate::operation::{NONE, Operation, yield_if_due};
 use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
 use crate::save::{ReplacementFlag, Save, save_stream};
@@ -73,13 +73,14 @@ impl ByteStream {
         self.is_read.store(true, Ordering::Relaxed);
         // A local stream may read a file, which needs the runtime's thread pool.
         let runtime = if self.is_received { None } else { Some(ensure_runtime()?) };
-        Ok(self.inner.clone().poll_value(move |stream, context| {
+        let read = self.inner.clone().poll_value(move |stream, context| {
             let _guard = runtime.map(|runtime| runtime.enter());
             match stream {
                 Some(stream) => stream.poll_next_unpin(context).map(Option::transpose).map_err(Error::from_stream),
                 None => Poll::Ready(Err(CONSUMED)),
             }
-        }))
+        });
+        Ok(yield_if_due().then(|()| read))
     }
 
     /// Runs `consumer` on the runtime. The returned function, `close` and the drop of the operation each drop it before
@@ -237,6 +238,7 @@ impl ByteWriter {
         Ok(Operation::new(async move {
             write.await?;
             is_busy.store(false, Ordering::Relaxed);
+            yield_if_due().await;
             Ok(NONE)
         }))
     }

@@ -1,6 +1,7 @@
 """Message streams."""
 
 import asyncio
+import contextlib
 import itertools
 import sys
 import threading
@@ -230,3 +231,42 @@ async def test_closing_the_stream_closes_a_generator_that_waits(receive: Receive
         assert await asyncio.to_thread(is_closed.wait, 1)
     finally:
         has_message.set()
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_generator_is_the_source_of_one_stream(is_async: bool) -> None:
+    generator = generate_messages(range(1000)) if is_async else (index for index in range(1000))
+    stream = tercet.MessageStream(generator)
+    with pytest.raises(ValueError, match="source of another"):
+        tercet.MessageStream(generator)
+    assert [message async for message in stream] == list(range(1000))
+
+
+async def test_stream_is_the_source_of_one_relay(receive: ReceiveStream) -> None:
+    upstream = await receive(range(1000))
+    relayed = tercet.MessageStream(upstream)
+    with pytest.raises(ValueError, match="source of another"):
+        tercet.MessageStream(upstream)
+    assert [message async for message in relayed] == list(range(1000))
+
+
+async def test_generator_that_is_closed_before_its_first_message_does_not_look_complete() -> None:
+    async with contextlib.aclosing(generate_messages(range(1000))) as async_generator:
+        streams = [tercet.MessageStream(async_generator)]
+    generator = (index for index in range(1000))
+    generator.close()
+    for stream in [*streams, tercet.MessageStream(generator)]:
+        with pytest.raises(tercet.StreamError, match="interrupted"):
+            await anext(stream, None)
+
+
+@pytest.mark.parametrize("read_count", [0, 1])
+async def test_relay_of_a_closed_stream_does_not_look_complete(receive: ReceiveStream, read_count: int) -> None:
+    upstream = await receive(itertools.count())
+    relayed = tercet.MessageStream(upstream)
+    for _ in range(read_count):
+        await anext(relayed)
+    upstream.close()
+    with pytest.raises(tercet.StreamError, match="interrupted"):
+        async for _ in relayed:
+            pass

@@ -5,6 +5,8 @@ import contextlib
 import hashlib
 import random
 import resource
+import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
@@ -119,3 +121,32 @@ async def test_save_resolves_its_path_at_once_and_passes_on_no_special_mode(tmp_
         save = tercet.ByteStream(b"data").save("program")
     await save
     assert (path.read_bytes(), path.stat().st_mode & 0o7777) == (b"data", 0o700)
+
+
+@pytest.mark.parametrize("name", ["read_chunk", "anext", "write", "message", "writable"])
+async def test_loop_over_ready_operations_lets_other_tasks_run(service: tercet.Reference, name: str) -> None:
+    pipes, messages = [tercet.ByteStream.pipe() for _ in range(10)], tercet.MessageStream(range(10))
+    writers = (writer for writer, _ in pipes)
+    start_operation = {
+        "read_chunk": lambda: tercet.ByteStream(b"data").read_chunk(),
+        "anext": lambda: anext(tercet.ByteStream(b"data")),
+        "write": lambda: next(writers).write(b"data"),
+        "message": lambda: anext(messages),
+        "writable": service.writable,
+    }[name]
+    await asyncio.sleep(0.1)
+    other_task = asyncio.create_task(asyncio.sleep(0))
+    for _ in range(10):
+        await start_operation()
+        time.sleep(0.01)
+    assert other_task.done()
+
+
+async def test_slow_source_that_never_waits_lets_other_tasks_run() -> None:
+    async def generate_messages() -> AsyncIterator[bool]:
+        other_task = asyncio.create_task(asyncio.sleep(0))
+        for _ in range(10):
+            time.sleep(0.01)
+            yield other_task.done()
+
+    assert any([is_done async for is_done in tercet.MessageStream(generate_messages())])

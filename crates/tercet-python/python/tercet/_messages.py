@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import logging
 import threading
+import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
@@ -15,14 +16,14 @@ from tercet._native import MessageReader, MessageWriter, Operation
 
 T = TypeVar("T")
 
-# A source that never waits must not block its event loop.
-_MESSAGES_PER_TURN = 256
 # After this time, another thread closes a source that still waits for its next message.
 _CLOSE_DELAY_SECONDS = 0.5
 _INTERRUPTED_MESSAGE = "the source of the MessageStream was interrupted"
+_END = object()
 
 _logger = logging.getLogger("tercet")
 _source_tasks: set["_SourceTask"] = set()
+_used_sources = weakref.WeakSet[object]()
 # The native module keeps here the received stream that a task or thread has read last.
 _latest_read: ContextVar[object] = ContextVar("tercet_latest_read", default=None)
 _get_latest_read, _set_latest_read = _latest_read.get, _latest_read.set
@@ -44,14 +45,24 @@ class MessageStream(MessageReader, Generic[T]):
         writer, frames = MessageWriter.pipe()
         self._set_frames(frames)
         if isinstance(source, AsyncIterable):
-            _SourceTask(aiter(source), writer)
+            get_driver()  # Without an event loop, `source` stays unused.
+            _SourceTask(_claim_source(aiter(source)), writer)
         else:
-            _BlockingSource(iter(source), writer).start_threads()
+            _BlockingSource(_claim_source(iter(source)), writer).start_threads()
 
     if TYPE_CHECKING:
 
         def __next__(self) -> T: ...
         def __anext__(self) -> Operation[T]: ...
+
+
+def _claim_source(source: T) -> T:
+    """A stream reads ahead even if its call is not executed, so a second one would lack the first messages."""
+    if inspect.isgenerator(source) or inspect.isasyncgen(source) or isinstance(source, MessageStream):
+        if source in _used_sources:
+            raise ValueError(f"{source!r} is already the source of another MessageStream; create a new source")
+        _used_sources.add(source)
+    return source
 
 
 def _end_stream(writer: MessageWriter, error: Exception) -> None:
@@ -62,13 +73,6 @@ def _end_stream(writer: MessageWriter, error: Exception) -> None:
             error = conversion_error
     _logger.error("the source of a MessageStream raised an exception", exc_info=error)
     writer.abort(format_exception(error))
-
-
-def _is_closed_generator(source: object) -> bool:
-    """Other code, such as `shutdown_asyncgens`, can close a source between two messages. That looks like its end."""
-    return (inspect.isgenerator(source) and source.gi_frame is None) or (
-        inspect.isasyncgen(source) and source.ag_frame is None
-    )
 
 
 class _BlockingSource:
@@ -86,11 +90,16 @@ class _BlockingSource:
             threading.Thread(target=self._close_if_blocked, args=arguments, name="tercet-source", daemon=True).start()
 
     def _send_messages(self) -> None:
+        generator = self._source if inspect.isgenerator(self._source) else None
         try:
-            for message in self._source:
-                if not self._writer.send(message).wait() or _is_closed_generator(self._source):
+            while True:
+                # A closed generator would look complete. The GIL is not released between this check and `next`.
+                if generator is not None and generator.gi_frame is None:
                     return
-            self._writer.finish()
+                if (message := next(self._source, _END)) is _END:
+                    return self._writer.finish()
+                if not self._writer.send(message).wait():
+                    return
         except Exception as error:
             if not self._close_permit.locked():
                 _end_stream(self._writer, error)
@@ -124,15 +133,16 @@ class _SourceTask:
 
 async def _send_async(source: AsyncIterator[object], writer: MessageWriter) -> None:
     try:
-        message_count = 0
-        async for message in source:
+        # Other code, such as `shutdown_asyncgens`, can close a source at any suspension. That would look like its end.
+        while not (inspect.isasyncgen(source) and source.ag_frame is None):
+            try:
+                message = await anext(source)
+            except StopAsyncIteration:
+                if not isinstance(source, MessageStream) or source._is_complete:
+                    writer.finish()
+                return
             if not await writer.send(message):
                 return
-            if (message_count := message_count + 1) % _MESSAGES_PER_TURN == 0:
-                await asyncio.sleep(0)
-            if _is_closed_generator(source):
-                return
-        writer.finish()
     except Exception as error:
         _end_stream(writer, error)
 
