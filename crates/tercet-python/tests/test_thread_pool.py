@@ -317,3 +317,25 @@ def test_additional_threads_are_limited() -> None:
             starts.acquire()
     """)
     assert (process.stdout, process.stderr) == ("1024\n", "")
+
+
+async def test_blocked_finalizers_delay_no_call_and_no_other_finalizer(host: tercet.Node, client: tercet.Node) -> None:
+    pipes, finalized_indexes = [tercet.ByteStream.pipe() for _ in range(10)], []
+
+    class Session(Worker):
+        def __init__(self, index: int) -> None:
+            self.index = index
+
+        def __del__(self) -> None:
+            finalized_indexes.append(self.index)
+            pipes[self.index][1].read_all().wait()
+
+    worker = await client.connect(host.publish("worker", host.host(Worker())))
+    try:
+        await asyncio.to_thread(lambda: [host.host(Session(index)).release() for index in range(10)])
+        await wait_until(lambda: finalized_indexes)
+        await worker.append(value=0).timeout(10)
+        await wait_until(lambda: len(finalized_indexes) == 10)
+    finally:
+        for writer, _ in pipes:
+            await writer.finish()

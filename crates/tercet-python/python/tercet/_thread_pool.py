@@ -56,7 +56,11 @@ class ThreadPool:
         """Refuses later jobs and, if `wait` is true, waits for earlier ones."""
         _open_pools.discard(self)
         if wait:
-            self._scheduler.wait_until_idle()
+            self.wait_until_idle(None)
+
+    def wait_until_idle(self, timeout_seconds: float | None) -> bool:
+        """Returns False if a job is still unfinished."""
+        return self._scheduler.wait_until_idle(timeout_seconds)
 
 
 class _Scheduler:
@@ -88,9 +92,9 @@ class _Scheduler:
                 self._admit_jobs()
                 self._start_gift_watcher()
 
-    def wait_until_idle(self) -> None:
+    def wait_until_idle(self, timeout_seconds: float | None) -> bool:
         with self._condition:
-            self._condition.wait_for(lambda: self._admitted_count == 0)
+            return self._condition.wait_for(lambda: self._admitted_count == 0, timeout_seconds)
 
     def record_stall(self) -> None:
         with self._condition:
