@@ -27,12 +27,14 @@ const INPUT_BATCH_BYTES: u64 = 1 << 20;
 pub struct JobDirectory {
     path: PathBuf,
     job: Arc<Job>,
+    /// Counts this directory for its worker, until its removal has ended.
+    token: Arc<()>,
 }
 
 impl JobDirectory {
     /// Creates the directory of `job` in `parent`, which must be canonical. Its input files are still empty.
-    pub async fn create(parent: &Path, job: Arc<Job>) -> Result<Arc<Self>> {
-        let directory = Self { path: parent.join(format!("{:016x}", rand::random::<u64>())), job };
+    pub async fn create(parent: &Path, job: Arc<Job>, token: Arc<()>) -> Result<Arc<Self>> {
+        let directory = Self { path: parent.join(format!("{:016x}", rand::random::<u64>())), job, token };
         run_blocking(|| directory.create_inputs().map(|()| Arc::new(directory))).await
     }
 
@@ -94,23 +96,9 @@ impl JobDirectory {
         .await
     }
 
-    /// Returns the disk space of the files that can be listed now.
+    /// Returns the disk space of the job's files.
     pub async fn measure_size(self: &Arc<Self>) -> Result<u64> {
-        let mut directories = vec![self.path.clone()];
-        run_blocking(move || {
-            let mut size = 0;
-            while let Some(directory) = directories.pop() {
-                for entry in directory.read_dir().into_iter().flatten().flatten() {
-                    match entry.metadata() {
-                        Ok(metadata) if metadata.is_dir() => directories.push(entry.path()),
-                        Ok(metadata) => size += 512 * metadata.blocks() / metadata.nlink().max(1),
-                        Err(_) => {}
-                    }
-                }
-            }
-            Ok(size)
-        })
-        .await
+        measure_tree(self.path.clone()).await
     }
 
     /// Creates the inputs' directories first, so that no input is created through a link.
@@ -207,8 +195,9 @@ impl JobDirectory {
 
 impl Drop for JobDirectory {
     fn drop(&mut self) {
-        let path = std::mem::take(&mut self.path);
+        let (path, token) = (std::mem::take(&mut self.path), self.token.clone());
         tokio::task::spawn_blocking(move || {
+            let _token = token;
             if let Err(error) = remove_tree(&path) {
                 tracing::warn!(?path, %error, "cannot remove the directory of a job");
             }
@@ -225,6 +214,25 @@ fn classify_error(error: io::Error, context: &str) -> BuildError {
         _ if Errno::from_io_error(&error) == Some(Errno::LOOP) => BuildError::InvalidArgument(message),
         _ => BuildError::Io(message),
     }
+}
+
+/// Returns the disk space of the files below `root` that can be listed now.
+pub async fn measure_tree(root: PathBuf) -> Result<u64> {
+    let mut directories = vec![root];
+    run_blocking(move || {
+        let mut size = 0;
+        while let Some(directory) = directories.pop() {
+            for entry in directory.read_dir().into_iter().flatten().flatten() {
+                match entry.metadata() {
+                    Ok(metadata) if metadata.is_dir() => directories.push(entry.path()),
+                    Ok(metadata) => size += 512 * metadata.blocks() / metadata.nlink().max(1),
+                    Err(_) => {}
+                }
+            }
+        }
+        Ok(size)
+    })
+    .await
 }
 
 /// Removes `root` and its content, including directories that a command has made read-only.

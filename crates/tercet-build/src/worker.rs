@@ -24,7 +24,7 @@ use crate::{
     disk::{check_reserve, check_worker_disk},
     error::Backoff,
     input_list::unpack_inputs,
-    job_directory::{JobDirectory, remove_tree},
+    job_directory::{JobDirectory, measure_tree, remove_tree},
     member::abandon_if_suspect,
     resources::{has_uncounted_limit, read_failure_counts},
     run_transfers,
@@ -38,6 +38,7 @@ const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(16);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const SPACE_WAIT_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits the measurement of a job's files, which blocks on a stalled disk.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Limits the search for a shard with space, in which each disk that has just stalled takes 15 s.
@@ -76,6 +77,8 @@ pub struct CommandWorker {
     directory: PathBuf,
     slots: Semaphore,
     slot_count: u32,
+    /// Each job's directory holds a clone.
+    directory_token: Arc<()>,
     /// The latest failed check of the disk. It ends every job, since removing one frees space before the others check.
     disk_failures: watch::Sender<String>,
 }
@@ -97,6 +100,7 @@ impl CommandWorker {
             directory: directory.canonicalize()?,
             slots: Semaphore::new(slot_count.get().into()),
             slot_count: slot_count.get().into(),
+            directory_token: Arc::default(),
             disk_failures: watch::Sender::default(),
         })
     }
@@ -112,7 +116,7 @@ impl CommandWorker {
         let started_directory = Mutex::new(None);
         let produce_result = async {
             let job = Arc::new(unpack_inputs(job, &inputs).await?);
-            let directory = JobDirectory::create(&self.directory, job.clone()).await?;
+            let directory = JobDirectory::create(&self.directory, job.clone(), self.directory_token.clone()).await?;
             try_join_all(inputs.into_iter().map(|input| download_inputs(&job, &directory, input, giver))).await?;
             *started_directory.lock() = Some(directory.clone());
             let (failure_counts, has_limit) = (read_failure_counts(), has_uncounted_limit());
@@ -131,8 +135,7 @@ impl CommandWorker {
             let _slots = self.slots.acquire_many(if is_exclusive { self.slot_count } else { 1 }).await;
             self.check_disk().await?;
             if required_bytes > 0 {
-                let check = check_reserve(self.directory.clone(), required_bytes).await;
-                check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
+                self.wait_for_space(required_bytes).await?;
             }
             tokio::select! {
                 outputs = produce_result => outputs,
@@ -146,6 +149,20 @@ impl CommandWorker {
                 Err(BuildError::Interrupted { cause: error.to_string(), used_bytes: size.unwrap_or(Ok(0))? })
             }
             (outputs, _) => outputs,
+        }
+    }
+
+    /// Waits until `required_bytes` are free. It fails if the end of the other jobs would not free enough.
+    async fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
+        loop {
+            let has_neighbors = Arc::strong_count(&self.directory_token) > 1;
+            if check_reserve(self.directory.clone(), required_bytes).await.is_ok() {
+                return Ok(());
+            }
+            let neighbor_bytes = if has_neighbors { measure_tree(self.directory.clone()).await? } else { 0 };
+            let check = check_reserve(self.directory.clone(), required_bytes.saturating_sub(neighbor_bytes)).await;
+            check.map_err(|error| BuildError::InsufficientSpace(error.to_string()))?;
+            tokio::time::sleep(SPACE_WAIT_INTERVAL).await;
         }
     }
 
@@ -336,7 +353,13 @@ mod tests {
     #[tokio::test]
     async fn failed_check_of_one_job_ends_the_others() {
         let (slots, disk_failures) = (Semaphore::new(0), watch::Sender::default());
-        let worker = CommandWorker { directory: "/proc".into(), slots, slot_count: 0, disk_failures };
+        let worker = CommandWorker {
+            directory: "/proc".into(),
+            slots,
+            slot_count: 0,
+            directory_token: Arc::default(),
+            disk_failures,
+        };
         let other_job = worker.abandon_if_disk_fails(std::future::pending::<Result<()>>());
         let (result, _) =
             tokio::join!(biased; tokio::time::timeout(Duration::from_secs(30), other_job), worker.check_disk());

@@ -9,10 +9,10 @@ use futures_util::future::{join_all, try_join_all};
 use rustix::process::Resource;
 use tercet::{ByteStream, Context, Node, ReplicaSet, Uri};
 use tercet_build::{
-    Blob, BuildError, Digest, JobId, JobResult,
-    cluster::list_uri_files,
+    Blob, BuildError, Digest, Job, JobId, JobResult,
+    cluster::{Cluster, list_uri_files},
     role::{load_uris, watch_members},
-    scheduler::{LeastLoadScheduler, SchedulerRef},
+    scheduler::{Execution, LeastLoadScheduler, SchedulerRef},
     worker::{Assignment, Worker, WorkerRef},
 };
 use tokio::process::Command;
@@ -33,31 +33,37 @@ async fn command_that_reports_a_lack_of_resources_runs_on_another_worker() {
     }
 }
 
-/// Reports that its first job has filled an enormous disk, and leaves `members` to `other_uris`.
+/// Reports that its first job has filled a disk with `used_bytes`, and leaves `members` to `other_uris`.
 struct FilledWorker {
     members: ReplicaSet<WorkerRef>,
     other_uris: Vec<Uri>,
+    used_bytes: u64,
 }
 
 impl Worker for FilledWorker {
     async fn run(&self, _: Assignment) -> Result<JobResult, BuildError> {
         self.members.follow_uris(futures_util::stream::iter([self.other_uris.clone()]));
         wait_until(|| self.members.list_ids().len() == self.other_uris.len()).await;
-        Err(BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: 1 << 60 })
+        Err(BuildError::Interrupted { cause: "the disk is full".into(), used_bytes: self.used_bytes })
     }
+}
+
+/// Runs `job` on the workers of `cluster`, after a first attempt that has used `used_bytes`.
+async fn execute_after_interruption(cluster: &Cluster, job: &Job, used_bytes: u64) -> Result<Execution, BuildError> {
+    let (worker_node, node) = (Node::bind("127.0.0.1:0").await.unwrap(), Node::bind("127.0.0.1:0").await.unwrap());
+    let (members, other_uris) = (ReplicaSet::new(&node, []), load_uris(&list_uri_files(&cluster.workers)).unwrap());
+    let worker = WorkerRef::new(&worker_node, FilledWorker { members: members.clone(), other_uris, used_bytes });
+    members.follow_uris(futures_util::stream::iter([vec![worker_node.publish("worker", &worker).unwrap()]]));
+    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
+    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, members));
+    scheduler.execute(0, job.clone()).timeout(job.timeout).await.unwrap()
 }
 
 #[tokio::test]
 async fn job_that_has_filled_a_disk_does_not_start_on_a_smaller_one() {
     let (Fixture { cluster, .. }, blocked) = (&Fixture::start().await, BlockedJob::new());
-    let (worker_node, node) = (Node::bind("127.0.0.1:0").await.unwrap(), Node::bind("127.0.0.1:0").await.unwrap());
-    let (members, other_uris) = (ReplicaSet::new(&node, []), load_uris(&list_uri_files(&cluster.workers)).unwrap());
-    let worker = WorkerRef::new(&worker_node, FilledWorker { members: members.clone(), other_uris });
-    members.follow_uris(futures_util::stream::iter([vec![worker_node.publish("worker", &worker).unwrap()]]));
-    let shards = watch_members(&node, list_uri_files(&cluster.shards)).unwrap();
-    let scheduler = SchedulerRef::new(&node, LeastLoadScheduler::new(shards, members));
     blocked.unblock();
-    let result = scheduler.execute(0, blocked.job.clone()).timeout(blocked.job.timeout).await.unwrap();
+    let result = execute_after_interruption(cluster, &blocked.job, 1 << 60).await;
     assert!(matches!(result, Err(BuildError::InsufficientSpace(_))), "{result:?}");
     assert_eq!(blocked.list_starts(), []);
 }
@@ -293,4 +299,30 @@ async fn command_that_hides_a_refused_fork_reports_a_lack_of_resources() {
         let result = client.execute_job(&create_job(&script, Vec::new(), &[])).await.unwrap().result;
         assert_eq!((result.exit_code, result.has_resource_failure), (0, expected));
     }
+}
+
+#[tokio::test]
+async fn job_waits_for_the_space_of_its_neighbors_only_if_it_then_fits() {
+    // Each worker has 75 MiB beyond its reserve.
+    const SCRIPT: &str = r#"exec unshare --map-root-user --mount sh -ec '
+        mkdir -p "$3/tercet-jobs"; mount -t tmpfs -o size=100m tmpfs "$3/tercet-jobs"; exec "$@"' sh "$@""#;
+    if !has_user_namespaces() {
+        return eprintln!("skipped: this user cannot create a user namespace");
+    }
+    let Fixture { client, cluster, .. } =
+        &Fixture::start_commands(1, tempfile::tempdir().unwrap(), |role| wrap_worker(role, SCRIPT)).await;
+    let (mut neighbor, job) = (BlockedJob::new(), create_job("true", Vec::new(), &[]));
+    neighbor.job.arguments[2].insert_str(0, "head -c 45M /dev/zero > temporary; ");
+    let run_jobs = async {
+        wait_until(|| neighbor.list_starts().len() == 2).await;
+        tokio::join!(execute_after_interruption(cluster, &job, 45 << 20), async {
+            let result = execute_after_interruption(cluster, &job, 90 << 20).await;
+            // By now, the other job would have used up its retries too.
+            tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+            neighbor.unblock();
+            result
+        })
+    };
+    let (_, (fitting, oversized)) = tokio::join!(join_all([0; 2].map(|_| client.execute_job(&neighbor.job))), run_jobs);
+    assert!(fitting.is_ok() && matches!(oversized, Err(BuildError::InsufficientSpace(_))), "{fitting:?} {oversized:?}");
 }
