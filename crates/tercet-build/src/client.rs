@@ -7,6 +7,7 @@ pub(crate) mod records;
 use std::{
     collections::{HashMap, HashSet},
     num::NonZeroUsize,
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -26,6 +27,7 @@ use crate::{
     placement::{MemberChooser, SHARD_JOIN_DELAY},
     scheduler::SchedulerRef,
     shard::{ShardRef, open_blob},
+    uri_files::{watch_list, watch_members},
 };
 
 const MAX_CACHED_LOCATIONS: NonZeroUsize = NonZeroUsize::new(1 << 20).unwrap();
@@ -79,6 +81,18 @@ impl Client {
             ReplicaSet::new(node, scheduler_uris.to_vec()),
         )
         .await)
+    }
+
+    /// Like [`Self::connect`], for the URI files or directories in these paths, which are read again every second.
+    pub async fn watch_lists(
+        node: &Node,
+        shard_paths: Vec<PathBuf>,
+        scheduler_paths: Vec<PathBuf>,
+    ) -> anyhow::Result<Self> {
+        let (shards, list_lease) = watch_list(node, shard_paths)?;
+        let mut client = Self::from_members(shards, watch_members(node, scheduler_paths)?).await;
+        client.shards.list_lease = Some(list_lease);
+        Ok(client)
     }
 
     /// Like [`Self::connect`], for a cluster whose members can change.
@@ -198,6 +212,7 @@ impl Client {
         let mut failures = self.search_shards(expected_digests, search).await;
         expected_ids.retain(|digest, _| !search.blobs.contains_key(digest));
         if !expected_ids.is_empty() {
+            self.shards.check_list()?;
             let mut other_digests = self.inventories.group_by_holder(&Vec::from_iter(expected_ids.keys().copied()));
             other_digests.iter_mut().for_each(|(id, digests)| digests.retain(|digest| expected_ids[digest] != *id));
             failures.extend(self.search_shards(other_digests, search).await);

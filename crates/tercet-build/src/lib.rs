@@ -24,6 +24,7 @@ mod input_list;
 mod inventory;
 mod job;
 mod job_directory;
+mod lease;
 mod member;
 mod placement;
 mod record;

@@ -11,8 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tercet::{NodeId, Remote, Replica, ReplicaSet};
+use tokio::sync::watch;
 
-use crate::{BuildError, Digest, Result, member::get_member};
+use crate::{BuildError, Digest, Result, lease::Lease, member::get_member};
 
 /// The number of candidates of a key.
 pub const CANDIDATE_COUNT: usize = 3;
@@ -64,6 +65,8 @@ pub fn is_candidate(id: NodeId, hash: &[u8; 32], shard_ids: &[NodeId]) -> bool {
 #[derive(Clone)]
 pub struct MemberChooser<R> {
     pub members: ReplicaSet<R>,
+    /// While it is not valid, as after a pause, `members` can lack a shard on which others have confirmed files.
+    pub list_lease: Option<watch::Receiver<Lease>>,
     /// Has an entry for every node that has ever been a member.
     avoidances: Arc<Mutex<HashMap<NodeId, Avoidance>>>,
 }
@@ -82,7 +85,15 @@ impl<R: Remote> MemberChooser<R> {
         let avoidance = Avoidance { join_end: Some(Instant::now() + join_delay), failure_end: None };
         let avoidances = Arc::new(Mutex::new(members.list_ids().into_iter().map(|id| (id, avoidance)).collect()));
         tokio::spawn(record_joins(Arc::downgrade(&avoidances), members.clone(), join_delay));
-        Self { members, avoidances }
+        Self { members, list_lease: None, avoidances }
+    }
+
+    /// Fails while the list may be out of date.
+    pub fn check_list(&self) -> Result<()> {
+        match self.list_lease.as_ref().is_none_or(|lease| lease.borrow().is_valid()) {
+            true => Ok(()),
+            false => Err(BuildError::Unavailable(format!("the URI files were not read within {SHARD_JOIN_DELAY:?}"))),
+        }
     }
 
     /// Avoids `id` for [`FAILURE_PERIOD`].
@@ -124,7 +135,7 @@ impl<R: Remote> MemberChooser<R> {
 
     /// Returns whether a file of `digest` on the shard `id` may be confirmed.
     pub fn can_confirm(&self, id: NodeId, digest: Digest) -> bool {
-        self.has_joined(id) && self.list_destinations(digest).contains(&id)
+        self.check_list().is_ok() && self.has_joined(id) && self.list_destinations(digest).contains(&id)
     }
 
     /// Returns whether `id` has failed within [`FAILURE_PERIOD`].
@@ -134,6 +145,7 @@ impl<R: Remote> MemberChooser<R> {
 
     /// Returns the shard that should store the blob `digest`. If all have failed, it is the candidate that failed first.
     pub fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
+        self.check_list()?;
         let ids = self.list_destinations(digest).into_iter().enumerate();
         let ids = ids.filter(|&(rank, id)| self.has_joined(id) && (rank < CANDIDATE_COUNT || !self.has_failed(id)));
         let shards = ids.filter_map(|(_, id)| Some((id, get_member(&self.members, id).ok()?)));

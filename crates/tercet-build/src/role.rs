@@ -137,8 +137,7 @@ impl Role {
             #[cfg(feature = "gateway")]
             Self::Gateway { listen, shards, schedulers } => {
                 let node = Node::builder().start().await?;
-                let client =
-                    crate::Client::from_members(watch_members(&node, shards)?, watch_members(&node, schedulers)?).await;
+                let client = crate::Client::watch_lists(&node, shards, schedulers).await?;
                 let listener =
                     tokio::net::TcpListener::bind(listen).await.with_context(|| format!("cannot bind to {listen}"))?;
                 let termination = watch_termination()?;

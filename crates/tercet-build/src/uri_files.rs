@@ -9,6 +9,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::stream;
 use tercet::{Node, Remote, ReplicaSet, Uri};
+use tokio::sync::watch;
+
+use crate::{lease::Lease, placement::SHARD_JOIN_DELAY};
 
 /// The URI for `tercet top` and `tercet health`.
 pub const ADMINISTRATION_URI_FILE: &str = "administration.uri";
@@ -23,21 +26,34 @@ pub fn load_uris(paths: &[PathBuf]) -> Result<Vec<Uri>> {
 
 /// Returns a set that follows the URIs in `paths`. It keeps a member while its file or directory cannot be read.
 pub fn watch_members<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<ReplicaSet<R>> {
+    Ok(watch_list(node, paths)?.0)
+}
+
+/// Like [`watch_members`]. The lease is valid while the set has each change that is older than [`SHARD_JOIN_DELAY`].
+pub fn watch_list<R: Remote>(node: &Node, paths: Vec<PathBuf>) -> Result<(ReplicaSet<R>, watch::Receiver<Lease>)> {
+    let lease = Lease::start(SHARD_JOIN_DELAY);
+    let (lease_sender, lease_receiver) = watch::channel(lease);
     let files = expand_directories(&paths)?.into_iter();
     let uris = files.map(|file| Ok((file.clone(), load_uri(&file)?))).collect::<Result<_>>()?;
     check_conflicts(&uris)?;
     let members = ReplicaSet::new(node, uris.values().cloned());
-    members.follow_uris(stream::unfold((paths, uris), |(paths, mut uris)| async move {
-        tokio::time::sleep(RELOAD_INTERVAL).await;
-        let reload = tokio::task::spawn_blocking(move || {
-            if let Err(error) = reload_uris(&paths, &mut uris) {
-                tracing::warn!("cannot update the members: {error:#}");
-            }
-            (uris.values().cloned().collect(), (paths, uris))
-        });
-        reload.await.ok()
-    }));
-    Ok(members)
+    members.follow_uris(stream::unfold(
+        (paths, uris, lease, lease_sender),
+        |(paths, mut uris, lease, lease_sender)| async move {
+            // The set has applied the previous item by now.
+            lease_sender.send_replace(lease);
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            let lease = Lease::start(SHARD_JOIN_DELAY);
+            let reload = tokio::task::spawn_blocking(move || {
+                if let Err(error) = reload_uris(&paths, &mut uris) {
+                    tracing::warn!("cannot update the members: {error:#}");
+                }
+                (uris.values().cloned().collect(), (paths, uris, lease, lease_sender))
+            });
+            reload.await.ok()
+        },
+    ));
+    Ok((members, lease_receiver))
 }
 
 /// Updates `uris`, the last URI that each file in `paths` held. One unreadable file does not affect the others.

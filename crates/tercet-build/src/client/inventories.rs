@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeSet, HashMap},
     convert::Infallible,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::Duration,
 };
 
 use futures_util::future::join_all;
@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     BuildError, Digest, Result,
     inventory::{FINGERPRINT_COUNT, compute_fingerprint},
+    lease::Lease,
     member::{get_member, wait_for_member},
     placement::{UPDATE_INTERVAL, list_candidates},
     shard::ShardRef,
@@ -46,14 +47,6 @@ struct Inventory {
     /// Has one bit for each fingerprint, or is empty if none is set.
     bitmap: Vec<u8>,
     lease: Lease,
-}
-
-#[derive(Clone, Copy)]
-struct Lease {
-    start: Instant,
-    /// Unlike `start`, its clock advances while the machine is suspended.
-    system_start: SystemTime,
-    duration: Duration,
 }
 
 impl Inventories {
@@ -129,10 +122,10 @@ impl Inventories {
         let apply_reports = async {
             let subscription = shard.subscribe(shard_ids.to_vec()).await?.with_timeout(SUBSCRIPTION_TIMEOUT);
             loop {
-                let (start, system_start) = (Instant::now(), SystemTime::now());
+                let mut lease = Lease::start(Duration::ZERO);
                 let report = subscription.read_fingerprints().cancel_on_drop().await??;
-                let (lease, mut state) =
-                    (Lease { start, system_start, duration: report.lease_duration }, self.state.lock());
+                lease.duration = report.lease_duration;
+                let mut state = self.state.lock();
                 let create_inventory = || Inventory { shard: shard.clone(), bitmap: Vec::new(), lease };
                 let inventory = state.inventories.entry(id).or_insert_with(create_inventory);
                 inventory.add_fingerprints(&report.fingerprints);
@@ -160,9 +153,7 @@ impl Inventories {
 
 impl Inventory {
     fn is_current(&self) -> bool {
-        let Lease { start, system_start, duration } = self.lease;
-        let elapsed = start.elapsed().max(system_start.elapsed().unwrap_or_default());
-        elapsed < duration && self.shard.state() == ReferenceState::Healthy
+        self.lease.is_valid() && self.shard.state() == ReferenceState::Healthy
     }
 
     fn add_fingerprints(&mut self, fingerprints: &BTreeSet<u32>) {

@@ -91,6 +91,10 @@ impl Client {
         };
         let (mut copies, mut backoff) = (HashMap::new(), Backoff::default());
         loop {
+            if let Err(error) = self.shards.check_list() {
+                backoff.wait_after(error).await?;
+                continue;
+            }
             // A shard that leaves or is found not to be a holder no longer delays the lookup.
             let mut ids = self.inventories.list_holders(key);
             ids.retain(|id| !copies.contains_key(id));

@@ -102,8 +102,7 @@ async fn shard_fails_its_health_check_while_a_read_stalls() {
     let (shard, path) =
         (DiskShard::open(&directory.path().join("shard-0")).unwrap(), locate_shard_record(directory.path(), 0, key));
     // Reading a FIFO blocks until its writer closes it.
-    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-    let writer = fs::File::options().read(true).write(true).open(path).unwrap();
+    let writer = create_fifo(&path);
     shard.spawn_disk_monitor(node.clone());
     let (copy, ()) = tokio::join!(shard.read_record(key), async {
         let _writer = writer;
@@ -292,4 +291,41 @@ async fn cluster_and_shard_run_with_their_output_on_a_full_disk() {
     kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
     wait_until(|| read_pid().is_some_and(|new_pid| new_pid != pid)).await;
     assert!(processes.iter_mut().all(|process| process.try_wait().unwrap().is_none()));
+}
+
+#[tokio::test]
+async fn client_neither_denies_nor_confirms_files_while_its_list_is_out_of_date() {
+    let (Fixture { cluster, directory, .. }, node) =
+        (&Fixture::start_shards(2).await, Node::builder().start().await.unwrap());
+    let (uri_directory, uri_files) = (directory.path().join("uris"), list_uri_files(&cluster.shards));
+    fs::create_dir(&uri_directory).unwrap();
+    fs::copy(&uri_files[0], uri_directory.join("first.uri")).unwrap();
+    let client =
+        Client::watch_lists(&node, vec![uri_directory.clone()], list_uri_files(&cluster.schedulers)).await.unwrap();
+    // Reading a FIFO blocks until its writer closes it, which pauses the updates of the list.
+    let (fifo_path, blocking_path) = (directory.path().join("fifo"), uri_directory.join("blocking.uri"));
+    let writer = create_fifo(&fifo_path);
+    fs::rename(fifo_path, &blocking_path).unwrap();
+    fs::copy(&uri_files[1], uri_directory.join("second.uri")).unwrap();
+    let (other_client, digests) = (connect_to_shards(cluster, 1..2).await, [hash_text("content")]);
+    upload_input(&other_client, "input", "content").await;
+    other_client.write_record(digests[0], "record".into()).await.unwrap();
+
+    let upload = async {
+        upload_input(&client, "input", "other content").await;
+        blocking_path.exists()
+    };
+    let (blobs, record, was_blocked, ()) =
+        tokio::join!(client.find_blobs(&digests), client.read_record(digests[0]), upload, async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            fs::remove_file(&blocking_path).unwrap();
+            drop(writer);
+        });
+    assert_eq!((blobs.unwrap().len(), record.unwrap(), was_blocked), (1, Some("record".into()), false));
+}
+
+/// Returns the writer of a new FIFO.
+fn create_fifo(path: &Path) -> fs::File {
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+    fs::File::options().read(true).write(true).open(path).unwrap()
 }
