@@ -3,6 +3,7 @@
 use std::fs::{File, Metadata};
 use std::future::poll_fn;
 use std::io::{self, Seek, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::pin::Pin;
@@ -13,6 +14,7 @@ use std::time::{Instant, SystemTime};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl};
 use tokio::net::unix::pipe;
 use tokio::task::JoinHandle;
 
@@ -199,11 +201,14 @@ fn write_to_pipe(
     cancellation: &Cancellation,
 ) -> io::Result<()> {
     let timeout = Timespec::try_from(REPORT_INTERVAL).map_err(io::Error::other)?;
+    // Some devices are never reported as writable, nor is the read end of a pipe.
+    let can_poll =
+        file.metadata()?.file_type().is_fifo() && fcntl_getfl(file)?.intersects(OFlags::WRONLY | OFlags::RDWR);
     let (mut reported_at, mut unread_bytes) = (Instant::now(), None);
     let mut parts = batch.iter().flat_map(|chunk| chunk.chunks(PIPE_WRITE_BYTES)).peekable();
     while parts.peek().is_some() {
-        let is_writable =
-            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], Some(&timeout)))? > 0;
+        let is_writable = !can_poll
+            || rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(file, PollFlags::OUT)], Some(&timeout)))? > 0;
         cancellation.check_active()?;
         let has_progress = match parts.next_if(|_| is_writable) {
             Some(bytes) => file.write_all(bytes).map(|()| true)?,

@@ -189,3 +189,14 @@ async fn slow_reader_of_a_pipe_keeps_the_stream_that_is_written_to_it() {
     };
     join_all([100, 4096].map(copy_slowly)).await;
 }
+
+/// Neither file is ever reported as writable.
+#[tokio::test]
+async fn write_does_not_wait_for_a_device_or_the_read_end_of_a_pipe() {
+    let (reader, _writer) = std::io::pipe().unwrap();
+    let device = std::fs::File::options().write(true).open("/dev/random").unwrap();
+    for (file, is_valid) in [(OwnedFd::from(reader).into(), false), (device, true)] {
+        let write = ByteStream::from(vec![0]).write_to_file(file);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(20), write).await.unwrap().is_ok(), is_valid);
+    }
+}
