@@ -9,6 +9,7 @@ mod error;
 mod exit;
 mod fork;
 mod hosting;
+mod interrupt;
 mod logging;
 mod messages;
 mod node;
@@ -41,6 +42,7 @@ mod _native {
         exit::stop_other_threads,
         fork::{finish_fork_in_child, initialize_types},
         hosting::{Description, RequestQueue, set_builtin_interception},
+        interrupt::InterruptWatch,
         logging::open_log_socket,
         messages::{MessageReader, MessageWriter},
         node::{NativeNode, NodeKey, load_uri, save_uri},

@@ -18,6 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use crate::error::Error;
 use crate::exit::extract_path;
 use crate::fork::ProcessLocal;
+use crate::interrupt::{InterruptWatch, install_handler};
 use crate::operation::{NONE, Operation, yield_if_due};
 use crate::poll_slot::PollSlot;
 use crate::runtime::{ensure_runtime, spawn_task};
@@ -33,6 +34,7 @@ pub const CONSUMED: Error = Error::Usage("the stream was already sent, read, sav
 pub struct ByteStream {
     inner: PollSlot<tercet::ByteStream>,
     is_received: bool,
+    is_pipe: bool,
     upstream: Option<Upstream>,
     /// A chunk may have been read, so the rest is not the whole stream.
     is_read: AtomicBool,
@@ -55,6 +57,10 @@ impl ByteStream {
     }
 
     pub fn take_inner(&self) -> Result<tercet::ByteStream, Error> {
+        if self.is_pipe {
+            // `asyncio.run` may have replaced it since `from_file`. The caller has the GIL.
+            Python::attach(install_handler);
+        }
         self.inner.take()?.ok_or(CONSUMED)
     }
 
@@ -63,6 +69,7 @@ impl ByteStream {
             upstream: stream.find_upstream(),
             inner: PollSlot::new(stream),
             is_received: false,
+            is_pipe: false,
             is_read: false.into(),
             stop_consumer: OnceLock::new(),
         }
@@ -122,12 +129,17 @@ impl ByteStream {
     /// Opens a file as a stream. Its bytes do not pass through Python.
     #[staticmethod]
     fn from_file(py: Python<'_>, #[pyo3(from_py_with = extract_path)] path: PathBuf) -> Result<Self, Error> {
-        let open_file = || match File::open(&path)? {
-            file if file.metadata()?.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
-            file => Ok(file),
+        let open_file = || {
+            let file = File::open(&path)?;
+            match file.metadata()? {
+                metadata if metadata.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
+                metadata => Ok((file, !metadata.is_file())),
+            }
         };
-        let file = py.detach(open_file).map_err(|error| Error::from_file(&path, error))?;
-        Ok(Self::from_local(tercet::ByteStream::from_file(file)))
+        let (file, is_pipe) = py.detach(open_file).map_err(|error| Error::from_file(&path, error))?;
+        let stream = tercet::ByteStream::from_file(file);
+        let stream = if is_pipe { InterruptWatch::new(py).guard_end(stream) } else { stream };
+        Ok(Self { is_pipe, ..Self::from_local(stream) })
     }
 
     /// Returns a writer, and a stream of the bytes that are written to it.

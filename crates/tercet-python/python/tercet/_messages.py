@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import io
 import logging
 import threading
 import weakref
@@ -12,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from tercet._errors import ApplicationError, ForkedProcessError, format_exception
 from tercet._event_loop import get_driver
-from tercet._native import MessageReader, MessageWriter, Operation
+from tercet._native import InterruptWatch, MessageReader, MessageWriter, Operation
 
 T = TypeVar("T")
 
@@ -81,6 +82,8 @@ class _BlockingSource:
     def __init__(self, source: Iterator[object], writer: MessageWriter) -> None:
         self._source, self._writer = source, writer
         self._close_permit = threading.Lock()
+        is_pipe = isinstance(source, io.IOBase) and not source.seekable()
+        self._interrupt_watch = InterruptWatch() if is_pipe else None
 
     def start_threads(self) -> None:
         sender = threading.Thread(target=self._send_messages, name="tercet-source", daemon=True)
@@ -97,6 +100,8 @@ class _BlockingSource:
                 if generator is not None and generator.gi_frame is None:
                     return
                 if (message := next(self._source, _END)) is _END:
+                    if self._interrupt_watch and (reason := self._interrupt_watch.find_error()):
+                        return self._writer.abort(reason)
                     return self._writer.finish()
                 if not self._writer.send(message).wait():
                     return

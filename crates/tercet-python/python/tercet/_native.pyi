@@ -14,6 +14,7 @@ __all__ = [
     "Call",
     "Context",
     "Description",
+    "InterruptWatch",
     "MessageReader",
     "MessageWriter",
     "NativeNode",
@@ -184,6 +185,10 @@ def start_stall_detection() -> None: ...
 def stop_other_threads() -> None: ...
 def initialize_types() -> None: ...
 def finish_fork_in_child() -> dict[int, int]: ...
+
+@final
+class InterruptWatch:
+    def find_error(self) -> str | None: ...
 
 @final
 class Save(Operation[int]):

@@ -1,0 +1,53 @@
+"""Ctrl-C also ends the producer of a pipe, whose end must then not pass for that of the data."""
+
+import pytest
+
+from scripts import run_script
+
+STREAMS = {
+    "bytes": "tercet.ByteStream.from_file(f'/dev/fd/{reader}')",
+    "messages": "tercet.MessageStream(open(reader, 'rb'))",
+}
+
+
+@pytest.mark.parametrize("kind", STREAMS)
+def test_pipe_that_ends_after_an_interrupt_fails_its_stream(kind: str) -> None:
+    process = run_script(f"""
+        class Store:
+            @tercet.method
+            def put(self, data):
+                try:
+                    return b"".join(data).decode()
+                except tercet.StreamError as error:
+                    return "SIGINT" in str(error)
+
+        store = tercet.Node().connect(host.publish("store", host.host(Store()))).wait()
+        for is_interrupted in 2 * [True, False]:
+            if is_interrupted:
+                signal.signal(signal.SIGINT, signal.default_int_handler)
+            reader, writer = os.pipe()
+            call = store.put(data={STREAMS[kind]})
+            os.write(writer, b"data")
+            try:
+                if is_interrupted:
+                    signal.raise_signal(signal.SIGINT)
+            except KeyboardInterrupt:
+                print("KeyboardInterrupt")
+            os.close(writer)
+            print(call.wait())
+    """)
+    assert (process.stdout.split(), process.stderr) == (2 * ["KeyboardInterrupt", "True", "data"], "")
+
+
+@pytest.mark.parametrize(("action", "expected"), [("SIG_IGN", (0, "b'data'\n")), ("SIG_DFL", (-2, ""))])
+def test_stream_of_a_pipe_keeps_the_action_of_sigint(action: str, expected: tuple[int, str]) -> None:
+    process = run_script(f"""
+        signal.signal(signal.SIGINT, signal.{action})
+        reader, writer = os.pipe()
+        stream = {STREAMS["bytes"]}
+        os.write(writer, b"data")
+        signal.raise_signal(signal.SIGINT)
+        os.close(writer)
+        print(stream.read_all().wait())
+    """)
+    assert (process.returncode, process.stdout) == expected
