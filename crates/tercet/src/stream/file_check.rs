@@ -86,14 +86,27 @@ impl FileCheck {
 /// Also requires that `file` was read at least up to its initial end.
 fn is_unmodified_or_longer(mut file: &File, initial: Version) -> io::Result<bool> {
     let position = file.stream_position()?;
-    // A write changes the modification time before the length. It holds the inode's lock, which most file systems take to
-    // seek data, and XFS to read.
+    let is_valid = || {
+        let Version { length, modified_at, .. } = get_version(&file.metadata()?);
+        let is_unmodified = (length, modified_at) == (initial.length, initial.modified_at) && position >= length;
+        Ok(is_unmodified || (length > initial.length && (initial.length..=length).contains(&position)))
+    };
+    check_between_writes(is_valid, || wait_for_write(file, position))
+}
+
+/// An append changes the modification time before the length, so `is_valid` is false while the first one is under way.
+fn check_between_writes(
+    is_valid: impl Fn() -> io::Result<bool>,
+    wait_for_write: impl FnOnce() -> io::Result<()>,
+) -> io::Result<bool> {
+    Ok(is_valid()? || wait_for_write().and_then(|()| is_valid())?)
+}
+
+/// A write holds the inode's lock, which most file systems take to seek data, and XFS to read.
+fn wait_for_write(mut file: &File, position: u64) -> io::Result<()> {
     _ = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(position));
     file.seek(io::SeekFrom::Start(position))?;
-    file.read_at(&mut [0], 0)?;
-    let Version { length, modified_at, .. } = get_version(&file.metadata()?);
-    let is_unmodified = (length, modified_at) == (initial.length, initial.modified_at) && position >= length;
-    Ok(is_unmodified || (length > initial.length && (initial.length..=length).contains(&position)))
+    file.read_at(&mut [0], 0).map(drop)
 }
 
 /// Returns `None` if `file` ends inside `range`.
@@ -135,6 +148,8 @@ fn get_version(metadata: &Metadata) -> Version {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
 
     fn is_required_at_age(file: &File, age_seconds: u64) -> io::Result<bool> {
@@ -143,6 +158,20 @@ mod tests {
         let mut check = FileCheck::new(file, &metadata, 0, metadata.modified()? + Duration::from_secs(age_seconds));
         (0..2).for_each(|_| check.record_chunk(&[0]));
         Ok(check.is_required(&metadata))
+    }
+
+    #[test]
+    fn append_fails_no_check_whenever_it_begins() -> io::Result<()> {
+        for begin_step in 0..4 {
+            let (step, is_finished) = (Cell::new(0), Cell::new(false));
+            let has_begun = || step.replace(step.get() + 1) >= begin_step;
+            let wait_for_write = || {
+                is_finished.set(has_begun());
+                Ok(())
+            };
+            assert!(check_between_writes(|| Ok(!has_begun() || is_finished.get()), wait_for_write)?, "{begin_step}");
+        }
+        Ok(())
     }
 
     #[test]
