@@ -1,17 +1,22 @@
-# On a link whose delay varies, outgoing transfers get less than before (open)
+# On a link whose delay varies, outgoing transfers got less than before
 
-**Found by** the simulator's test of a varying delay, which required 8 Mbit/s of a link of 20 in one seed, and got 7.2.
+**Found by** the simulator's test of a varying delay, which requires 8 Mbit/s of a link of 20, and got 7.2. Unscheduled TCP gets about 10.
 
-| Code | Outgoing Mbit/s in ten seeds: mean (range) |
-|---|---|
-| 6794f40 | 9.1 (7.1–10.2) |
-| Before 75328e6 | 7.8 (7.0–8.4) |
-| 75328e6, which made the test fail | 8.0 (7.0–8.9) |
+**Cause.** Switching off each recent change of the scheduler showed that the [lower first rate](bug-slow-session.md) cost most. The earlier overload had hidden a limit: in the
+fallback, 512 KiB in flight let about three connections send, each of which is slow on a queue of 5 ms, and the rate followed their throughput.
 
-No call or gift failed in those runs, and incoming transfers kept about 10 Mbit/s. So an earlier change of the scheduler lowered the rate, and
-the test's one seed had passed by chance. The change was not identified.
+**Fix.** A sender's limit covers one second of its throughput, up to 1 MiB. The limit of each flow is unchanged, so more connections send.
 
-**Tried.** A longer wait for the dial in 75328e6 changed nothing on average, and one of its runs had six errors.
+| Design, in 30 to 60 seeds | Outgoing Mbit/s: mean (lowest) | Failed gifts |
+|---|---|---|
+| Before | 8.5 (7.1) | None |
+| The old first rate | 9.2 (7.9) | None, but it causes [timeouts on long paths](bug-slow-session.md) |
+| No fallback | 9.5 (8.4) | 6 |
+| Leaving the fallback only after two calm intervals | 7.9 (6.0) | None |
+| The larger limit in both directions | 9.0 (7.8) | 3 incoming |
+| Also keeping the throughput's history during a probe | 9.2 (7.9) | 7 incoming |
+| The larger limit for senders | 9.0 (7.7) | None outgoing |
 
-**Tests.** `varying_delay_fails_no_gift_on_a_full_link` is weaker until this is fixed: it requires 6.5 Mbit/s outgoing instead of 8.
-`varying_delay_leaves_most_of_the_unscheduled_rate` requires a mean of 8.8 in ten seeds, and is expected to fail.
+**Cost.** The median gift on that link takes 1.6 s instead of 1.4 s.
+
+**Tests.** `varying_delay_fails_no_gift_on_a_full_link` and `varying_delay_leaves_most_of_the_unscheduled_rate`.

@@ -70,7 +70,8 @@ impl Transfers {
     pub fn new(addresses: &[Address]) -> Self {
         let find_ip = |address: &Address| if let Address::Ip(address) = address { Some(address.ip()) } else { None };
         let localhost = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
-        Self { own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect(), ..Self::default() }
+        let schedulers = [Direction::Outgoing, Direction::Incoming].map(TransferScheduler::new);
+        Self { schedulers, own_addresses: addresses.iter().filter_map(find_ip).chain(localhost).collect() }
     }
 
     /// Creates the schedulers of another partition, which share the node's rates.

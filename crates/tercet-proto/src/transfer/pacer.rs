@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Direction;
 use super::base_delay::RecentDelays;
 use super::contention::Contention;
 use super::exemption::{EXEMPTION_AGE, EXEMPTION_INTERVAL, MAX_EXEMPTION_BURST};
@@ -33,13 +34,17 @@ const FALLBACK_HORIZON: Duration = Duration::from_millis(400);
 /// For this long, payloads that have used that up need grants. It doubles while that repeats.
 const PAYLOAD_PAUSE: Duration = Duration::from_secs(2);
 const MIN_FALLBACK_NODE_BYTES: usize = 512 * KIB;
-/// The flows that together may fill that limit. More would compete in the kernel with the connections of payloads.
+/// Up to this size, a sender's limit covers what the link delivers in the lifetime of a charge. A few connections cannot fill a link
+/// with a short queue, and the rate would follow them. Further incoming streams would delay the credit of payloads.
+const MAX_EXTENDED_NODE_BYTES: usize = MIB;
+/// The flows that together may fill the limit without that extension. More would compete in the kernel with the connections of payloads.
 const FALLBACK_FLOW_COUNT: usize = 3;
 /// In the fallback, payloads and long streams get at least this much at once, which is worth a connection.
 pub(super) const FALLBACK_GRANT_BYTES: usize = 64 * KIB;
 
 #[derive(Default)]
 pub(super) struct Pacer {
+    is_outgoing: bool,
     controller: RateController,
     /// When the bytes that were admitted so far will have passed the link.
     free_at: Time,
@@ -83,12 +88,19 @@ pub(super) struct Reservation {
 }
 
 impl Pacer {
+    pub fn new(direction: Direction) -> Self {
+        Self { is_outgoing: matches!(direction, Direction::Outgoing), ..Self::default() }
+    }
+
     pub fn status(&self) -> PacerStatus {
         let RateController { fallback, peak_round_trip, queue_depth, .. } = &self.controller;
         let (max_node_bytes, max_flow_bytes, charge_lifetime) = if fallback.is_active() {
             let window = fallback.min_rate * (FALLBACK_HORIZON + fallback.min_round_trip()).as_secs_f64();
             let window = (window as usize).max(MIN_FALLBACK_NODE_BYTES);
-            (window, window / FALLBACK_FLOW_COUNT, FALLBACK_CHARGE_LIFETIME)
+            let delivered_bytes = fallback.find_peak_throughput() * FALLBACK_CHARGE_LIFETIME.as_secs_f64();
+            let extended_window =
+                if self.is_outgoing { MAX_EXTENDED_NODE_BYTES.min(delivered_bytes as usize) } else { 0 };
+            (window.max(extended_window), window / FALLBACK_FLOW_COUNT, FALLBACK_CHARGE_LIFETIME)
         } else {
             let window = self.count_bytes((*peak_round_trip + MAX_BURST) * 6 / 5);
             (window, self.count_bytes(*queue_depth / 16), CHARGE_LIFETIME)

@@ -15,7 +15,7 @@ use super::flow::{Flow, MAX_SATURATION, Priority};
 use super::lengths::RecentLengths;
 use super::pacer::{FALLBACK_GRANT_BYTES, Pacer, PacerStatus, Reservation};
 use super::rate::Observations;
-use super::{MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
+use super::{Direction, MAX_UNSCHEDULED_BYTES, MIN_BULK_BYTES, Usage};
 use crate::Time;
 use crate::config::KIB;
 use crate::io::SessionKey;
@@ -225,6 +225,13 @@ impl TransferScheduler {
 
 /// The operations of the partition.
 impl TransferScheduler {
+    pub(super) fn new(direction: Direction) -> Self {
+        Self {
+            node: Arc::new(NodeState { pacer: Pacer::new(direction).into(), ..NodeState::default() }),
+            ..Self::default()
+        }
+    }
+
     pub(super) fn create_partition(&self, partition_index: u8) -> Self {
         Self { node: self.node.clone(), partition_index, ..Self::default() }
     }

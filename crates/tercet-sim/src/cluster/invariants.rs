@@ -221,14 +221,11 @@ fn short_pauses_leave_half_of_a_full_link() {
 
 #[test]
 fn varying_delay_fails_no_gift_on_a_full_link() {
-    let outcomes @ [outgoing, incoming] = &Load::new(10, create_link(20, 5, [12, 50])).run_both_directions();
-    assert_eq!(outgoing.error_count + incoming.error_count, 0, "{outcomes:?}");
-    assert!(outgoing.mbit_per_s >= 6.5 && incoming.mbit_per_s >= 8.0, "{outcomes:?}");
+    Load::new(10, create_link(20, 5, [12, 50])).assert_success(8.0);
 }
 
-/// A known bug (`journal/bug-varying-delay-rate.md`). Without any schedule, the simulated TCP gets about 10 Mbit/s of this link.
+/// Without any schedule, the simulated TCP gets about 10 Mbit/s of this link.
 #[test]
-#[should_panic(expected = "the mean outgoing rate is")]
 fn varying_delay_leaves_most_of_the_unscheduled_rate() {
     let rates = (0..10).map(|seed_offset| {
         let mut load = Load::new(10, create_link(20, 5, [12, 50]));
