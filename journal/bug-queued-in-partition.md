@@ -14,9 +14,18 @@ were then still lost for seconds, so each end also excuses the silence of a peer
 
 **Cost.** Each session with a queued transfer sends one more small message every 2 s.
 
-**Limit.** A transfer whose wait was never reported counts as active. It times out if the partition and the congestion after it together last its timeout.
-`queued_downloads_survive_a_partition_before_their_wait_is_reported` is expected to fail.
+**A partition before the first report.** In 40 of 240 simulated runs, with starts from 0 to 6 s, one of 40 downloads still failed. After the partition the link loses over half of its
+packets for seconds, and traces showed three causes.
+
+1. A report waited behind lost stream data for the retransmission timer, while pings were answered. Small overdue messages now accompany those answers (10 of 240).
+2. Delayed reports arrived together, and the oldest hid the longer waits of the others. A report can now extend the previous wait backward.
+3. A sender reported only while its own session made progress. It now also does while the node's link is full (3 of 240).
+
+A limit of 0.5 s on the backoff made it worse (9 of 240).
+
+**Limit.** A transfer still times out if neither data nor a report reaches its receiver for its whole timeout, as in those three runs.
 
 **Tests.** `keep_a_queued_stream_during_partitions_that_are_shorter_than_its_timeout`,
 `excuse_the_silence_of_a_peer_that_returns_only_for_a_stream_that_has_waited`, and the simulator's
-`queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout`.
+`queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout`,
+`queued_downloads_survive_a_partition_before_their_wait_is_reported` and `count_a_wait_whose_reports_arrive_together_after_a_partition`.

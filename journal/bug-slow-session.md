@@ -25,6 +25,9 @@ unsent bytes. A paced payload asks for a connection if lossy datagrams would nee
 | Ignoring long delays beside a recent short one | The rate rose 30% above the link's. Those delays are the only sign of TCP's losses. |
 
 **Open.** The fourth cause is rarer, but nothing replaces a connection that is merely slow. `calls_leave_a_connection_that_stays_slow` in the simulator is expected to fail.
+Closing a connection that delivered under four datagrams in a round trip for 2 s, while a payload waited, cut that test's failures in ten seeds from 261 to 132, but failed
+39 gifts on a link with a varying delay, which had had none. Without any connection to that peer, 71 still failed: datagrams repair one gap in a round trip, and are too slow on that
+link too. So the attempt was removed.
 
 **Cost.** Transfers on a fast, distant link start at 256 KB for each round trip.
 

@@ -18,6 +18,7 @@ pub(super) const DATA_OVERHEAD_BYTES: usize = MAX_CONTROL_PACKET_BYTES + 2 * MAX
 /// The kernel's limit for one batch of datagrams.
 const MAX_BATCH_BYTES: usize = 65_000;
 
+const MAX_REPEATED_MESSAGE_BYTES: usize = 512;
 const MAX_LOSSY_PAYLOAD_DURATION: Duration = Duration::from_millis(100);
 
 impl Link {
@@ -97,6 +98,16 @@ impl Link {
             || (capacity >= MAX_CONTROL_PACKET_BYTES && has_control_frame())
     }
 
+    /// Whether a few messages wait for the retransmission timer of streams. They accompany each ping and each answer to one, since
+    /// they may tell the peer why those streams make no progress.
+    fn has_blocked_messages(&self) -> bool {
+        self.recovery.has_overdue_data()
+            && self.sender.has_streams()
+            && (1..=MAX_REPEATED_MESSAGE_BYTES).contains(&self.sender.messages.backlog().unacknowledged)
+            && self.datagram.is_proven()
+            && !self.has_datagram_data()
+    }
+
     /// Whether the unsent bytes are a small reply whose loss the peer would notice.
     fn can_defer_ack(&self, datagram_bytes: usize) -> bool {
         let backlog = self.sender.messages.backlog();
@@ -163,9 +174,16 @@ impl Link {
         }
         // The datagram may end with `ImmediateAck`, or with an `Ack` and `DeferAck`.
         let data_end = frames_end - 1 - if defers_ack { MAX_FRAME_HEADER_BYTES } else { 0 };
+        let repeats_messages = self.has_blocked_messages();
+        if repeats_messages {
+            self.sender.messages.rewind(PathKind::Datagram);
+        }
         while buffer.len() + MAX_FRAME_HEADER_BYTES < data_end
-            && self.has_datagram_data()
-            && let Some(segment) = self.take_datagram_segment(data_end - buffer.len(), is_paced)
+            && let Some(segment) = match data_end - buffer.len() {
+                length if repeats_messages => self.sender.take_message_segment(PathKind::Datagram, length),
+                length if self.has_datagram_data() => self.take_datagram_segment(length, is_paced),
+                _ => None,
+            }
         {
             Frame::Data(segment).encode(buffer);
             buffer.extend_from_slice(self.sender.read(segment));

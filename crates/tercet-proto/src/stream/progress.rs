@@ -4,6 +4,7 @@
 //! both ends add its length to their timeouts, for up to `stream_queue_timeout`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::ChannelKey::{self, Recv, Send};
@@ -54,9 +55,25 @@ struct Channel {
     restarted_at: Time,
     /// The end of the waits that `restarted_at` includes.
     waited_until: Option<Time>,
+    /// The period before the latest wait. Delayed reports arrive together, so the next one can extend that wait into it.
+    uncounted_period: Range<Time>,
     /// Until its receiver first reads it, a stream is queued behind the other streams of its queue.
     is_started: bool,
     timer: Timer,
+}
+
+impl Channel {
+    /// Returns the length of the part of `wait` that was not counted before.
+    fn add_wait(&mut self, wait: Range<Time>) -> Duration {
+        let previous_end = self.waited_until.replace(wait.end).unwrap_or(Time::ZERO);
+        if previous_end < wait.start {
+            self.uncounted_period = previous_end..wait.start;
+            return wait.end - wait.start;
+        }
+        let Range { start, end } = self.uncounted_period;
+        self.uncounted_period.end = wait.start.clamp(start, end);
+        (wait.end - previous_end) + (end - self.uncounted_period.end)
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +90,7 @@ impl ProgressTracker {
             progress_at: now,
             restarted_at: now,
             waited_until: None,
+            uncounted_period: Time::ZERO..Time::ZERO,
             is_started: false,
             timer: Timer::default(),
         };
@@ -135,7 +153,7 @@ impl ProgressTracker {
         if let Some(channel) = self.channels.get_mut(&key)
             && let Some(queue) = self.queues.get_mut(&channel.terms.queue)
         {
-            let duration = channel.waited_until.replace(now).map_or(duration, |end| duration.min(now - end));
+            let duration = channel.add_wait(now.saturating_sub(duration)..now);
             let start =
                 if channel.is_started { channel.restarted_at } else { channel.restarted_at.max(queue.restarted_at) };
             channel.restarted_at = now.min(start + duration);

@@ -219,13 +219,15 @@ impl Senders {
     pub fn list_waiters(&mut self, context: &mut StreamContext) -> Vec<ChannelId> {
         let key = context.link.key();
         let is_queued = context.link.transfers().is_some_and(|transfers| transfers.is_queued(key));
+        let is_link_full = context.is_congested(Outgoing);
         let Some(link) = context.link.sender() else { return Vec::new() };
         let is_moving = std::mem::replace(&mut self.delivered_bytes, link.delivered_bytes()) != link.delivered_bytes();
         let mut ids = self.channels.list_ids();
         ids.retain(|&id| {
             let needs_room = self.writable_payloads.contains(&id)
                 || self.channels.get(id).is_some_and(|stream| stream.source == Source::Queued);
-            (needs_room && (is_queued || is_moving)) || (is_moving && link.channel_backlog(id).unacknowledged > 0)
+            let is_in_transit = link.channel_backlog(id).unacknowledged > 0;
+            (needs_room && is_queued) || ((needs_room || is_in_transit) && (is_link_full || is_moving))
         });
         ids
     }

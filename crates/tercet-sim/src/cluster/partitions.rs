@@ -107,9 +107,7 @@ fn queued_downloads_survive_a_partition_that_is_shorter_than_their_timeout() {
     [3, 4, 6, 8].into_iter().for_each(|start_seconds| assert_downloads_survive_partition(start_seconds * SECOND));
 }
 
-/// A known bug (`journal/bug-queued-in-partition.md`).
 #[test]
-#[should_panic(expected = "a download failed")]
 fn queued_downloads_survive_a_partition_before_their_wait_is_reported() {
     (5..=19).for_each(|index| assert_downloads_survive_partition(index * 100 * MILLISECOND));
 }

@@ -7,7 +7,8 @@ use super::scheduling::create_congested_pair;
 use super::support::{Pair, TIMEOUT};
 use crate::config::{KIB, MIB};
 use crate::memory::{Category, MemoryAccount, Quota};
-use crate::stream::PayloadKind;
+use crate::packet::ChannelId;
+use crate::stream::{PayloadKind, StreamFrame};
 use crate::transfer::Direction::{Incoming, Outgoing};
 use crate::transfer::tests::{create_keys, wait_for_grant};
 use crate::{Config, StreamError};
@@ -311,4 +312,21 @@ fn receive_arguments_while_arguments_to_the_same_peer_wait() {
 #[should_panic(expected = "arguments are waiting")]
 fn receive_arguments_that_do_not_fit_beside_those_to_the_same_peer() {
     exchange_arguments(400 * KIB);
+}
+
+#[test]
+fn count_a_wait_whose_reports_arrive_together_after_a_partition() {
+    let mut pair = Pair::new(&Config::default());
+    pair.open_stream(TIMEOUT);
+    pair.advance_time(25 * SECOND);
+    for duration in [2 * SECOND, 20 * SECOND, 20 * SECOND] {
+        for (side, is_sender) in [(&mut pair.sender, false), (&mut pair.receiver, true)] {
+            let frame = StreamFrame::Queued { first_channel: ChannelId(1), count: 1, is_sender, duration };
+            side.apply(|streams, context| streams.handle_frame(context, frame)).unwrap();
+        }
+    }
+    pair.advance_time(24 * SECOND);
+    assert_eq!(pair.receiver.errors, []);
+    pair.advance_time(SECOND);
+    assert_eq!(pair.receiver.errors, [StreamError::Timeout { timeout: TIMEOUT }]);
 }
