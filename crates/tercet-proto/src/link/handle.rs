@@ -206,6 +206,14 @@ impl LinkHandle<'_> {
         self.get().is_some_and(|link| link.compute_status(self.now()) != PeerStatus::Responsive)
     }
 
+    /// Whether the peer has acknowledged no message for `PROBE_INTERVAL` and two round trips, without a deferral.
+    #[inline]
+    pub fn has_overdue_messages(&self) -> bool {
+        let link = self.get().filter(|link| !link.recovery.is_ack_deferred);
+        link.and_then(Link::unacknowledged_since)
+            .is_some_and(|since| self.now() - since >= PROBE_INTERVAL + 2 * self.round_trip())
+    }
+
     /// Counts the unacknowledged bytes of the message channel.
     #[inline]
     pub fn count_message_bytes(&self) -> usize {

@@ -42,9 +42,9 @@ impl StreamContext<'_, '_> {
     }
 
     /// Returns how many bytes a transfer may take, of which `remaining_bytes` are left. If none, the session advances
-    /// again once it has an allowance. A suspect peer would waste the share of others; its session advances once it answers.
+    /// again once it has an allowance.
     pub(super) fn poll_allowance(&mut self, direction: Direction, remaining_bytes: Option<u64>) -> usize {
-        if self.link.is_suspect() && self.is_contended(direction) {
+        if self.would_waste_allowance(direction) {
             return 0;
         }
         self.update_scheduler(direction, |scheduler, now, key| scheduler.poll_allowance(now, key, remaining_bytes))
@@ -72,7 +72,7 @@ impl StreamContext<'_, '_> {
         demand: usize,
         remaining_bytes: usize,
     ) -> usize {
-        if self.link.is_suspect() && self.is_contended(direction) {
+        if self.would_waste_allowance(direction) {
             return 0;
         }
         let has_own_share =
@@ -81,6 +81,12 @@ impl StreamContext<'_, '_> {
         let rank =
             if has_own_share == Some(true) { Some(remaining_bytes as u64) } else { rank_payload(remaining_bytes) };
         self.take_allowance(direction, demand, rank)
+    }
+
+    /// A suspect peer would waste the share of others, and so would one that receives nothing. Its session advances once it
+    /// answers.
+    fn would_waste_allowance(&mut self, direction: Direction) -> bool {
+        (self.link.is_suspect() || self.link.has_overdue_messages()) && self.is_contended(direction)
     }
 
     pub(super) fn is_contended(&mut self, direction: Direction) -> bool {

@@ -33,6 +33,8 @@ struct Machine {
     /// From the machine and toward it, if its link has a rate.
     queues: Option<[Queue; 2]>,
     isolated_until: Instant,
+    /// Until then only the packets toward the machine are lost.
+    unreachable_until: Instant,
     max_window_segments: usize,
     port: Weak<Mutex<Port>>,
 }
@@ -48,6 +50,7 @@ impl Network {
             link,
             queues: link.bottleneck.map(|bottleneck| [bottleneck; 2].map(Queue::new)),
             isolated_until: Instant::now(),
+            unreachable_until: Instant::now(),
             max_window_segments: usize::MAX,
             port: Weak::new(),
         };
@@ -75,6 +78,11 @@ impl Network {
         self.machines[node].isolated_until = Instant::now() + duration;
     }
 
+    #[cfg(test)]
+    pub fn block_incoming_packets(&mut self, node: usize, duration: Duration) {
+        self.machines[node].unreachable_until = Instant::now() + duration;
+    }
+
     /// Models connections whose congestion control has settled on a low rate.
     #[cfg(test)]
     pub fn limit_tcp_window(&mut self, node: usize, segment_count: usize) {
@@ -88,7 +96,7 @@ impl Network {
     /// An isolation delays a TCP segment, since the kernel retransmits it.
     pub fn compute_arrival_time(&self, nodes: [usize; 2]) -> Instant {
         let [first, second] = nodes.map(|node| &self.machines[node]);
-        Instant::now().max(first.isolated_until).max(second.isolated_until)
+        Instant::now().max(first.isolated_until).max(second.isolated_until).max(second.unreachable_until)
             + first.link.latency.max(second.link.latency)
     }
 
@@ -123,6 +131,9 @@ impl Network {
     ) -> Option<(Instant, DatagramError)> {
         let (nodes, now) = ([sender, find_node(destination)], Instant::now());
         let (error_time, mut extra_delay) = (now + 2 * (self.compute_arrival_time(nodes) - now), Duration::ZERO);
+        if now < self.machines[nodes[1]].unreachable_until {
+            return None;
+        }
         for Machine { link, isolated_until, .. } in nodes.map(|node| &self.machines[node]) {
             if now < *isolated_until || link.firewall == Firewall::DropsUdp || self.random.draw_bool(link.loss) {
                 return None;

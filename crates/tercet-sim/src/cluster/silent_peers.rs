@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
+use super::Process;
 use super::tests::{run_simulation, start_nodes};
 use crate::content::slice_content;
 use crate::workload::{Bottleneck, Plan, Scale, Scenario};
@@ -24,9 +25,9 @@ impl Store for Host {
     async fn append(&self, _: Bytes) {}
 }
 
-/// Returns how long a call of 2 MB takes between node 0 and node 1, 4 s after its other peers have stopped. Those have
-/// had calls of `peer_bytes` under way for 200 ms.
-fn measure_healthy_call(is_incoming: bool, peer_bytes: usize) -> Duration {
+/// Returns how long a call of 2 MB takes between node 0 and node 1, 4 s after its other peers have got a fault from
+/// `start_fault`. Those have had calls of `peer_bytes` under way for 200 ms.
+fn measure_healthy_call(is_incoming: bool, peer_bytes: usize, start_fault: fn(usize, &Process)) -> Duration {
     let mut plan =
         Plan::generate(Scenario::Stampede, 0, Scale { worker_count: PEER_COUNT, duration: SECOND, rate_factor: 1 });
     plan.nodes[0].link.latency = 5 * MILLISECOND;
@@ -41,7 +42,7 @@ fn measure_healthy_call(is_incoming: bool, peer_bytes: usize) -> Duration {
         }
         let _calls = Vec::from_iter(stores[1..].iter().map(|store| store.append(slice_content(0, peer_bytes))));
         sleep(200 * MILLISECOND).await;
-        processes[2..].iter().for_each(|process| process.pause(100 * SECOND));
+        processes.iter().enumerate().skip(2).for_each(|(index, process)| start_fault(index, process));
         sleep(4 * SECOND).await;
         let start = Instant::now();
         stores[0].append(slice_content(0, 1_000_000).repeat(2).into()).await.unwrap();
@@ -49,10 +50,21 @@ fn measure_healthy_call(is_incoming: bool, peer_bytes: usize) -> Duration {
     })
 }
 
-#[test]
-fn peers_that_stop_during_large_calls_do_not_delay_a_healthy_one() {
+#[track_caller]
+fn assert_healthy_call_is_prompt(start_fault: fn(usize, &Process)) {
     for is_incoming in [true, false] {
-        let [baseline, duration] = [0, 1_000_000].map(|peer_bytes| measure_healthy_call(is_incoming, peer_bytes));
+        let [baseline, duration] =
+            [0, 1_000_000].map(|peer_bytes| measure_healthy_call(is_incoming, peer_bytes, start_fault));
         assert!(duration < 2 * baseline, "is_incoming={is_incoming}: {duration:?} instead of {baseline:?}");
     }
+}
+
+#[test]
+fn peers_that_stop_during_large_calls_do_not_delay_a_healthy_one() {
+    assert_healthy_call_is_prompt(|_, process| process.pause(100 * SECOND));
+}
+
+#[test]
+fn peers_that_receive_nothing_during_large_calls_do_not_delay_a_healthy_one() {
+    assert_healthy_call_is_prompt(|index, process| process.network.lock().block_incoming_packets(index, 100 * SECOND));
 }
