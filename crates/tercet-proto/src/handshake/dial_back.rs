@@ -14,7 +14,7 @@ pub(crate) fn encode_dial_back(session: SessionId, host: NodeId) -> Vec<u8> {
 }
 
 pub(crate) struct DialBack {
-    /// The host's other session has a connection, so the host is alive even if all of its addresses refuse.
+    /// The host's other session has a connection or expects one, so it may be alive even if all of its addresses refuse.
     pub is_host_connected: bool,
     pub(super) connection: Option<ConnectionId>,
     /// The first request waits until then, unless the host's addresses have failed.

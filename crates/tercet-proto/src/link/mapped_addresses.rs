@@ -14,7 +14,7 @@ use slotmap::KeyData;
 
 use crate::address::MAX_ADDRESSES;
 use crate::io::SessionKey;
-use crate::{Address, NodeId};
+use crate::{Address, NodeId, Time};
 
 /// How the peer of one session reaches this node.
 #[derive(Clone, Copy)]
@@ -23,6 +23,9 @@ pub(super) struct Route {
     pub has_connection: bool,
     /// The peer has started the session, and so knows where to dial this node.
     pub is_peer_initiator: bool,
+    /// Only a connection that the peer dials can reach it, so nothing shows whether it is alive until then.
+    pub depends_on_peer_dial: bool,
+    pub changed_at: Time,
 }
 
 /// The prefix of the peer's node ID, the partition and the session.
@@ -46,13 +49,14 @@ impl MappedAddresses {
         addresses
     }
 
-    /// Returns a session that can ask `peer` to dial, and whether it has a connection. It prefers one that has.
+    /// Returns a session that can ask `peer` to dial, and whether it has or expects a connection. It prefers the latest
+    /// connection, since earlier ones may belong to a process that has ended.
     pub fn find_session(&self, peer: NodeId) -> Option<(bool, u8, SessionKey)> {
         let entries = self.lock_addresses();
-        let (&(_, partition, key), route) = entries
-            .range(create_range(peer))
-            .max_by_key(|(_, route)| (route.has_connection, route.is_peer_initiator))?;
-        Some((route.has_connection, partition, key))
+        let (&(_, partition, key), route) = entries.range(create_range(peer)).max_by_key(|(_, route)| {
+            (route.has_connection, route.has_connection || route.is_peer_initiator, route.changed_at)
+        })?;
+        Some((route.has_connection || route.depends_on_peer_dial, partition, key))
     }
 
     pub(super) fn insert_route(&self, peer: NodeId, partition: u8, session: SessionKey, route: Route) {
@@ -70,4 +74,29 @@ impl MappedAddresses {
 
 fn create_range(peer: NodeId) -> RangeInclusive<RouteKey> {
     (peer.prefix(), 0, KeyData::from_ffi(0).into())..=(peer.prefix(), u8::MAX, KeyData::from_ffi(u64::MAX).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::NodeKey;
+
+    #[test]
+    fn request_a_dial_in_the_session_with_the_latest_connection() {
+        let (peer, key) = (NodeKey::from_bytes([1; 32]).id(), SessionKey::default());
+        let addresses = MappedAddresses::default();
+        for (partition, seconds, has_connection) in [(0, 1, true), (1, 3, true), (2, 2, true), (3, 4, false)] {
+            let route = Route {
+                datagram_address: None,
+                has_connection,
+                is_peer_initiator: true,
+                depends_on_peer_dial: true,
+                changed_at: Time::ZERO + Duration::from_secs(seconds),
+            };
+            addresses.insert_route(peer, partition, key, route);
+        }
+        assert_eq!(addresses.find_session(peer), Some((true, 1, key)));
+    }
 }

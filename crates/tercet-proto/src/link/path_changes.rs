@@ -142,8 +142,13 @@ impl Link {
     pub(super) fn share_address(&self, transport: &Transport) {
         if !self.is_directly_reachable {
             let datagram_address = self.datagram.address().filter(|_| !self.is_initiator || self.datagram.is_working());
-            let (has_connection, is_peer_initiator) = (self.connection.is_validated(), !self.is_initiator);
-            let route = Route { datagram_address, has_connection, is_peer_initiator };
+            let route = Route {
+                datagram_address,
+                has_connection: self.connection.is_validated(),
+                is_peer_initiator: !self.is_initiator,
+                depends_on_peer_dial: !self.datagram.is_working() && self.connection.address.is_none(),
+                changed_at: transport.now,
+            };
             transport.shared.mapped_addresses.insert_route(
                 self.node_id,
                 transport.handshakes.partition_index,

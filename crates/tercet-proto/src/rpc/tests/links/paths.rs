@@ -4,7 +4,7 @@ use super::network::{CLIENT, Firewall, HOST, Network};
 use crate::config::{KIB, MIB};
 use crate::io::SessionKey;
 use crate::packet::ChannelId;
-use crate::{Config, SessionError};
+use crate::{Config, Paths, SessionError};
 
 #[test]
 fn send_slow_and_short_streams_without_a_connection() {
@@ -263,4 +263,21 @@ fn send_bulk_data_in_datagrams_while_a_dial_is_overdue() {
         let elapsed_ms = network.run_until(|network| network.nodes[receiver].stream_bytes == MIB);
         assert!(elapsed_ms < 500, "sender={sender} elapsed_ms={elapsed_ms}");
     }
+}
+
+#[test]
+fn wait_for_the_dial_of_an_undialable_host_whose_connection_was_lost() {
+    let config = Config { paths: Paths::TcpOnly, ..Config::default() };
+    let mut network = Network::create_star(&config, 0);
+    network.add_node(&config, false);
+    network.connect(CLIENT, HOST);
+    network.run_for(50);
+    network.nodes[CLIENT].is_paused = true;
+    network.close_connections();
+    network.run_for(50);
+    network.connect_at(HOST, CLIENT, &[]);
+    network.run_for(9000);
+    assert_eq!(network.nodes[HOST].errors, []);
+    network.run_for(1100);
+    assert!(matches!(network.nodes[HOST].errors[..], [SessionError::HandshakeTimeout { .. }]));
 }
