@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use tercet::{ByteStream, Node};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Process;
 use super::tests::{create_stream, run_simulation, start_nodes};
+use super::{Network, Process};
 use crate::content::slice_content;
 use crate::random::Random;
 use crate::workload::{Bottleneck, LinkSettings, Plan, Scale, Scenario};
@@ -147,7 +148,15 @@ impl Load {
 
     /// Returns the nodes, and for each but the center the center's reference to its store and the bytes that it has received.
     async fn connect_center(&self) -> (Vec<Node>, Vec<StoreRef>, Vec<Arc<AtomicUsize>>) {
-        let (nodes, _) = start_nodes(&self.plan, self.plan.nodes.len()).await;
+        self.connect_center_after(|_| ()).await
+    }
+
+    async fn connect_center_after(
+        &self,
+        change_network: impl FnOnce(&mut Network),
+    ) -> (Vec<Node>, Vec<StoreRef>, Vec<Arc<AtomicUsize>>) {
+        let (nodes, processes) = start_nodes(&self.plan, self.plan.nodes.len()).await;
+        change_network(&mut processes[CENTER].network.lock());
         let (mut stores, mut byte_counts) = (Vec::new(), Vec::new());
         for node in &nodes[RECIPIENT..] {
             let byte_count = Arc::<AtomicUsize>::default();
@@ -335,4 +344,50 @@ fn long_transfer_that_joins_slow_peers_leaves_the_link_to_a_short_one() {
         start.elapsed()
     });
     assert!(duration < 1000 * MILLISECOND, "duration={duration:?}");
+}
+
+/// Starts uploads of `slow_bytes` to the nodes from `first_slow_node` on, and later some of 10 MB in all to the other peers.
+fn assert_fast_peers_are_prompt(
+    mut load: Load,
+    first_slow_node: usize,
+    slow_bytes: u64,
+    change_network: impl Fn(&mut Network, usize),
+) {
+    load.plan.nodes[CENTER].link.latency = 5 * MILLISECOND;
+    let slow_nodes = first_slow_node..load.plan.nodes.len();
+    let result = run_simulation(async {
+        let (_nodes, stores, _) =
+            load.connect_center_after(|network| slow_nodes.for_each(|node| change_network(network, node))).await;
+        let (fast_stores, slow_stores) = stores.split_at(first_slow_node - RECIPIENT);
+        let _slow_uploads = Vec::from_iter(slow_stores.iter().map(|store| store.upload(create_stream(slow_bytes))));
+        sleep(Duration::from_secs(4)).await;
+        let length = 10_000_000 / fast_stores.len() as u64;
+        timeout(
+            Duration::from_secs(5),
+            try_join_all(fast_stores.iter().map(|store| store.upload(create_stream(length)))),
+        )
+        .await
+    });
+    result.expect("slow peers have delayed fast ones").unwrap();
+}
+
+/// See `journal/bug-remote-bottleneck.md`.
+#[test]
+#[should_panic(expected = "slow peers have delayed fast ones")]
+fn long_transfer_to_a_fast_peer_passes_those_to_a_slow_site() {
+    let mut load = Load::new(60, create_link(200, 30, [0, 0]));
+    load.plan.nodes[RECIPIENT + 1].link.bottleneck = create_link(16, 50, [0, 0]);
+    assert_fast_peers_are_prompt(load, RECIPIENT + 1, 1_500_000, |network, node| {
+        network.share_link(node, RECIPIENT + 1)
+    });
+}
+
+/// See `journal/bug-remote-bottleneck.md`. The simulated TCP has no random loss, so a small window stands for it.
+#[test]
+#[should_panic(expected = "slow peers have delayed fast ones")]
+fn transfers_to_healthy_peers_pass_those_on_a_lossy_path() {
+    let mut load = Load::new(169, create_link(80, 30, [0, 0]));
+    let first_slow_node = RECIPIENT + 20;
+    load.plan.nodes[first_slow_node..].iter_mut().for_each(|node| node.link.loss = 0.2);
+    assert_fast_peers_are_prompt(load, first_slow_node, 300_000, |network, node| network.limit_tcp_window(node, 1));
 }

@@ -32,6 +32,8 @@ struct Machine {
     link: LinkSettings,
     /// From the machine and toward it, if its link has a rate.
     queues: Option<[Queue; 2]>,
+    /// The machine whose `queues` its packets pass.
+    gateway: usize,
     isolated_until: Instant,
     /// Until then only the packets toward the machine are lost.
     unreachable_until: Instant,
@@ -46,7 +48,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(plan: &Plan) -> Self {
-        let create_machine = |link: LinkSettings| Machine {
+        let create_machine = |gateway, link: LinkSettings| Machine {
+            gateway,
             link,
             queues: link.bottleneck.map(|bottleneck| [bottleneck; 2].map(Queue::new)),
             isolated_until: Instant::now(),
@@ -55,7 +58,7 @@ impl Network {
             port: Weak::new(),
         };
         Self {
-            machines: plan.nodes.iter().map(|node| create_machine(node.link)).collect(),
+            machines: plan.nodes.iter().enumerate().map(|(index, node)| create_machine(index, node.link)).collect(),
             random: Random::new(!plan.seed),
         }
     }
@@ -83,6 +86,12 @@ impl Network {
         self.machines[node].unreachable_until = Instant::now() + duration;
     }
 
+    /// Puts `node` behind the link of `gateway`.
+    #[cfg(test)]
+    pub fn share_link(&mut self, node: usize, gateway: usize) {
+        self.machines[node].gateway = gateway;
+    }
+
     /// Models connections whose congestion control has settled on a low rate.
     #[cfg(test)]
     pub fn limit_tcp_window(&mut self, node: usize, segment_count: usize) {
@@ -101,14 +110,15 @@ impl Network {
     }
 
     pub fn has_bottleneck(&self, nodes: [usize; 2]) -> bool {
-        nodes.iter().any(|&node| self.machines[node].queues.is_some())
+        nodes.iter().any(|&node| self.machines[self.machines[node].gateway].queues.is_some())
     }
 
     /// Returns the arrival time of an IP packet from the first of `nodes` to the second, or `None` if a queue drops it.
     pub fn transmit_packet(&mut self, nodes: [usize; 2], byte_count: usize) -> Option<Instant> {
         let mut arrival_time = self.compute_arrival_time(nodes);
         for (direction, node) in nodes.into_iter().enumerate() {
-            if let Some(queues) = &mut self.machines[node].queues {
+            let gateway = self.machines[node].gateway;
+            if let Some(queues) = &mut self.machines[gateway].queues {
                 arrival_time += queues[direction].transmit_packet(byte_count, &mut self.random)?;
             }
         }
