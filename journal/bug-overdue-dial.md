@@ -2,7 +2,7 @@
 
 **Found by** the simulator's stampede seed 104, in which one transfer ended 0.7 s after all others.
 
-**Cause.** Bulk data waited for its dial, and the kernel repeats a lost SYN only after a second. That this was the seed's cause is inferred from its timing.
+**Cause.** Bulk data waited for its dial, and the kernel repeats a lost SYN only after a second. In that seed exactly one SYN was lost, and it was that of the late transfer's node.
 
 **Fix.** After 200 ms and four round trips, the data uses datagrams until the connection opens.
 
