@@ -11,4 +11,5 @@
   which is blind to a change of a block that ends in its own CRC. A second read of every file, which doubles the disk reads of a large one.
 - **Cost:** A hash of every file, and a second read of a new, renamed or growing one.
 - **Test:** `tests/api/files.rs`: `change_of_any_byte_that_was_read_fails_a_stream_whatever_the_metadata_shows`,
-  `link_mode_removal_and_append_fail_no_stream`, `slow_second_read_of_a_renamed_file_does_not_time_out`.
+  `link_mode_removal_and_append_fail_no_stream`, `slow_second_read_of_a_renamed_file_does_not_time_out`;
+  `tests/isolation/streams.rs`: `second_reads_of_files_keep_no_buffers_between_their_jobs`.

@@ -15,6 +15,8 @@ use super::relay::record_source_progress;
 
 /// One job of the blocking pool reads this much.
 const STEP_BYTES: u64 = 1024 * 1024;
+/// No account includes this buffer, so it exists only while its job runs.
+const BUFFER_BYTES: usize = 64 * 1024;
 /// A write this soon after a change can leave the times of a file as they are: their resolution can be 2 s, and a mapped page
 /// takes writes without a fault until its writeback, which is due after 30 s by default.
 const MIN_STABLE_AGE: Duration = Duration::from_secs(300);
@@ -111,17 +113,20 @@ fn wait_for_write(mut file: &File, position: u64) -> io::Result<()> {
 
 /// Returns `None` if `file` ends inside `range`.
 async fn hash_range(file: Arc<File>, range: Range<u64>) -> io::Result<Option<u64>> {
-    let (mut hasher, mut buffer) = (XxHash3_64::new(), Vec::new());
+    let mut hasher = XxHash3_64::new();
     for offset in range.clone().step_by(STEP_BYTES as usize) {
         record_source_progress();
-        let (file, length) = (file.clone(), STEP_BYTES.min(range.end - offset) as usize);
+        let (file, end) = (file.clone(), range.end.min(offset + STEP_BYTES));
         let step = run_job(move |_| {
-            buffer.resize(length, 0);
-            file.read_exact_at(&mut buffer, offset)?;
-            hasher.write(&buffer);
-            Ok((hasher, buffer))
+            let mut buffer = vec![0; BUFFER_BYTES];
+            for offset in (offset..end).step_by(BUFFER_BYTES) {
+                let bytes = &mut buffer[..BUFFER_BYTES.min((end - offset) as usize)];
+                file.read_exact_at(bytes, offset)?;
+                hasher.write(bytes);
+            }
+            Ok(hasher)
         });
-        (hasher, buffer) = match step.await {
+        hasher = match step.await {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
             result => result?,
         };

@@ -109,3 +109,18 @@ fn quiet_stream_without_a_timeout_outlasts_the_defaults_of_both_nodes() {
         assert_eq!(upload.await, Ok(Ok(8)));
     });
 }
+
+#[test]
+fn second_reads_of_files_keep_no_buffers_between_their_jobs() {
+    run_alone(async {
+        let (host, file) = (Peer::start(Config::default()).await, tempfile::NamedTempFile::new().unwrap());
+        file.as_file().set_len(2 * MIB as u64).unwrap();
+        let mut streams = Vec::new();
+        for _ in 0..48 {
+            streams.push(ByteStream::open(&file).await.unwrap());
+            streams.last_mut().unwrap().read_exact(&mut vec![0; 2 * MIB]).await.unwrap();
+        }
+        let (ends, peaks) = host.measure_peaks(try_join_all(streams.iter_mut().map(ByteStream::chunk))).await;
+        assert!(ends.unwrap().iter().all(Option::is_none) && peaks.heap_growth < 6 * MIB, "{peaks:?}");
+    });
+}
