@@ -18,6 +18,10 @@ shard would have to remember that gateway's list across a restore.
 **Cost.** A shard that is down for over 3 s fails every cache lookup and every search for an absent blob, not three in N. That is no change
 for the default of three shards, and a large build failed before too. A restarted shard delays writes for 3 s. Each gateway calls each shard once a second.
 
+At first every restart had that delay, and `check-bazel.sh --faults` needed 118 restarts for 453 actions instead of 13 for 378. With three shards no file is
+misplaced, so a shard now waits only if a file records that it has served a longer list. A shard that is restored from a backup without that
+file, and started within 3 s of its end, does not wait.
+
 **Tests.** `client_that_is_cut_off_from_a_shard_does_not_deny_what_a_client_with_a_shorter_list_stores_there`,
 `client_that_is_cut_off_from_the_last_copy_of_a_replacement_does_not_return_the_old_record` and
 `shard_confirms_no_misplaced_file_during_the_lease_of_a_silent_subscriber`.

@@ -11,7 +11,11 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use crate::{BuildError, Result, placement::is_candidate, store::Store};
+use crate::{
+    BuildError, Result,
+    placement::{CANDIDATE_COUNT, is_candidate},
+    store::Store,
+};
 
 /// The number of distinct fingerprints. A search asks about one more shard for this many misplaced files.
 pub const FINGERPRINT_COUNT: u32 = 1 << 20;
@@ -71,9 +75,8 @@ struct Queue {
 }
 
 impl Subscribers {
-    /// `is_restart` is false only if no earlier process has had the shard's key.
-    pub fn new(is_restart: bool) -> Self {
-        let delay = if is_restart { LEASE_DURATION } else { Duration::ZERO };
+    pub fn new(store: &Store) -> Self {
+        let delay = if store.may_have_granted_leases() { LEASE_DURATION } else { Duration::ZERO };
         Self { entries: Arc::default(), previous_lease_end: Instant::now() + delay }
     }
 
@@ -138,6 +141,10 @@ impl Subscription for StoreSubscription {
         let report_time = queue.borrow().report_time;
         let find_fingerprints = async {
             let Some(time) = report_time else {
+                // In a shorter list no file is misplaced, so the next process need not wait for this lease.
+                if subscriber.shard_ids.len() > CANDIDATE_COUNT {
+                    self.store.create_lease_marker().await?;
+                }
                 let select_file = move |hash| subscriber.is_misplaced(&hash).then(|| compute_fingerprint(&hash));
                 return self.store.scan_files(select_file).await;
             };

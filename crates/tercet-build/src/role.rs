@@ -106,14 +106,10 @@ impl Role {
     pub async fn serve(self) -> Result<()> {
         match self {
             Self::Shard(options) => {
-                let is_first_start = matches!(options.directory.join(KEY_FILE).try_exists(), Ok(false));
                 options
                     .serve_object(|node| {
                         record_shard();
-                        let mut shard = DiskShard::open(&options.directory)?;
-                        if is_first_start {
-                            shard.skip_start_delay();
-                        }
+                        let shard = DiskShard::open(&options.directory)?;
                         shard.spawn_disk_monitor(node.clone());
                         Ok(ShardRef::new(node, shard))
                     })

@@ -92,18 +92,8 @@ struct JobState {
 impl DiskShard {
     /// Opens or creates the shard in `directory`. It confirms no write until the leases of a previous process have ended.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let retention_budget = Arc::new(Semaphore::new(MAX_RETAINED_BYTES));
-        Ok(Self {
-            store: Store::open(directory)?,
-            subscribers: Subscribers::new(true),
-            jobs: Mutex::default(),
-            retention_budget,
-        })
-    }
-
-    /// Confirms writes from the start. That is correct only if no earlier process has had the node's key.
-    pub(crate) fn skip_start_delay(&mut self) {
-        self.subscribers = Subscribers::new(false);
+        let (store, retention_budget) = (Store::open(directory)?, Arc::new(Semaphore::new(MAX_RETAINED_BYTES)));
+        Ok(Self { subscribers: Subscribers::new(&store), store, jobs: Mutex::default(), retention_budget })
     }
 
     /// Starts a task that fails the health check of `node` while the disk cannot store blobs.

@@ -28,6 +28,8 @@ const UPLOAD_PREFIX: &str = "upload-";
 const UPLOAD_SUFFIX_LENGTH: usize = 6;
 const SHA256_PREFIX: &str = "sha256-";
 const RECORD_EXTENSION: &str = "record";
+/// An empty file that exists once the shard has granted a lease on its misplaced files.
+const LEASE_MARKER_FILE: &str = "node.leases";
 
 /// Runs all writes. On a stalled disk they block its threads, and leave those of the reads.
 static WRITE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("the runtime for writes starts"));
@@ -94,6 +96,22 @@ impl Store {
     /// Fails unless the disk can take `size` more bytes.
     pub async fn check_space(&self, size: u64) -> Result<()> {
         self.abandon_if_stalled(check_disk(self.directory.clone(), size)).await
+    }
+
+    /// Returns false only if [`Self::create_lease_marker`] has never succeeded in this directory.
+    pub fn may_have_granted_leases(&self) -> bool {
+        self.directory.path.join(LEASE_MARKER_FILE).try_exists().unwrap_or(true)
+    }
+
+    /// Creates [`LEASE_MARKER_FILE`] durably. If it exists, this also succeeds on a disk that takes no writes.
+    pub async fn create_lease_marker(&self) -> Result<()> {
+        let (store, path) = (self.clone(), self.directory.path.join(LEASE_MARKER_FILE));
+        let marker_path = path.clone();
+        if self.access_files(move || Ok(marker_path.try_exists()?)).await? {
+            return Ok(());
+        }
+        let create_content = |_: &File| Ok(tercet::Bytes::new().into());
+        self.abandon_if_stalled(async move { store.write_file(path, create_content, |_| Ok(true)).await }).await
     }
 
     /// Returns those of `digests` that are stored durably.
