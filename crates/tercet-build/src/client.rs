@@ -290,13 +290,12 @@ impl Client {
         digest: Digest,
         write: impl Fn((NodeId, ShardRef)) -> F,
     ) -> Result<T> {
+        let refusing_ids = Mutex::new(HashSet::new());
         let try_shards = || async {
-            let mut refusing_ids = HashSet::new();
             loop {
-                let (id, shard) = self.shards.choose_by_digest(digest)?;
-                let has_failed = self.shards.has_failed(id);
+                let (id, shard) = self.shards.choose_by_digest(digest, &refusing_ids.lock())?;
                 match write((id, shard)).await {
-                    Err(BuildError::Io(_)) if !has_failed && refusing_ids.insert(id) => {}
+                    Err(BuildError::Io(_)) if refusing_ids.lock().insert(id) => {}
                     result => return result,
                 }
             }

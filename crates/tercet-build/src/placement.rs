@@ -4,7 +4,7 @@
 //! first of them is its home. A shard whose disk refuses it is skipped. Nothing is moved when shards join.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
@@ -143,14 +143,15 @@ impl<R: Remote> MemberChooser<R> {
         self.find_failure_end(id).is_some()
     }
 
-    /// Returns the shard that should store the blob `digest`. If all have failed, it is the candidate that failed first.
-    pub fn choose_by_digest(&self, digest: Digest) -> Result<(NodeId, R)> {
+    /// Returns the shard that should store the blob `digest`. If all have failed, it is the one that failed first.
+    ///
+    /// `refusing_ids` come last. Any other can have failed for a larger blob.
+    pub fn choose_by_digest(&self, digest: Digest, refusing_ids: &HashSet<NodeId>) -> Result<(NodeId, R)> {
         self.check_list()?;
-        let ids = self.list_destinations(digest).into_iter().enumerate();
-        let ids = ids.filter(|&(rank, id)| self.has_joined(id) && (rank < CANDIDATE_COUNT || !self.has_failed(id)));
-        let shards = ids.filter_map(|(_, id)| Some((id, get_member(&self.members, id).ok()?)));
+        let ids = self.list_destinations(digest).into_iter().filter(|&id| self.has_joined(id));
+        let shards = ids.filter_map(|id| Some((id, get_member(&self.members, id).ok()?)));
         let describe_error = || BuildError::Unavailable(format!("no shard that can store {digest} is healthy"));
-        shards.min_by_key(|(id, _)| self.find_failure_end(*id)).ok_or_else(describe_error)
+        shards.min_by_key(|(id, _)| (refusing_ids.contains(id), self.find_failure_end(*id))).ok_or_else(describe_error)
     }
 
     /// Returns a member with a low load. It also avoids `avoided_ids`, unless no other is left.

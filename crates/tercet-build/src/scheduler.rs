@@ -1,7 +1,7 @@
 //! The scheduler: the giver of the references that are handed off. No blob passes through it.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
@@ -217,7 +217,7 @@ impl Giver for Attempt {
     async fn give_homes(&self, digests: Vec<Digest>) -> Result<Vec<(Gift<ShardRef>, Vec<Digest>)>> {
         let mut homes = HashMap::new();
         for digest in digests {
-            let (shard_id, shard) = self.shards.choose_by_digest(digest)?;
+            let (shard_id, shard) = self.shards.choose_by_digest(digest, &HashSet::new())?;
             homes.entry(shard_id).or_insert((shard, Vec::new())).1.push(digest);
         }
         let give_home =

@@ -451,3 +451,35 @@ async fn client_that_starts_confirms_nothing_at_first() {
     let durations = join_all(writes.map(|write| write.map(|result| result.map(|()| start.elapsed()).unwrap()))).await;
     assert!(durations.iter().all(|&duration| duration >= Duration::from_secs(2)), "{durations:?}");
 }
+
+#[tokio::test]
+async fn upload_tries_a_shard_that_has_refused_a_larger_one() {
+    let Fixture { cluster, directory, .. } = &Fixture::start_shards_with_size_limits(8).await;
+    let uris = load_shard_uris(cluster);
+    let counted = CountedClient::connect(cluster, &uris).await;
+    for (index, limit) in [5000].into_iter().chain([2000; 7]).enumerate() {
+        limit_node(&directory.path().join(format!("shard-{index}")), Resource::Fsize, limit);
+    }
+    let [large_text, text] =
+        [9000, 3000].map(|size| select_texts(&uris, &"x".repeat(size), |rank| rank >= 3).next().unwrap());
+    tokio::select! {
+        result = counted.client.upload_bytes(hash_text(&large_text), large_text.into()) => panic!("{result:?}"),
+        () = wait_until(|| counted.counter.0.load(Ordering::Relaxed) > 8) => {}
+    }
+    counted.take_call_count();
+    counted.client.upload_bytes(hash_text(&text), text.into()).await.unwrap();
+    // A shard that is briefly suspect can add some calls.
+    assert!(counted.take_call_count() <= 16);
+}
+
+#[tokio::test]
+async fn restarted_shard_waits_for_leases_only_after_a_list_of_over_three() {
+    for (shard_count, expected) in [(3, false), (4, true)] {
+        let Fixture { cluster, directory, .. } = &Fixture::start_shards(shard_count).await;
+        let (node, uris) = (Node::builder().start().await.unwrap(), load_shard_uris(cluster));
+        let shard: ShardRef = node.connect(&uris[0]).await.unwrap();
+        let subscription = shard.subscribe(uris.iter().map(Uri::node_id).collect()).await.unwrap();
+        subscription.read_fingerprints().await.unwrap().unwrap();
+        assert_eq!(directory.path().join("shard-0/node.leases").exists(), expected);
+    }
+}
