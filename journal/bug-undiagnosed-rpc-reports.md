@@ -12,6 +12,13 @@ forbidden, and what fails after the lifetime or the revocation. After a refusal 
 streaming call for refused; it now identifies that call by its length. In 45,000 seeds that exposed
 [one early expiry](bug-gift-after-paused-handshake.md).
 
-An independent checker of recorded histories reported one violation in 1 of 15 runs, each of about 50,000 calls under faults: a call started
-1.8 s after its gift's lifetime. That history was not kept, and three more runs of its seed had none. One earlier run had a violation whose
-rule is unknown. Neither is diagnosed.
+An independent checker of recorded histories reported, in 1 of 42 runs of about 50,000 calls under faults, that a call started 1.8 s after
+its gift's lifetime. That history was not kept, and 36 more runs of its seed had no such report. A run with other options had one, which was
+a false alarm: the `ready()` of a pipelined reference failed before the host made the gift, and the checker counted the lifetime from that
+failure. The call had started after 65 of the gift's 79 ms. That can explain the first report, but is not shown for it.
+
+The same checker's other reports were [a false timeout](bug-early-timeout-of-silent-giver.md). One earlier run had a violation whose rule is unknown.
+
+**A process that ended without output.** Two models that tested other areas each lost one process to SIGHUP, and none when they ran the same
+load in a session of its own or from a shell that stayed. The kernel sends that signal to an orphaned process group with a stopped member, as
+when a harness pauses a node and its shell exits. That can explain the earlier report, whose signal was not recorded.
