@@ -8,7 +8,6 @@ use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -168,7 +167,7 @@ impl<T: DeserializeOwned, E: DeserializeOwned> Stream for MessageStream<T, E> {
         let result = ready!(self.poll_message(context));
         if let Some(Err(_)) = result {
             // Dropping the byte stream stops its sender.
-            *self = Self::from_frames(Bytes::new().into());
+            *self = Self::from_frames(ByteStream::new_consumed());
         }
         Poll::Ready(result)
     }

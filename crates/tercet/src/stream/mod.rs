@@ -207,6 +207,13 @@ impl ByteStream {
         Self::new(Origin::Remote(Arc::new(Receiver { node: node.clone(), id, parent: OnceLock::new() })))
     }
 
+    /// Creates a stream that is at its end, and cannot be sent as if it were empty.
+    pub(crate) fn new_consumed() -> Self {
+        let mut stream = Self::from(Bytes::new());
+        stream.0.is_read = true;
+        stream
+    }
+
     /// Returns another handle to a received stream, unless one exists. The stream closes with its last handle.
     pub(crate) fn share_incoming(&self) -> Option<Self> {
         let Origin::Remote(receiver) = &*self.0.origin.lock() else { return None };

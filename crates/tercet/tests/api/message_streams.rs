@@ -110,6 +110,14 @@ async fn reader_that_slows_down_inside_a_chunk_does_not_time_out() {
 }
 
 #[tokio::test]
+async fn stream_that_has_returned_its_error_cannot_be_passed_on() {
+    let (_host, log, _) = connect_log().await;
+    let mut numbers = MessageStream::from_stream(stream::iter([Ok(7), Err("disk full".to_owned())]));
+    while numbers.next_message().await.is_ok() {}
+    crate::support::assert_contains(log.sum(numbers).await.unwrap_err(), "cannot be passed on");
+}
+
+#[tokio::test]
 async fn description_has_the_message_types() {
     let (_host, log, _) = connect_log().await;
     let types = log.as_reference().describe().await.unwrap().types;
