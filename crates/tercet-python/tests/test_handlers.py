@@ -415,3 +415,43 @@ def test_annotations_can_name_what_is_not_yet_defined() -> None:
         print(store.get(key=1, context=2).wait(), method["parameters"], method["return_type"])
     """)
     assert (process.stdout, process.stderr) == ("True [{'name': 'key', 'type_name': 'Key'}] list[os.Record]\n", "")
+
+
+@pytest.mark.parametrize("method", ["fail", "fail_async"])
+def test_interceptor_that_converts_an_exception_keeps_no_argument(method: str) -> None:
+    process = run_script(f"""
+        import contextlib, gc, logging
+        gc.disable()
+        logging.disable()
+
+        class Converter(tercet.Interceptor):
+            @contextlib.contextmanager
+            def around_handler(self, interface, method, context):
+                try:
+                    yield
+                except KeyError as error:
+                    raise ValueError("converted") from error
+
+        class Service:
+            @tercet.method
+            def fail(self, gift):
+                raise KeyError
+
+            @tercet.method
+            async def fail_async(self, gift):
+                raise KeyError
+
+        class Gift(Echo):
+            def __del__(self):
+                is_released.set()
+
+        async def main():
+            with contextlib.suppress(tercet.OutcomeUnknownError):
+                await host.host(Service()).{method}(gift=host.host(Gift()))
+            await asyncio.wait_for(is_released.wait(), 10)
+
+        is_released = asyncio.Event()
+        tercet.set_interceptors([tercet.Interceptor(), Converter(), tercet.Interceptor()])
+        asyncio.run(main())
+    """)
+    assert (process.returncode, process.stderr) == (0, "")

@@ -1,7 +1,7 @@
 """Hooks around calls and handlers, and the propagation of trace headers."""
 
-from collections.abc import Iterable
-from contextlib import AbstractContextManager, ExitStack, nullcontext
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 
 from tercet._native import Context, Request, enable_call_interception, set_builtin_interception
@@ -48,16 +48,28 @@ def intercept_call(method: str, metadata: dict[str, str]) -> dict[str, str]:
 
 
 def intercept_handler(interface: str, request: Request) -> AbstractContextManager[object]:
-    """Enters the interceptors, and returns a context manager that exits them."""
+    """Returns the context manager of all interceptors."""
     context = request.context
     metadata = context.metadata
     if not _interceptors and "traceparent" not in metadata:
         return nullcontext()
     request.check_start()  # An overloaded host must not spend its time on calls that it will refuse.
-    with ExitStack() as stack:
-        enable_call_interception()
-        token = trace_headers.set({key: metadata[key] for key in _TRACE_KEYS if key in metadata})
-        stack.callback(trace_headers.reset, token)
-        for interceptor in _interceptors:
-            stack.enter_context(interceptor.around_handler(interface, request.method, context))
-        return stack.pop_all()
+    enable_call_interception()
+    # A handler has a `contextvars.Context` of its own, so the variable needs no reset.
+    trace_headers.set({key: metadata[key] for key in _TRACE_KEYS if key in metadata})
+    return _nest_interceptors(_interceptors, interface, request.method, context)
+
+
+@contextmanager
+def _nest_interceptors(
+    interceptors: tuple[Interceptor, ...], interface: str, method: str, context: Context
+) -> Iterator[None]:
+    """`ExitStack` would form a reference cycle with an interceptor's exception, and so keep the call's arguments."""
+    if not interceptors:
+        yield
+        return
+    with (
+        interceptors[0].around_handler(interface, method, context),
+        _nest_interceptors(interceptors[1:], interface, method, context),
+    ):
+        yield
