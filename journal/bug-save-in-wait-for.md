@@ -16,4 +16,4 @@
   what the coroutine returns, as a cancelled `gather` does, and the package cannot finish that coroutine on its behalf. Likewise, on any
   version, a task that is cancelled just after the task that it awaits has ended gets no result; none of the package's code runs then.
 - **Test:** `crates/tercet-python/tests/test_save.py`: `test_timeout_around_wait_for_matches_the_file`,
-  `test_cancellation_of_wait_for_after_the_replacement_arrives_at_the_next_wait`.
+  and the last case of `test_cancellation_after_the_replacement_returns_to_the_task_that_passed_it_on`.

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -87,23 +89,6 @@ async def test_timeout_around_wait_for_matches_the_file(tmp_path: Path, is_repla
     assert (tmp_path / "file").exists() == is_replaced
 
 
-async def test_cancellation_of_wait_for_after_the_replacement_arrives_at_the_next_wait(tmp_path: Path) -> None:
-    _, save, replace_file = start_save(tmp_path / "file")
-    lengths = []
-
-    async def save_and_sleep() -> None:
-        lengths.append(await asyncio.wait_for(save, 30))
-        await asyncio.sleep(10)
-
-    task = asyncio.create_task(save_and_sleep())
-    await asyncio.sleep(0.01)
-    replace_file()
-    task.cancel("reason")
-    with pytest.raises(asyncio.CancelledError, match="reason"):
-        await task
-    assert (lengths, task.cancelling()) == ([4], 1)
-
-
 async def test_wait_for_in_the_clean_up_of_a_cancelled_task_repeats_no_cancellation(tmp_path: Path) -> None:
     _, save, replace_file = start_save(tmp_path / "file")
 
@@ -127,16 +112,21 @@ async def await_in_task(work: Awaitable[int], depth: int) -> int:
     return await (asyncio.create_task(await_in_task(work, depth - 1)) if depth else work)
 
 
-@pytest.mark.parametrize("depth", [0, 1, 2])
-@pytest.mark.parametrize("has_own_task", [False, True])
+@pytest.mark.parametrize(
+    ("wrap_save", "depth"),
+    [
+        *itertools.product([lambda save: save, asyncio.create_task], range(3)),
+        (partial(asyncio.wait_for, timeout=30), 0),
+    ],
+)
 async def test_cancellation_after_the_replacement_returns_to_the_task_that_passed_it_on(
-    tmp_path: Path, has_own_task: bool, depth: int
+    tmp_path: Path, wrap_save: Callable[..., Awaitable[int]], depth: int
 ) -> None:
     _, save, replace_file = start_save(tmp_path / "file")
     lengths = []
 
     async def save_and_sleep() -> None:
-        lengths.append(await await_in_task(asyncio.create_task(save) if has_own_task else save, depth))
+        lengths.append(await await_in_task(wrap_save(save), depth))
         await asyncio.sleep(1)
 
     task = asyncio.create_task(save_and_sleep())

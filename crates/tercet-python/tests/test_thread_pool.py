@@ -339,3 +339,52 @@ async def test_blocked_finalizers_delay_no_call_and_no_other_finalizer(host: ter
     finally:
         for writer, _ in pipes:
             await writer.finish()
+
+
+async def test_long_call_ahead_of_one_gift_does_not_block_another_on_a_full_pool(
+    host: tercet.Node, client: tercet.Node
+) -> None:
+    store = Store()
+    uri = host.publish("store", host.host(store))
+    async with stall_uploads(uri, 64 * [1]), tercet.Node() as worker:
+        await wait_until(lambda: len(store.callers) == 64)
+        pipes, uploads, gifts = [tercet.ByteStream.pipe() for _ in range(2)], [], []
+        try:
+            for index in range(3):  # The first call takes the giver's own thread.
+                given = await client.connect(uri)
+                uploads.append(given.put(data=pipes[index][1]) if index < 2 else given.append(value=0))
+                gifts.append(worker.redeem(await given.issue_certificate(worker.id)))
+                await wait_until(lambda index=index: len(store.callers) == min(65 + index, 66))
+            await gifts[2].append(value=1).timeout(10)
+        finally:
+            for writer, _ in pipes:
+                await writer.finish()
+        assert (await asyncio.gather(*uploads), store.values) == ([0, 0, None], [0, 1])
+
+
+@pytest.mark.xfail(strict=True, raises=tercet.CallError, reason="the outer calls hold their caller's share of threads")
+async def test_nested_call_gets_a_thread_while_outer_calls_hold_its_callers_share(
+    host: tercet.Node, client: tercet.Node
+) -> None:
+    outer_count, may_return = 0, asyncio.Event()
+
+    class Service(Worker):
+        @tercet.method
+        def call_back(self, listener: tercet.Reference) -> None:
+            listener.notify().wait()
+
+    class Listener:
+        @tercet.method
+        async def notify(self) -> None:
+            nonlocal outer_count
+            outer_count += 1
+            await may_return.wait()
+
+    uri = host.publish("service", host.host(Service()))
+    calls = [(await client.connect(uri)).call_back(listener=client.host(Listener())) for _ in range(48)]
+    await wait_until(lambda: outer_count == 48)
+    try:
+        await (await client.connect(uri)).append(value=0).timeout(3)  # A listener would make this call.
+    finally:
+        may_return.set()
+        await asyncio.gather(*calls)

@@ -21,6 +21,8 @@ _THREADS_PER_FREE_THREAD = 3
 _MAX_TOTAL_THREAD_COUNT = 1024
 # A caller's jobs for which gifts wait count as those of another caller, whose name has this suffix.
 _GIFT_SUFFIX = "/gifts"
+# Each of those jobs delays a recipient, so they can replace more than one stalled thread.
+_MAX_GIFT_REPLACEMENT_COUNT = 16
 _GIFT_CHECK_INTERVAL_SECONDS = 0.5
 
 _logger = logging.getLogger("tercet")
@@ -145,13 +147,16 @@ class _Scheduler:
     def _choose_caller(self) -> tuple[str, bool] | None:
         """Returns the next caller, and whether its job replaces a stalled one."""
         if free_count := self._max_thread_count - self._admitted_count + self._replacement_count:
-            max_count, is_replacement = _THREADS_PER_FREE_THREAD * free_count, False
-        elif self._replacement_count < min(self._stalled_count, _MAX_TOTAL_THREAD_COUNT - self._max_thread_count):
-            max_count, is_replacement = 1, True
-        else:
-            return None
-        callers = (caller for caller in self._waiting_jobs if self._admitted_counts[caller] < max_count)
-        return next(((caller, is_replacement) for caller in callers), None)
+            for caller in self._waiting_jobs:
+                if self._admitted_counts[caller] < _THREADS_PER_FREE_THREAD * free_count:
+                    return caller, False
+        if self._replacement_count < min(self._stalled_count, _MAX_TOTAL_THREAD_COUNT - self._max_thread_count):
+            for caller in self._waiting_jobs:
+                if self._admitted_counts[caller] < (
+                    _MAX_GIFT_REPLACEMENT_COUNT if caller.endswith(_GIFT_SUFFIX) else 1
+                ):
+                    return caller, True
+        return None
 
     def _start_thread(self) -> None:
         threading.Thread(target=self._run_jobs, name="tercet-handler", daemon=True).start()
